@@ -1,0 +1,1 @@
+"""Consentry: contract-gated joint analyses across independent institutions."""

@@ -1,0 +1,1 @@
+"""Approvals, permits, releases, revocation and audit."""

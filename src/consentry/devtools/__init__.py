@@ -1,0 +1,1 @@
+"""Local alliance launcher and synthetic data."""

@@ -1,0 +1,1 @@
+"""Worker processes: scans, streams and sandboxed computation."""

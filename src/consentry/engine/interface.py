@@ -1,0 +1,131 @@
+"""The node's view of its worker processes. Imports neither DuckDB nor Arrow."""
+
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+from msgspec import Struct
+
+from consentry.model.contract import Conditions, Function
+from consentry.model.identity import NodeId
+from consentry.model.plan import Column, Fragment, Parameter, Plan, PlanRequest, ReuseRequest
+from consentry.model.storage import Blob
+
+
+class Scan(Struct, frozen=True):
+    """Evaluates `fragment.sql` with the relation `source` bound to the given Parquet parts."""
+
+    fragment: Fragment
+    parameters: tuple[Parameter, ...]
+    table_columns: tuple[Column, ...]
+    part_paths: tuple[str, ...]  # May be empty
+
+
+class StagedPart(Struct, frozen=True):
+    """A complete stream whose row count and checksum were verified."""
+
+    part_id: str
+    byte_count: int  # Uncompressed Arrow size
+
+
+class StagedInput(Struct, frozen=True):
+    fragment_name: str
+    owner: str
+    part: StagedPart
+
+
+class Job(Struct, frozen=True, kw_only=True):
+    plan: Plan
+    parameters: tuple[Parameter, ...]
+    function: Function | None
+    conditions: Conditions  # `pre` is ignored: owners evaluate it
+    inputs: tuple[StagedInput, ...]
+    intermediates: dict[str, Blob]  # `ReusedStep.name` -> stored intermediate
+    memory_bytes: int
+
+
+class JobOutput(Struct, frozen=True):
+    result: Blob  # Encrypted Arrow IPC stream, in the node's blob directory, not yet replicated
+    row_count: int
+    steps: dict[str, Blob]  # `Step.name` -> encrypted intermediate, on this node only
+
+
+class OutgoingStream(Protocol):
+    """One request on a data connection, at the owner."""
+
+    @property
+    def peer(self) -> NodeId: ...
+
+    @property
+    def byte_count(self) -> int:
+        """Payload bytes written. Final once `send` or `abort` has returned or raised."""
+
+    async def send(self, scan: Scan) -> None:
+        """Stream the scan, and return once the receiver has confirmed the trailer.
+
+        When this raises, no byte of the stream can leave this node any more. A failure of the query
+        raises `RefusedError(execution_failed)` without engine text; others raise `UnavailableError`.
+        """
+
+    async def abort(self) -> None:
+        """Return once no byte of this stream can leave this node. A later `send` raises."""
+
+
+class Workspace(Protocol):
+    """The staged inputs and workers of one attempt, at the escrow."""
+
+    async def pull(self, node: NodeId, request: bytes) -> StagedPart:
+        """Send `request` on a data connection to `node`, and stage the stream that it returns.
+
+        Raises the `ConsentryError` of the owner's handler, or `UnavailableError` for a broken
+        stream. Cancellation resets the connection and discards the partial data.
+        """
+
+    async def compute(self, job: Job) -> JobOutput:
+        """Run the job in the sandbox.
+
+        Raises `RefusedError` (`execution_failed` or `postcondition_failed`) with no row data, or
+        `UnavailableError` if another node may succeed.
+        """
+
+    async def close(self) -> None:
+        """Return once every unfinished stream is reset and computation has stopped. Idempotent.
+
+        Later calls of `pull` and `compute` raise `UnavailableError`. Staged data is wiped.
+        """
+
+
+class Engine(Protocol):
+    async def find_tables(
+        self, queries: tuple[tuple[str, str], ...]
+    ) -> list[tuple[str | None, str]]:
+        """Return the (owner, table) pairs that `queries` name, in lower case. Memoized."""
+
+    async def create_plan(self, request: PlanRequest) -> Plan:
+        """Raises `InvalidContractError`. Memoized."""
+
+    async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
+        """Return None if no candidate is usable."""
+
+    async def check_postconditions(
+        self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
+    ) -> None:
+        """Raise `InvalidContractError` for an invalid statement. None checks syntax only."""
+
+    async def count_rows(self, scan: Scan) -> int:
+        """Return the number of table rows that pass the fragment's row filter."""
+
+    def serve_streams(self, handler: Callable[[OutgoingStream, bytes], Awaitable[None]]) -> None:
+        """Call `handler` with each request on a data connection.
+
+        Nothing is sent unless the handler calls `send`. A `ConsentryError` that it raises is
+        re-raised by the peer's `pull`.
+        """
+
+    def create_workspace(self) -> Workspace: ...
+
+    async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
+        """Decrypt one chunk (at most 1 MiB) of a local result. Return it and whether it is last."""
+
+    def has_intermediate(self, intermediate: Blob) -> bool: ...
+
+    async def delete_intermediate(self, intermediate: Blob) -> None: ...

@@ -1,0 +1,1 @@
+"""Escrow role: attempts, results and intermediates."""

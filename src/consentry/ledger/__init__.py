@@ -1,0 +1,1 @@
+"""Leaderless replicated ledger of one member."""

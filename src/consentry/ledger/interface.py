@@ -1,0 +1,94 @@
+"""The operations of a member's ledger.
+
+Every coroutine needs a majority of the member's nodes and raises `UnavailableError` without one.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from msgspec import Struct
+
+CLOSED_PREFIX = "closed/"
+
+
+class Record(Struct, frozen=True, array_like=True):
+    """An immutable fact.
+
+    If one key is appended with different contents, replicas converge on the lowest (time, value).
+    """
+
+    key: str
+    value: bytes
+    time: float
+    # The record is open in `group` until a record with the key `closed/<key>` exists.
+    group: str = ""
+    # `list_records` finds the record by `topic`, and optionally by `subject`.
+    topic: str = ""
+    subject: str = ""
+
+
+class GuardError(Exception):
+    """A replica holds records that the guard names. The append authorizes nothing."""
+
+    def __init__(self, keys: Sequence[str]) -> None:
+        super().__init__(f"append refused by guard: keys={list(keys)}")
+        self.keys = list(keys)
+
+
+class Ledger(Protocol):
+    @property
+    def is_active(self) -> bool:
+        """Whether this node has finished recovery."""
+
+    async def wait_until_active(self) -> None: ...
+
+    async def append(
+        self, records: Sequence[Record], guard: Sequence[str] = (), *, is_urgent: bool = True
+    ) -> None:
+        """Store `records` atomically on a majority of replicas that hold no key of `guard`.
+
+        Raises `GuardError` unless such a majority answered and if some replica refused. Without
+        `is_urgent`, the write may wait up to 50 ms in order to share a sync with other writes.
+        """
+
+    async def revoke(self, record: Record, group: str) -> list[Record]:
+        """Store `record` on a majority, and return the union of their open records in `group`."""
+
+    async def read(self, keys: Sequence[str]) -> dict[str, Record]:
+        """Return the records that exist. Each is on a majority when this returns."""
+
+    async def read_last(self, prefixes: Sequence[str]) -> dict[str, Record]:
+        """Like `read`, for the greatest key under each prefix. The result is keyed by prefix."""
+
+    async def decide(
+        self, records: Sequence[Record], appends: Sequence[Record] = ()
+    ) -> list[Record]:
+        """Propose each record for its write-once key and return the chosen ones, in order.
+
+        `appends` are on a majority when this returns. The chosen records are appended in the
+        background, so `read` may miss them at first: `append` them where that matters.
+        """
+
+    async def list_open(self, group: str) -> list[Record]:
+        """Return the records that a majority read finds open in `group`."""
+
+    async def list_records(
+        self,
+        topic: str,
+        *,
+        subject: str | None = None,
+        cursor: tuple[float, str] | None = None,
+        limit: int = 1000,
+        is_descending: bool = False,
+    ) -> list[Record]:
+        """Return the records of `topic` ordered by (time, key), strictly beyond `cursor`."""
+
+    def get_local(self, key: str) -> Record | None:
+        """Return the local replica's record. Absence proves nothing."""
+
+    def get_last_local(self, prefix: str) -> Record | None: ...
+
+    def list_open_local(self, group: str) -> list[Record]: ...
+
+    def add_listener(self, prefix: str, listener: Callable[[Record], None]) -> None:
+        """Call `listener` when the local replica first stores a record under `prefix`."""

@@ -1,0 +1,1 @@
+"""Contracts, records, identities and errors. No I/O."""

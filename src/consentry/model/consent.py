@@ -1,0 +1,83 @@
+"""Signed consent documents: approvals, attempts, permits and receipts."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from consentry.model.contract import Conditions
+from consentry.model.encoding import compute_digest
+from consentry.model.identity import NodeId
+
+ScopeKind = Literal["contract", "table", "purpose", "counterparty", "escrow", "rule"]
+
+# owner -> table -> snapshot id
+Snapshots = dict[str, dict[str, str]]
+
+
+class Scope(Struct, frozen=True, order=True, array_like=True):
+    """The unit of revocation."""
+
+    kind: ScopeKind
+    name: str
+
+    def __str__(self) -> str:
+        return f"{self.kind} {self.name}"
+
+
+class Approval(Struct, frozen=True):
+    """The signed yes of one approver for one run, with the snapshots that it pinned."""
+
+    contract_id: str
+    run_id: str
+    snapshots: dict[str, str]
+    escrows: tuple[str, ...]  # The contract's escrows that this approver accepts
+
+
+class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The fields that all permits of one attempt share. Permits name them by `attempt_id`."""
+
+    kind: Literal["execution", "delivery"]
+    contract_id: str
+    run_id: str
+    holder: NodeId
+    boot_id: str
+    nonce: str
+    escrow: str
+    origin_ids: tuple[str, ...] = ()  # See `get_origin_id`
+    snapshots: Snapshots = {}  # Execution only
+    result_id: str | None = None  # Delivery only
+    fetch_id: str | None = None  # Delivery only: names the client's connection
+    recipient: str | None = None  # Delivery only: "<member>/<user>"
+
+    @property
+    def attempt_id(self) -> str:
+        return compute_digest(self)
+
+
+class Permit(Struct, frozen=True, omit_defaults=True):
+    """A signed grant for one attempt. Its issuer closes it before acknowledging a revocation."""
+
+    attempt_id: str
+    conditions: Conditions = Conditions()
+    origin_ids: tuple[str, ...] = ()  # The attempt's origins that the issuer resolved and guarded
+
+
+class FenceReceipt(Struct, frozen=True):
+    """The signer's statement that it will start no release for the attempt."""
+
+    attempt_id: str
+    released: bool  # Whether a release may have started before the fence
+    open_senders: tuple[NodeId, ...]  # Senders that have not confirmed that they stopped
+
+
+class DeletionReceipt(Struct, frozen=True):
+    """An escrow's statement that it deleted what it stored under or derived from a contract."""
+
+    contract_id: str
+    object_ids: tuple[str, ...]
+    time: float
+
+
+def get_origin_id(contract_id: str) -> str:
+    """Return the opaque name of an origin contract in attempts and permits."""
+    return compute_digest(("origin", contract_id))

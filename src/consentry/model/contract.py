@@ -1,0 +1,110 @@
+"""The contract: as an analyst writes it (draft) and as members sign and approve it."""
+
+from typing import Any
+
+from msgspec import Struct
+
+from consentry.model.plan import Fragment, Parameter, Plan, PlanRequest
+
+CONTRACT_FORMAT_VERSION = 1
+
+
+class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    max_result_rows: int | None = None
+    min_group_size: int | None = None
+    pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
+    post: tuple[str, ...] = ()  # SQL over the relation `result`
+
+    def merge(self, other: "Conditions") -> "Conditions":
+        """Return the strictest combination of both."""
+        row_limits = [n for n in (self.max_result_rows, other.max_result_rows) if n is not None]
+        group_sizes = [n for n in (self.min_group_size, other.min_group_size) if n is not None]
+        return Conditions(
+            min(row_limits, default=None),
+            max(group_sizes, default=None),
+            tuple(dict.fromkeys(self.pre + other.pre)),
+            tuple(dict.fromkeys(self.post + other.post)),
+        )
+
+
+class Function(Struct, frozen=True, forbid_unknown_fields=True):
+    """A Python contract function, pinned by the source of its module."""
+
+    name: str
+    source: str
+
+
+class ReuseDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    save: tuple[str, ...]
+    retention: str | None = None  # Default: `valid_for`
+    purposes: tuple[str, ...] = ()
+    recipients: tuple[str, ...] = ()
+
+
+class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The document that an analyst submits."""
+
+    purpose: str
+    owners: tuple[str, ...]
+    title: str = ""
+    case_reference: str | None = None
+    legal_basis: str | None = None
+    recipients: tuple[str, ...] = ()  # "bank_01" (its analysts) or "bank_01/<user>"
+    escrows: tuple[str, ...] = ()
+    approvers: tuple[str, ...] = ()  # In addition to the owners and the requester's member
+    valid_for: str = "24h"
+    max_runs: int = 1
+    parameters: dict[str, Any] = {}
+    sql: str | None = None
+    function: Function | None = None
+    inputs: dict[str, str] = {}  # Named SELECT statements that `function` may read
+    conditions: Conditions = Conditions()
+    reuse: ReuseDraft | None = None
+
+
+class ReuseTerms(Struct, frozen=True):
+    retention_seconds: float
+    purposes: tuple[str, ...]
+    recipients: tuple[str, ...]
+
+
+class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The canonical document. Its id is the SHA-256 of its signed encoding."""
+
+    format_version: int
+    title: str
+    purpose: str
+    case_reference: str | None = None
+    legal_basis: str | None = None
+    requester: str  # Member
+    requester_user: str
+    owners: tuple[str, ...]
+    approvers: tuple[str, ...]  # Includes the owners and `requester`
+    recipients: tuple[str, ...]
+    escrows: tuple[str, ...]
+    computation: PlanRequest
+    function: Function | None = None
+    parameters: tuple[Parameter, ...] = ()
+    plan: Plan
+    conditions: Conditions = Conditions()
+    reuse: ReuseTerms | None = None
+    max_runs: int
+    created_at: float
+    expires_at: float
+    nonce: str
+
+    @property
+    def recipient_members(self) -> list[str]:
+        return list(dict.fromkeys(recipient.partition("/")[0] for recipient in self.recipients))
+
+    def get_fragments(self, member: str) -> list[Fragment]:
+        """Return what leaves `member`: nothing unless it is an owner."""
+        return self.plan.get_fragments(member) if member in self.owners else []
+
+    def get_tables(self, member: str) -> list[str]:
+        return sorted({fragment.table for fragment in self.get_fragments(member)})
+
+
+def is_recipient(recipient: str, recipients: tuple[str, ...]) -> bool:
+    """Return whether `recipients` includes `recipient`, a member or a `<member>/<user>` name."""
+    return recipient in recipients or recipient.partition("/")[0] in recipients

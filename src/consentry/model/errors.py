@@ -1,0 +1,139 @@
+"""Errors shared by nodes and clients, and their wire representation."""
+
+from enum import StrEnum
+from typing import ClassVar
+
+from msgspec import Struct
+
+
+class RefusalReason(StrEnum):
+    REJECTED = "rejected"
+    REVOKED = "revoked"
+    EXPIRED = "expired"
+    CANCELLED = "cancelled"
+    POLICY_VIOLATION = "policy_violation"
+    NO_TRUSTED_ESCROW = "no_trusted_escrow"
+    RUN_LIMIT_REACHED = "run_limit_reached"
+    PRECONDITION_FAILED = "precondition_failed"
+    POSTCONDITION_FAILED = "postcondition_failed"
+    EXECUTION_FAILED = "execution_failed"
+    INPUT_UNAVAILABLE = "input_unavailable"
+    NOT_RECIPIENT = "not_recipient"
+
+
+class ErrorInfo(Struct, frozen=True, omit_defaults=True):
+    """An error in a peer reply, a worker reply or an HTTP response."""
+
+    code: str
+    message: str
+    reason: RefusalReason | None = None
+    member: str | None = None
+    recorded: bool = False
+    waiting_for: tuple[str, ...] = ()
+
+
+class ConsentryError(Exception):
+    """Base class of expected failures. A message never contains row data of another member."""
+
+    code: ClassVar[str] = "error"
+    _classes: ClassVar[dict[str, type["ConsentryError"]]] = {}
+
+    def __init_subclass__(cls) -> None:
+        cls._classes.setdefault(cls.code, cls)
+
+    def to_info(self) -> ErrorInfo:
+        return ErrorInfo(self.code, str(self))
+
+    @staticmethod
+    def from_info(info: ErrorInfo) -> "ConsentryError":
+        if info.code == RefusedError.code and info.reason is not None:
+            return RefusedError(info.reason, info.member, info.message)
+        if info.code == RevocationPendingError.code:
+            return RevocationPendingError(info.recorded, info.waiting_for)
+        if info.code == RefusedError.code:
+            return ConsentryError(info.message)
+        return ConsentryError._classes.get(info.code, ConsentryError)(info.message)
+
+
+class InvalidRequestError(ConsentryError):
+    """The request is malformed or exceeds a limit."""
+
+    code = "invalid_request"
+
+
+class InvalidContractError(InvalidRequestError):
+    code = "invalid_contract"
+
+
+class InvalidPolicyError(InvalidRequestError):
+    code = "invalid_policy"
+
+
+class AuthenticationError(ConsentryError):
+    code = "unauthenticated"
+
+
+class PermissionDeniedError(ConsentryError):
+    """The caller lacks the role, signature or permits that the request requires."""
+
+    code = "permission_denied"
+
+
+class NotFoundError(ConsentryError):
+    code = "not_found"
+
+
+class ConflictError(ConsentryError):
+    """The request contradicts a recorded fact."""
+
+    code = "conflict"
+
+
+class UnavailableError(ConsentryError):
+    """A retryable failure. The operation may or may not have taken effect."""
+
+    code = "unavailable"
+
+
+class OverloadedError(UnavailableError):
+    """A queue is full. The operation did not take effect."""
+
+    code = "overloaded"
+
+
+class RefusedError(ConsentryError):
+    """A final refusal of a run or a fetch. `member` is the member that refused."""
+
+    code = "refused"
+
+    def __init__(self, reason: RefusalReason, member: str | None, message: str) -> None:
+        super().__init__(message)
+        self.reason = reason
+        self.member = member
+
+    def __reduce__(self) -> tuple[type["RefusedError"], tuple[object, ...]]:
+        return type(self), (self.reason, self.member, str(self))
+
+    def to_info(self) -> ErrorInfo:
+        return ErrorInfo(self.code, str(self), self.reason, self.member)
+
+
+class RevocationPendingError(ConsentryError):
+    """The revocation is not acknowledged yet. It continues in the background if `recorded`."""
+
+    code = "revocation_pending"
+
+    def __init__(self, recorded: bool, waiting_for: tuple[str, ...]) -> None:
+        state = "recorded but not acknowledged" if recorded else "not known to be recorded"
+        super().__init__(
+            f"the revocation is {state}; waiting for {', '.join(waiting_for) or 'the ledger'}. "
+            "Call revoke again to continue waiting."
+        )
+        self.recorded = recorded
+        self.waiting_for = waiting_for
+
+    def __reduce__(self) -> tuple[type["RevocationPendingError"], tuple[object, ...]]:
+        return type(self), (self.recorded, self.waiting_for)
+
+    def to_info(self) -> ErrorInfo:
+        return ErrorInfo(self.code, str(self), recorded=self.recorded, waiting_for=self.waiting_for)

@@ -1,0 +1,63 @@
+"""Ed25519 signatures over canonically encoded documents."""
+
+import hashlib
+from typing import TypeVar
+
+import msgspec
+from nacl.exceptions import CryptoError
+from nacl.signing import SigningKey, VerifyKey
+
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import PermissionDeniedError
+from consentry.model.identity import Roster
+
+DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
+
+
+class Signed(msgspec.Struct, frozen=True, array_like=True):
+    """An encoded document and the signature of `member` over its type name and encoding."""
+
+    member: str
+    payload: bytes
+    signature: bytes
+
+    @property
+    def digest(self) -> str:
+        return hashlib.sha256(self.payload).hexdigest()
+
+
+def _build_message(document_type: type, payload: bytes) -> bytes:
+    # The type name prevents a signature on one kind of document from being used as another kind.
+    return b"consentry/1/%s/%s" % (document_type.__name__.encode(), payload)
+
+
+class Signer:
+    """Signs for the local member and verifies signatures against the roster."""
+
+    def __init__(self, member: str, private_key: bytes, roster: Roster) -> None:
+        self._member = member
+        self._key = SigningKey(private_key)
+        self._roster = roster
+
+    def sign(self, document: msgspec.Struct) -> Signed:
+        payload = encode(document)
+        signature = self._key.sign(_build_message(type(document), payload)).signature
+        return Signed(self._member, payload, signature)
+
+    def verify(self, signed: Signed, document_type: type[DocumentT]) -> DocumentT:
+        return verify_signature(signed, document_type, self._roster)
+
+
+def verify_signature(signed: Signed, document_type: type[DocumentT], roster: Roster) -> DocumentT:
+    """Return the document, or raise `PermissionDeniedError` unless `signed.member` signed it."""
+    kind = document_type.__name__
+    if signed.member not in roster:
+        raise PermissionDeniedError(f"{kind} signer {signed.member!r} is not in the roster")
+    try:
+        key = VerifyKey(roster.get_member(signed.member).verify_key)
+        key.verify(_build_message(document_type, signed.payload), signed.signature)
+        return decode(signed.payload, document_type)
+    except CryptoError:
+        raise PermissionDeniedError(f"invalid signature of {signed.member} on {kind}") from None
+    except msgspec.DecodeError as error:
+        raise PermissionDeniedError(f"malformed {kind} from {signed.member}: {error}") from None

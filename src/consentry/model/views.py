@@ -1,0 +1,135 @@
+"""What the HTTPS API returns to users. Times are Unix seconds."""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from consentry.model.consent import Scope
+from consentry.model.contract import Conditions, Contract
+from consentry.model.errors import RefusalReason
+from consentry.model.plan import Column
+
+RunState = Literal["pending_approval", "running", "ready", "refused"]
+DecisionAction = Literal["approve", "review", "reject"]
+
+
+class RunEvent(Struct, frozen=True):
+    time: float
+    name: Literal["submitted", "approved", "executing", "ready", "refused"]
+    member: str | None = None
+
+
+class RunStatus(Struct, frozen=True, kw_only=True):
+    run_id: str
+    contract_id: str
+    title: str
+    requester: str  # "<member>/<user>"
+    submitted_at: float
+    state: RunState
+    waiting_for: tuple[str, ...] = ()  # Members
+    reason: RefusalReason | None = None
+    member: str | None = None  # The member that refused
+    message: str | None = None
+    escrow: str | None = None
+    reused_intermediates: tuple[str, ...] = ()  # Labels of the saved steps
+    events: tuple[RunEvent, ...] = ()
+
+
+class Flow(Struct, frozen=True):
+    """One fragment that leaves one owner."""
+
+    owner: str
+    table: str
+    columns: tuple[str, ...]
+    row_filter: str | None  # With parameter values substituted, for display only
+    aggregates: tuple[str, ...]
+    group_by: tuple[str, ...]
+    destinations: tuple[str, ...]  # The escrows, in order of preference
+    description: str
+
+
+class ExpectedDecision(Struct, frozen=True):
+    member: str
+    action: Literal["approve", "review", "reject", "unknown"]
+    message: str
+
+
+class Explanation(Struct, frozen=True, kw_only=True):
+    title: str
+    flows: tuple[Flow, ...]
+    approvers: tuple[str, ...]
+    recipients: tuple[str, ...]
+    escrows: tuple[str, ...]
+    expected_decisions: tuple[ExpectedDecision, ...]
+    result_columns: tuple[Column, ...]  # Empty if a function produces the result
+    summary: tuple[str, ...]  # Sentences: who sees the result, what is kept, conditions, expiry
+    template_hash: str
+    function_hash: str | None
+    reused_intermediates: tuple[str, ...]
+
+
+class ContractInfo(Struct, frozen=True, kw_only=True):
+    """A contract as the local member's officers and auditors see it."""
+
+    contract_id: str
+    title: str
+    purpose: str
+    requester: str  # "<member>/<user>"
+    received_at: float
+    state: Literal["pending", "approved", "rejected", "revoked", "expired"]
+    decided_by: tuple[str, ...]  # Officers so far, or "rule:<name>"
+    message: str  # Why it needs review or was rejected
+    conditions: Conditions  # Added by the local member
+    flows: tuple[Flow, ...]
+    summary: tuple[str, ...]
+    template_hash: str
+    function_hash: str | None
+    contract: Contract
+
+
+class RevocationStatus(Struct, frozen=True, kw_only=True):
+    scope: Scope
+    generation: int
+    state: Literal["recorded", "acknowledged", "reinstated"]
+    user: str
+    reason: str
+    recorded_at: float
+    acknowledged_at: float | None = None
+    open_permit_count: int = 0
+    waiting_for: tuple[str, ...] = ()  # Nodes ("bank_04/2") or members
+
+
+class RevocationPreview(Struct, frozen=True):
+    """What a revocation of a scope would stop now."""
+
+    contract_count: int  # Unexpired approved contracts
+    contracts: tuple[tuple[str, str], ...]  # Up to 100 (contract id, title) pairs
+    open_permit_count: int
+
+
+class Holding(Struct, frozen=True):
+    """An object that an escrow stores and that derives from the asking member's data."""
+
+    escrow: str
+    object_id: str
+    kind: Literal["result", "intermediate"]
+    label: str
+    contract_id: str
+    tables: tuple[str, ...]
+    expires_at: float
+
+
+class AuditRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    kind: str
+    time: float
+    key: str  # Ledger key; with `time`, the pagination cursor
+    contract_id: str | None = None
+    run_id: str | None = None
+    attempt_id: str | None = None
+    user: str | None = None
+    # Kinds `release` (a fragment) and `delivery` (a result) only
+    table: str | None = None
+    columns: tuple[str, ...] = ()
+    destination: str | None = None  # Member
+    byte_count: int | None = None
+    details: dict[str, Any] = {}

@@ -1,0 +1,1 @@
+"""Node process: configuration, wiring, HTTP API, authentication and metrics."""

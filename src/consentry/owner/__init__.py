@@ -1,0 +1,1 @@
+"""Owner role: release of fragments."""

@@ -1,0 +1,1 @@
+"""Translation of SQL into flows and lineage."""

@@ -1,0 +1,1 @@
+"""Evaluation of a contract against a member's policy."""

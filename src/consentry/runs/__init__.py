@@ -1,0 +1,1 @@
+"""Gateway role: submission, run driver and result delivery."""

@@ -1,0 +1,1 @@
+"""Table snapshots, parts and replicated blobs."""

@@ -1,0 +1,34 @@
+"""Replicated blobs and table snapshots, as the protocol packages use them."""
+
+from pathlib import Path
+from typing import Protocol
+
+from consentry.model.plan import Column
+from consentry.model.storage import Blob, TableInfo
+
+
+class BlobStore(Protocol):
+    """Files at `<blob directory>/<blob_id>`, replicated to every node of the member."""
+
+    async def commit(self, blob: Blob) -> None:
+        """Sync the local file, and return once a majority of nodes has synced it."""
+
+    async def ensure_local(self, blob: Blob) -> Path:
+        """Return the path of a verified local copy, fetched from a peer if necessary."""
+
+    async def delete(self, blob: Blob) -> None:
+        """Record the deletion in the ledger. Each node removes its copy when it learns of it."""
+
+
+class Tables(Protocol):
+    async def list_tables(self) -> dict[str, TableInfo]:
+        """Return snapshots that are no older than any acknowledged load."""
+
+    async def get_parts(
+        self, snapshot_id: str, slice_index: int, slice_count: int
+    ) -> tuple[tuple[Column, ...], tuple[str, ...]]:
+        """Return the columns, and verified local paths of one slice of the snapshot's parts.
+
+        Slices are contiguous, disjoint, possibly empty, cover the snapshot and are the same on
+        every node. Raises `RefusedError(input_unavailable)` if retention removed the snapshot.
+        """

@@ -1,0 +1,1 @@
+"""Mutual TLS, framing and hedged calls."""

@@ -1,0 +1,80 @@
+"""The call interface between nodes. Production uses TLS; the simulator supplies its own."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Any, ClassVar, Generic, Protocol, TypeVar
+
+from msgspec import Struct
+
+from consentry.model.identity import NodeId
+
+ResponseT = TypeVar("ResponseT")
+RequestT = TypeVar("RequestT", bound="Request[Any]")
+
+DEFAULT_TIMEOUT_SECONDS = 10.0
+
+
+class Lane(IntEnum):
+    """The traffic class of a request."""
+
+    URGENT = 0  # Revocation traffic: never refused for load, dispatched first
+    NORMAL = 1
+    REPLICATION = 2  # Blob chunks, on a separate connection
+    DELIVERY = 3  # Result chunks, on a separate connection that `reset_deliveries` aborts
+
+
+class Request(Struct, Generic[ResponseT], frozen=True):
+    """Base class of peer requests. The class name is the method name on the wire."""
+
+    lane: ClassVar[Lane] = Lane.NORMAL
+    is_internal: ClassVar[bool] = False  # Refused unless the caller belongs to the same member
+
+
+@dataclass(frozen=True, slots=True)
+class Peer:
+    """The authenticated caller."""
+
+    node: NodeId
+    connection_id: int  # Unique within this boot of the callee
+
+    @property
+    def member(self) -> str:
+        return self.node.member
+
+
+class Transport(Protocol):
+    def register(
+        self,
+        request_type: type[RequestT],
+        handler: Callable[[Peer, RequestT], Awaitable[object] | object],
+    ) -> None:
+        """Serve `request_type`. A handler returns the response or an awaitable of it.
+
+        A `ConsentryError` is re-raised at the caller. Any other exception is logged and reaches the
+        caller as an `UnavailableError` without its text. A handler is never cancelled by its caller.
+        """
+
+    def call(
+        self,
+        node: NodeId,
+        request: Request[ResponseT],
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> Awaitable[ResponseT]:
+        """Call `node`, which may be the local node. A timeout raises `UnavailableError`."""
+
+    def rank_nodes(self, member: str, affinity: str | None = None) -> list[NodeId]:
+        """Return the nodes of `member` in order of preference, with suspected nodes last.
+
+        Without `affinity` the order is stable for this node, and starts with the local node for the
+        local member. With it, every caller computes the same order.
+        """
+
+    async def wait_until_silent(self, node: NodeId) -> None:
+        """Probe `node`, and return once it is suspected of being paused, cut off or down."""
+
+    def reset_deliveries(self, node: NodeId) -> None:
+        """Abort both `Lane.DELIVERY` connections with `node` and discard their unsent bytes.
+
+        No request or response that was queued before this call is sent after it returns.
+        """
