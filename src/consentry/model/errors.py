@@ -118,6 +118,12 @@ class RefusedError(ConsentryError):
         return ErrorInfo(self.code, str(self), self.reason, self.member)
 
 
+class RunPendingError(ConsentryError, TimeoutError):
+    """The wait for a run or its result timed out. The run continues."""
+
+    code = "run_pending"
+
+
 class RevocationPendingError(ConsentryError):
     """The revocation is not acknowledged yet. It continues in the background if `recorded`."""
 

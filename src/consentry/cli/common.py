@@ -1,0 +1,143 @@
+"""Options and output functions that all commands share.
+
+Text may come from other members, so nothing here interprets markup or passes control characters.
+"""
+
+import time
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from consentry.model.text import escape_control_characters
+
+if TYPE_CHECKING:
+    from rich.console import Console
+    from rich.text import Text
+
+    from consentry.client.blocking import Client
+
+
+def _store_option(context: click.Context, parameter: click.Parameter, value: object) -> None:
+    if value:
+        context.meta[f"consentry.{parameter.name}"] = value
+
+
+class Command(click.Command):
+    """A command that accepts `--profile` and `--json`."""
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.params += [
+            click.Option(
+                ["--profile"],
+                metavar="FILE",
+                help="Profile with node URLs, CA and token. Default: $CONSENTRY_PROFILE.",
+                expose_value=False,
+                callback=_store_option,
+            ),
+            click.Option(
+                ["--json"],
+                is_flag=True,
+                help="Print JSON.",
+                expose_value=False,
+                callback=_store_option,
+            ),
+        ]
+
+
+class Group(Command, click.Group):
+    command_class = Command
+    group_class = type
+
+
+def is_json() -> bool:
+    return "consentry.json" in click.get_current_context().meta
+
+
+def get_profile_path() -> str | None:
+    return click.get_current_context().meta.get("consentry.profile")
+
+
+def connect() -> "Client":
+    """Return a client for the selected profile. It is closed when the command ends."""
+    from consentry.client.blocking import connect
+
+    return click.get_current_context().with_resource(connect(get_profile_path()))
+
+
+@cache
+def get_console(*, stderr: bool = False) -> "Console":
+    from rich.console import Console
+
+    console = Console(stderr=stderr, markup=False, emoji=False, highlight=False)
+    if not console.is_terminal:
+        console.width = 240  # A pipe has no width, and wrapped identifiers cannot be searched.
+    return console
+
+
+def create_text(value: object, style: str = "") -> "Text":
+    from rich.text import Text
+
+    if isinstance(value, Text):
+        return value
+    return Text(escape_control_characters("" if value is None else str(value)), style)
+
+
+def print_json(value: object) -> None:
+    """Print `value` as ASCII JSON, in which every control character is escaped."""
+    import json
+
+    import msgspec
+
+    click.echo(json.dumps(msgspec.to_builtins(value, enc_hook=str), indent=2))
+
+
+def print_result(value: object, print_text: Callable[[], object]) -> None:
+    """Print `value` if `--json` was given, and call `print_text` otherwise."""
+    if is_json():
+        print_json(value)
+    else:
+        print_text()
+
+
+def print_line(text: object = "", style: str = "", *, stderr: bool = False) -> None:
+    get_console(stderr=stderr).print(create_text(text, style), soft_wrap=True)
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    from rich import box
+    from rich.table import Table
+
+    table = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False)
+    for header in headers:
+        table.add_column(create_text(header), overflow="fold")
+    for row in rows:
+        table.add_row(*map(create_text, row))
+    get_console().print(table)
+
+
+def print_fields(fields: dict[str, object]) -> None:
+    """Print one aligned `name  value` line for each value that is not None or empty."""
+    from rich.table import Table
+
+    grid = Table.grid(padding=(0, 2))
+    grid.add_column(style="bold")
+    grid.add_column(overflow="fold")
+    for name, value in fields.items():
+        if value not in (None, ""):
+            grid.add_row(create_text(name), create_text(value))
+    get_console().print(grid)
+
+
+def format_time(unix_seconds: float | None) -> str:
+    if unix_seconds is None:
+        return ""
+    return time.strftime("%Y-%m-%d %H:%M:%SZ", time.gmtime(unix_seconds))
+
+
+def format_bytes(byte_count: int | None) -> str:
+    from rich.filesize import decimal
+
+    return "" if byte_count is None else decimal(byte_count)

@@ -1,0 +1,141 @@
+"""One node as the client sees it: requests, their errors, and silence detection."""
+
+import asyncio
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from consentry.model.api import ErrorResponse
+from consentry.model.errors import ConsentryError, UnavailableError
+
+ResponseT = TypeVar("ResponseT")
+
+Query = Mapping[str, str | int | float | None]
+
+# A pending request triggers probes at an eighth of its age, within these bounds.
+PROBE_INTERVAL_SECONDS_MIN = 0.05
+PROBE_INTERVAL_SECONDS_MAX = 0.25
+PROBE_TIMEOUT_SECONDS = 5.0
+# A node is silent once a probe takes longer than a multiple of the recent round-trip time.
+SILENCE_ROUND_TRIPS = 4
+SILENCE_SECONDS_MIN = 0.1
+SILENCE_SECONDS_MAX = 1.0
+
+
+class NodeFaultError(UnavailableError):
+    """A failure that another node may not have, but that a retry at this node would repeat."""
+
+
+class Endpoint:
+    def __init__(self, http: aiohttp.ClientSession, url: str) -> None:
+        self.url = url.rstrip("/")
+        self._http = http
+        self._loop = asyncio.get_running_loop()
+        self._responded_at = float("-inf")
+        self._round_trip_seconds = 0.0
+        self._probe: asyncio.Task[None] | None = None
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        response_type: type[ResponseT],
+        *,
+        query: Query | None = None,
+        body: object = None,
+        content: Any = None,
+    ) -> ResponseT:
+        """Send `body` as JSON or `content` as is. `response_type=bytes` returns the raw body."""
+        response = await self.open_response(method, path, query=query, body=body, content=content)
+        with self.translate_errors():
+            data = await response.read()
+        result: ResponseT = (
+            data  # type: ignore[assignment]
+            if response_type is bytes
+            else msgspec.json.decode(data or b"null", type=response_type)
+        )
+        return result
+
+    async def open_response(
+        self,
+        method: str,
+        path: str,
+        *,
+        query: Query | None = None,
+        body: object = None,
+        content: Any = None,
+    ) -> aiohttp.ClientResponse:
+        """Return a successful response whose body is unread, or raise the node's error."""
+        if body is not None:
+            content = aiohttp.BytesPayload(
+                msgspec.json.encode(body), content_type="application/json"
+            )
+        parameters = {
+            name: str(value) for name, value in (query or {}).items() if value is not None
+        }
+        with self.translate_errors():
+            response = await self._http.request(
+                method, self.url + path, params=parameters, data=content, allow_redirects=False
+            )
+            self._responded_at = self._loop.time()
+            if response.status < 300:
+                return response
+            data = await response.read()
+        try:
+            info = msgspec.json.decode(data, type=ErrorResponse).error
+        except msgspec.DecodeError:
+            raise NodeFaultError(f"{self.url} returned HTTP status {response.status}") from None
+        if response.status == 500:
+            raise NodeFaultError(f"{self.url}: {info.message}")
+        raise ConsentryError.from_info(info)
+
+    @contextmanager
+    def translate_errors(self) -> Iterator[None]:
+        """Raise network errors as `UnavailableError`."""
+        try:
+            yield
+        except aiohttp.ClientSSLError as error:
+            raise NodeFaultError(f"TLS handshake with {self.url} failed: {error}") from None
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"{self.url}: {error or type(error).__name__}") from None
+
+    async def wait_until_silent(self) -> None:
+        """Return when the node stops answering probes, however long its requests take."""
+        started_at = self._loop.time()
+        while True:
+            interval_seconds = min(
+                max((self._loop.time() - started_at) / 8, PROBE_INTERVAL_SECONDS_MIN),
+                PROBE_INTERVAL_SECONDS_MAX,
+            )
+            await asyncio.sleep(interval_seconds)
+            if self._loop.time() - self._responded_at < interval_seconds:
+                continue
+            if self._probe is None or self._probe.done():
+                self._probe = self._loop.create_task(self._send_probe())
+            probe, probed_at = self._probe, self._loop.time()
+            silence_seconds = min(
+                max(SILENCE_ROUND_TRIPS * self._round_trip_seconds, SILENCE_SECONDS_MIN),
+                SILENCE_SECONDS_MAX,
+            )
+            await asyncio.wait([probe], timeout=silence_seconds)
+            if self._responded_at < probed_at:
+                return
+
+    async def _send_probe(self) -> None:
+        started_at = self._loop.time()
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                await self.request("GET", "/v1/health/live", bytes)
+        except (ConsentryError, TimeoutError):
+            return
+        # The estimate rises at once and decays slowly, so that a busy node is not suspected twice.
+        self._round_trip_seconds = max(
+            self._loop.time() - started_at, 0.8 * self._round_trip_seconds
+        )
+
+    def cancel_probe(self) -> None:
+        if self._probe is not None:
+            self._probe.cancel()

@@ -1,0 +1,53 @@
+"""The profile file: how one user reaches the nodes of their member."""
+
+import json
+import os
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from consentry.model.errors import InvalidRequestError
+
+PROFILE_FORMAT_VERSION = 1
+PROFILE_VARIABLE = "CONSENTRY_PROFILE"
+
+NodeUrl = Annotated[str, msgspec.Meta(pattern="^https://")]
+
+
+class Profile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = PROFILE_FORMAT_VERSION
+    member: str
+    urls: Annotated[tuple[NodeUrl, ...], msgspec.Meta(min_length=1)]
+    token: Annotated[str, msgspec.Meta(pattern=r"^[!-~]+\Z")]
+    ca_certificate: str  # PEM
+
+    def __repr__(self) -> str:
+        return f"Profile(member={self.member!r}, urls={self.urls!r})"
+
+
+def load_profile(path: str | os.PathLike[str] | None = None) -> Profile:
+    """Read the profile at `path`, which defaults to the `CONSENTRY_PROFILE` variable."""
+    path = path or os.environ.get(PROFILE_VARIABLE)
+    if not path:
+        raise InvalidRequestError(f"no profile: pass its path or set {PROFILE_VARIABLE}")
+    try:
+        profile = msgspec.toml.decode(Path(path).expanduser().read_bytes(), type=Profile)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidRequestError(f"invalid profile {path}: {error}") from None
+    if profile.format_version != PROFILE_FORMAT_VERSION:
+        raise InvalidRequestError(
+            f"profile {path} has format_version={profile.format_version}; "
+            f"this release reads version {PROFILE_FORMAT_VERSION}"
+        )
+    return profile
+
+
+def write_profile(path: Path, profile: Profile) -> None:
+    """Write `profile` to a file that only its owner can read."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.touch(mode=0o600)
+    path.chmod(0o600)
+    # JSON integers, strings and arrays of strings are valid TOML values.
+    fields = msgspec.structs.asdict(profile)
+    path.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in fields.items()))

@@ -1,0 +1,226 @@
+"""Runs requests against a member's nodes, with hedging, failover and retries."""
+
+import asyncio
+import random
+import ssl
+import urllib.parse
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine
+from contextlib import suppress
+from functools import cached_property
+from typing import Any, TypeVar
+
+import aiohttp
+
+from consentry.client.endpoint import Endpoint, NodeFaultError, Query
+from consentry.client.profile import Profile
+from consentry.model.api import PAGE_SIZE_MAX, Page
+from consentry.model.errors import (
+    ConsentryError,
+    InvalidRequestError,
+    OverloadedError,
+    UnavailableError,
+)
+
+ResultT = TypeVar("ResultT")
+
+Operation = Callable[[Endpoint], Awaitable[ResultT]]
+
+DEFAULT_TIMEOUT_SECONDS = 30.0
+CONNECT_TIMEOUT_SECONDS = 5.0
+KEEPALIVE_SECONDS = 240.0  # Below the node's, so that the client closes idle connections first
+BACKOFF_SECONDS_MIN = 0.02
+BACKOFF_SECONDS_MAX = 1.0
+CLOSE_TIMEOUT_SECONDS = 2.0
+
+
+def quote(path_segment: str) -> str:
+    if path_segment in ("", ".", ".."):
+        raise InvalidRequestError(f"{path_segment!r} is not a valid identifier")
+    return urllib.parse.quote(path_segment, safe="")
+
+
+class Session:
+    """The connections to one member's nodes. It belongs to the event loop that first uses it."""
+
+    def __init__(self, profile: Profile, timeout_seconds: float) -> None:
+        self.profile = profile
+        self.timeout_seconds = timeout_seconds
+        self._background_tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+        self._ssl_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._ssl_context.minimum_version = ssl.TLSVersion.TLSv1_3
+        try:
+            self._ssl_context.load_verify_locations(cadata=profile.ca_certificate)
+        except (ssl.SSLError, TypeError, ValueError) as error:
+            raise InvalidRequestError(f"invalid ca_certificate in the profile: {error}") from None
+
+    @cached_property
+    def _http(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=self._ssl_context, limit=0, keepalive_timeout=KEEPALIVE_SECONDS
+            ),
+            headers={"Authorization": f"Bearer {self.profile.token}"},
+            timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_TIMEOUT_SECONDS),
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
+
+    @cached_property
+    def endpoints(self) -> list[Endpoint]:
+        """The nodes in order of preference: random at first, and failed nodes last."""
+        urls = random.SystemRandom().sample(self.profile.urls, len(self.profile.urls))
+        return [Endpoint(self._http, url) for url in urls]
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        response_type: type[ResultT],
+        *,
+        query: Query | None = None,
+        body: object = None,
+        content: Any = None,
+        timeout_seconds: float | None = None,
+    ) -> ResultT:
+        """Send an idempotent request to as many nodes as it takes to get an answer."""
+        return await self.run(
+            lambda endpoint: endpoint.request(
+                method, path, response_type, query=query, body=body, content=content
+            ),
+            timeout_seconds,
+        )
+
+    async def iter_pages(
+        self,
+        path: str,
+        item_type: type[ResultT],
+        *,
+        query: Query | None = None,
+        limit: int | None = None,
+    ) -> AsyncGenerator[ResultT]:
+        """Yield the items of a paginated list: all, or the first `limit`."""
+        page_type = Page[item_type]  # type: ignore[valid-type]
+        remaining_count = float("inf") if limit is None else limit
+        cursor = None
+        while remaining_count > 0:
+            position = {"cursor": cursor, "limit": min(remaining_count, PAGE_SIZE_MAX)}
+            page = await self.request("GET", path, page_type, query={**(query or {}), **position})
+            for item in page.items:
+                yield item
+            remaining_count -= len(page.items)
+            cursor = page.next_cursor
+            if cursor is None:
+                return
+
+    async def run(
+        self,
+        operation: Operation[ResultT],
+        timeout_seconds: float | None = None,
+        *,
+        first: Endpoint | None = None,
+    ) -> ResultT:
+        """Return the first outcome of `operation` that is not an `UnavailableError`.
+
+        It starts at another node whenever it fails or its node goes silent. A silent node may only
+        be slow, so its attempt continues until there is an outcome. `timeout_seconds` defaults to
+        the session's, and may be `math.inf`.
+        """
+        if self._is_closed:
+            raise ConsentryError("the client is closed")
+        if timeout_seconds is None:
+            timeout_seconds = self.timeout_seconds
+        attempts: dict[asyncio.Task[ResultT], Endpoint] = {}
+        errors: dict[Endpoint, UnavailableError] = {}
+        timeout = asyncio.timeout(None if timeout_seconds == float("inf") else timeout_seconds)
+        try:
+            async with timeout:
+                return await self._hedge(operation, first, attempts, errors)
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+            causes = "".join(f"; {text}" for text in dict.fromkeys(map(str, errors.values())))
+            raise TimeoutError(
+                f"no node of {self.profile.member} completed the request within "
+                f"timeout_seconds={timeout_seconds:.3g}{causes}"
+            ) from None
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+            await asyncio.gather(*attempts, return_exceptions=True)
+
+    async def _hedge(
+        self,
+        operation: Operation[ResultT],
+        first: Endpoint | None,
+        attempts: dict[asyncio.Task[ResultT], Endpoint],
+        errors: dict[Endpoint, UnavailableError],
+    ) -> ResultT:
+        delay_seconds = 0.0
+        endpoint = first or self.endpoints[0]
+        while True:
+            watchers = []
+            if endpoint not in attempts.values():
+                attempt = asyncio.create_task(_run_after(delay_seconds, operation, endpoint))
+                attempts[attempt] = endpoint
+                watchers.append(asyncio.create_task(endpoint.wait_until_silent()))
+            try:
+                await asyncio.wait([*attempts, *watchers], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for watcher in watchers:
+                    watcher.cancel()
+            if any(watcher.done() for watcher in watchers):
+                self._demote(endpoint)
+            for attempt in [attempt for attempt in attempts if attempt.done()]:
+                endpoint = attempts.pop(attempt)
+                try:
+                    return attempt.result()
+                except UnavailableError as error:
+                    errors[endpoint] = error
+                    self._demote(endpoint)
+                    if isinstance(error, OverloadedError) or len(errors) == len(self.endpoints):
+                        delay_seconds = min(
+                            max(2 * delay_seconds, BACKOFF_SECONDS_MIN), BACKOFF_SECONDS_MAX
+                        )
+            faults = [error for error in errors.values() if isinstance(error, NodeFaultError)]
+            if len(faults) == len(self.endpoints):
+                raise ConsentryError(str(faults[-1]))
+            idle = (candidate for candidate in self.endpoints if candidate not in attempts.values())
+            endpoint = next(idle, endpoint)
+
+    def _demote(self, endpoint: Endpoint) -> None:
+        self.endpoints.remove(endpoint)
+        self.endpoints.append(endpoint)
+
+    def start_background(self, request: Coroutine[Any, Any, object]) -> None:
+        """Run `request` without waiting for it. `close` gives it a moment to finish."""
+
+        async def run_request() -> None:
+            with suppress(ConsentryError, TimeoutError):
+                await request
+
+        task = asyncio.create_task(run_request())
+        self._background_tasks.add(task)
+        task.add_done_callback(self._background_tasks.discard)
+
+    async def close(self) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
+                await asyncio.gather(*self._background_tasks)
+        self._is_closed = True
+        for endpoint in self.endpoints:
+            endpoint.cancel_probe()
+        await self._http.close()
+
+
+async def _run_after(
+    delay_seconds: float, operation: Operation[ResultT], endpoint: Endpoint
+) -> ResultT:
+    if delay_seconds:
+        await asyncio.sleep(delay_seconds * random.SystemRandom().uniform(0.5, 1))
+    return await operation(endpoint)
+
+
+class ClientBase:
+    """Base class of the groups of methods that make up `AsyncClient`."""
+
+    _session: Session

@@ -1,0 +1,88 @@
+"""Request bodies, envelopes and constants of the HTTPS API."""
+
+from typing import Annotated, Any, Generic, TypeVar
+
+from msgspec import Meta, Struct
+
+from consentry.model.consent import ScopeKind
+from consentry.model.contract import Conditions
+from consentry.model.errors import ErrorInfo
+from consentry.model.identity import Role
+
+ItemT = TypeVar("ItemT")
+
+ARROW_STREAM_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
+FETCH_ID_HEADER = "Consentry-Fetch-Id"
+WAIT_SECONDS_MAX = 60.0
+PAGE_SIZE_MAX = 1000
+
+WaitSeconds = Annotated[float, Meta(ge=0, le=WAIT_SECONDS_MAX)]
+Name = Annotated[str, Meta(min_length=1, max_length=256)]
+Reason = Annotated[str, Meta(max_length=2000)]
+
+
+class ErrorResponse(Struct, frozen=True):
+    error: ErrorInfo
+
+
+class Page(Struct, Generic[ItemT], frozen=True):
+    """Part of a list. Pass `next_cursor` as `cursor` to continue; it is null at the end."""
+
+    items: list[ItemT]
+    next_cursor: str | None = None
+
+
+class ApproveRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    conditions: Conditions = Conditions()
+
+
+class RejectRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    reason: Reason = ""
+
+
+class RevokeRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    kind: ScopeKind
+    name: Name
+    reason: Reason = ""
+    wait_seconds: WaitSeconds = 30.0
+
+
+class ReinstateRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    kind: ScopeKind
+    name: Name
+    generation: int | None = None  # If given, a revocation of any other generation stays in force
+
+
+class PolicyInfo(Struct, frozen=True):
+    version: int
+    user: str
+    policy: dict[str, Any]
+
+
+class UserInfo(Struct, frozen=True):
+    member: str
+    name: str
+    roles: tuple[Role, ...]
+
+
+class TokenRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    user: Annotated[str, Meta(pattern=r"^[\w.@+-]{1,128}\Z")]
+    roles: Annotated[tuple[Role, ...], Meta(min_length=1)]
+    valid_for: str = "90d"
+
+
+class TokenInfo(Struct, frozen=True, kw_only=True):
+    token_id: str
+    user: str
+    roles: tuple[Role, ...]
+    created_by: str
+    created_at: float
+    expires_at: float
+    revoked_at: float | None = None
+
+
+class IssuedToken(Struct, frozen=True):
+    """A new API token. Nodes store only its hash, so `token` cannot be retrieved again."""
+
+    token: str
+    info: TokenInfo

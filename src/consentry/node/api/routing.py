@@ -1,0 +1,114 @@
+"""Declarative routes. A handler's signature defines its parameters and its OpenAPI description."""
+
+import inspect
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from consentry.model.api import PAGE_SIZE_MAX, Page
+from consentry.model.errors import InvalidRequestError
+from consentry.model.identity import Role, User
+
+if TYPE_CHECKING:
+    from consentry.node.context import NodeContext
+
+ItemT = TypeVar("ItemT")
+HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
+
+JSON_MEDIA_TYPE = "application/json"
+
+Limit = Annotated[int, msgspec.Meta(ge=1, le=PAGE_SIZE_MAX)]
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    """One request. In a public route, `user` has no name and no roles."""
+
+    context: "NodeContext"
+    user: User
+    request: web.Request
+
+
+@dataclass(frozen=True)
+class Route:
+    method: str
+    path: str
+    handler: Callable[..., Awaitable[Any]]
+    roles: tuple[Role, ...]  # The user needs one of them. Empty: any authenticated user
+    is_public: bool
+    needs_ledger: bool
+    request_media_type: str
+    response_media_type: str
+    parameters: dict[str, inspect.Parameter]  # Path and query parameters
+    body_type: Any  # None if the handler has no `body` parameter
+    response_type: Any
+
+
+class Router:
+    def __init__(self) -> None:
+        self.routes: list[Route] = []
+
+    def route(
+        self,
+        method: str,
+        path: str,
+        *,
+        roles: tuple[Role, ...] = (),
+        is_public: bool = False,
+        needs_ledger: bool = True,
+        request_media_type: str = JSON_MEDIA_TYPE,
+        response_media_type: str = JSON_MEDIA_TYPE,
+    ) -> Callable[[HandlerT], HandlerT]:
+        """Register a handler whose first parameter is the `Call`.
+
+        Its parameter `body` receives the JSON or YAML body, parameters named in `path` receive
+        path segments, and the others receive query parameters. Without `needs_ledger`, the route
+        is also served while the node recovers or has no quorum.
+        """
+
+        def register(handler: HandlerT) -> HandlerT:
+            signature = inspect.signature(handler, eval_str=True)
+            parameters = dict(list(signature.parameters.items())[1:])
+            body = parameters.pop("body", None)
+            self.routes.append(
+                Route(
+                    method,
+                    path,
+                    handler,
+                    roles,
+                    is_public,
+                    needs_ledger,
+                    request_media_type,
+                    response_media_type,
+                    parameters,
+                    body.annotation if body else None,
+                    signature.return_annotation,
+                )
+            )
+            return handler
+
+        return register
+
+
+def parse_cursor(cursor: str | None) -> tuple[float, str] | None:
+    """Return the (time, key) position that `create_page` encoded in `cursor`."""
+    if cursor is None:
+        return None
+    time, _, key = cursor.partition("_")
+    try:
+        return float(time), key
+    except ValueError:
+        raise InvalidRequestError(f"cursor={cursor!r} is not a next_cursor value") from None
+
+
+def create_page(
+    items: Sequence[ItemT], limit: int, get_position: Callable[[ItemT], tuple[float, str]]
+) -> Page[ItemT]:
+    """Wrap `items`, which are the end of the list if there are fewer than `limit`."""
+    if len(items) < limit:
+        return Page(list(items))
+    time, key = get_position(items[-1])
+    return Page(list(items), f"{time!r}_{key}")
