@@ -29,6 +29,7 @@ class Approval(Struct, frozen=True):
 
     contract_id: str
     run_id: str
+    slot: int
     snapshots: dict[str, str]
     escrows: tuple[str, ...]  # The contract's escrows that this approver accepts
 
@@ -39,6 +40,7 @@ class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
     kind: Literal["execution", "delivery"]
     contract_id: str
     run_id: str
+    slot: int  # The run's index under the run limit
     holder: NodeId
     boot_id: str
     nonce: str
@@ -58,6 +60,7 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     """A signed grant for one attempt. Its issuer closes it before acknowledging a revocation."""
 
     attempt_id: str
+    variant: str  # Distinguishes the issuer's records of one attempt that guard different scopes
     conditions: Conditions = Conditions()
     origin_ids: tuple[str, ...] = ()  # The attempt's origins that the issuer resolved and guarded
 

@@ -26,6 +26,15 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
             tuple(dict.fromkeys(self.post + other.post)),
         )
 
+    def implies(self, other: "Conditions") -> bool:
+        """Return whether every result that meets these output conditions also meets `other`."""
+        merged = self.merge(other)
+        return (
+            merged.max_result_rows == self.max_result_rows
+            and merged.min_group_size == self.min_group_size
+            and set(other.post) <= set(self.post)
+        )
+
 
 class Function(Struct, frozen=True, forbid_unknown_fields=True):
     """A Python contract function, pinned by the source of its module."""
@@ -66,6 +75,11 @@ class ReuseTerms(Struct, frozen=True):
     retention_seconds: float
     purposes: tuple[str, ...]
     recipients: tuple[str, ...]
+
+    def admits(self, contract: "Contract") -> bool:
+        return contract.purpose in self.purposes and all(
+            is_recipient(recipient, self.recipients) for recipient in contract.recipients
+        )
 
 
 class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):

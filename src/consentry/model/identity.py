@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from consentry.model.errors import NotFoundError
+from consentry.model.errors import NotFoundError, PermissionDeniedError
 
 Role = Literal["analyst", "officer", "auditor", "admin"]
 
@@ -45,6 +45,14 @@ class User(Struct, frozen=True):
 
     name: str
     roles: frozenset[Role]
+
+    def require_role(self, *roles: Role) -> None:
+        """Raise `PermissionDeniedError` unless the user has one of `roles`."""
+        if self.roles.isdisjoint(roles):
+            raise PermissionDeniedError(
+                f"this action requires the role {' or '.join(roles)}; "
+                f"user {self.name!r} has {', '.join(sorted(self.roles)) or 'no role'}"
+            )
 
 
 class Roster:

@@ -1,0 +1,161 @@
+"""Keys and values of the consent records in a member's ledger.
+
+`<n>` is a zero-padded sequence number. Records marked * have the topic `audit`, and the contract
+id, if any, as their subject.
+
+| Key                                      | Value                                        |
+|------------------------------------------|----------------------------------------------|
+| `contract/<contract>`                    | `Signed` contract; topic `contract`          |
+| `review/<contract>`                      | `ReviewRecord`; open until decided           |
+| `endorsement/<contract>/<user>` *        | `EndorsementRecord`                          |
+| `decision/<contract>/<n>` *              | `DecisionRecord`; n > 0 is a re-evaluation   |
+| `coverage/<contract>/<n>`                | `CoverageRecord`; its time is the expiry     |
+| `origin/<origin id>`                     | Contract id                                  |
+| `slot/<contract>/<n>`                    | `SlotRecord`                                 |
+| `permit/<attempt>/<variant>` *           | `PermitRecord`                               |
+| `closed/permit/<attempt>/<variant>`      | `PermitClosure`                              |
+| `permit_set/<attempt>`                   | `PermitSet` that the releases were given     |
+| `release/<attempt>/<stream>` *           | `ReleaseRecord`                              |
+| `closed/release/<attempt>/<stream>`      | `ReleaseClosure`                             |
+| `fence/<attempt>`                        | Empty                                        |
+| `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
+| `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
+| `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
+| `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
+| `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
+| `event/<id>` *                           | `EventRecord`                                |
+"""
+
+from typing import Any, Literal
+from urllib.parse import quote
+
+from msgspec import Struct
+
+from consentry.model.consent import Attempt, Scope
+from consentry.model.contract import Conditions
+from consentry.model.errors import RefusalReason
+from consentry.model.identity import NodeId
+from consentry.model.signing import Signed
+
+AUDIT_TOPIC = "audit"
+CONTRACT_TOPIC = "contract"
+COVERAGE_TOPIC = "coverage"
+POLICY_PREFIX = "policy/"
+VOID_PREFIX = "void/"
+
+
+def get_sequence_key(prefix: str, number: int) -> str:
+    return f"{prefix}{number:08d}"
+
+
+def get_sequence_number(key: str) -> int:
+    return int(key.rpartition("/")[2])
+
+
+def get_scope_prefix(scope: Scope) -> str:
+    return f"scope/{scope.kind}/{quote(scope.name, safe='')}/"
+
+
+class ScopeGeneration(Struct, frozen=True, order=True, array_like=True):
+    scope: Scope
+    generation: int
+
+    @property
+    def reinstatement_key(self) -> str:
+        return f"{get_sequence_key(get_scope_prefix(self.scope), self.generation)}/0"
+
+    @property
+    def revocation_key(self) -> str:
+        return f"{get_sequence_key(get_scope_prefix(self.scope), self.generation)}/1"
+
+
+class ScopeRecord(Struct, frozen=True):
+    target: ScopeGeneration
+    user: str
+    reason: str = ""
+
+
+class ReviewRecord(Struct, frozen=True):
+    message: str
+    expires_at: float
+
+
+class EndorsementRecord(Struct, frozen=True):
+    """One officer's approval. The decision follows once enough officers have endorsed."""
+
+    user: str
+    conditions: Conditions
+
+
+class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    is_approved: bool
+    policy_version: int
+    rule: str | None = None
+    officers: tuple[str, ...] = ()
+    message: str = ""
+    reason: RefusalReason | None = None  # Set unless approved
+    conditions: Conditions = Conditions()
+    escrows: tuple[str, ...] = ()
+    scopes: tuple[ScopeGeneration, ...] = ()
+    void_number: int = 0  # The number of the `void/` record that would void this approval
+
+
+class CoverageRecord(Struct, frozen=True):
+    """Indexes an approval by expiry, so that a revocation finds the contracts that it covers."""
+
+    contract_id: str
+    title: str
+    requester: str
+    escrows: tuple[str, ...]
+    scopes: tuple[ScopeGeneration, ...]
+
+
+class SlotRecord(Struct, frozen=True):
+    """One use of the run limit, with the snapshots that the member pinned for it."""
+
+    run_id: str
+    snapshots: dict[str, str]
+    size_classes: dict[str, int]  # Table -> stored bytes, rounded up to a power of two
+
+
+class PermitRecord(Struct, frozen=True):
+    attempt: Attempt
+    scopes: tuple[ScopeGeneration, ...]  # Of the contract and of each granted origin
+
+
+class PermitClosure(Struct, frozen=True):
+    route: Literal["holder", "fence", "receipt", "removal"]
+
+
+class PermitSet(Struct, frozen=True):
+    attempt: Attempt
+    permits: tuple[Signed, ...]  # `Permit` documents, one for each approver
+
+
+class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One stream: a fragment from an owner, or a result from an escrow."""
+
+    kind: Literal["release", "delivery"]
+    contract_id: str
+    run_id: str
+    attempt_id: str
+    sender: NodeId
+    destination: NodeId
+    table: str | None = None
+    columns: tuple[str, ...] = ()
+    row_filter: str | None = None
+    snapshot_id: str | None = None
+    recipient: str | None = None  # Delivery only: "<member>/<user>"
+
+
+class ReleaseClosure(Struct, frozen=True):
+    byte_count: int
+    is_complete: bool
+
+
+class EventRecord(Struct, frozen=True):
+    """An administrative action: a load, a token change, a roster change."""
+
+    kind: str
+    user: str
+    details: dict[str, Any]
