@@ -1,0 +1,189 @@
+"""Describes a contract in the words that an officer approves."""
+
+import datetime
+import re
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from consentry.model.contract import Contract
+from consentry.model.durations import format_duration
+from consentry.model.hashes import get_function_hash
+from consentry.model.parameters import get_python_value
+from consentry.model.plan import RESULT_QUERY, Fragment
+from consentry.model.views import Flow
+
+# A longer value is referenced by name, because a filter may repeat it once for every owner.
+_INLINE_VALUE_LENGTH_MAX = 200
+# Matches quoted text too, so that `$name` inside a literal or an identifier stays unchanged.
+_QUOTED_TEXT_OR_PARAMETER = re.compile(r"""'[^']*'|"[^"]*"|\$(\w+)""")
+
+
+def describe_flows(contract: Contract) -> tuple[Flow, ...]:
+    """Return one flow for each fragment that leaves each owner."""
+    literals = {
+        name.lower(): literal
+        for name, literal in _format_parameters(contract).items()
+        if len(literal) <= _INLINE_VALUE_LENGTH_MAX
+    }
+    return tuple(
+        _describe_flow(contract, owner, fragment, literals | {"_owner": format_literal(owner)})
+        for owner in contract.owners
+        for fragment in contract.get_fragments(owner)
+    )
+
+
+def summarize_contract(contract: Contract) -> tuple[str, ...]:
+    """Return sentences on everything except the flows: parties, retention and conditions."""
+    return (
+        *_describe_request(contract),
+        *_describe_computation(contract),
+        *_describe_retention(contract),
+        *_describe_conditions(contract),
+    )
+
+
+def format_literal(value: Any) -> str:
+    """Return a parameter value as an SQL literal, for display only."""
+    match value:
+        case None:
+            return "NULL"
+        case bool():
+            return str(value).lower()
+        case list():
+            return f"[{', '.join(map(format_literal, value))}]"
+        case str():
+            text = "".join(char if char.isprintable() else ascii(char)[1:-1] for char in value)
+            return "'" + text.replace("'", "''") + "'"
+        case datetime.datetime():
+            return f"TIMESTAMP '{value}'"
+        case datetime.date():
+            return f"DATE '{value}'"
+    return str(value)
+
+
+def _format_parameters(contract: Contract) -> dict[str, str]:
+    return {item.name: format_literal(get_python_value(item)) for item in contract.parameters}
+
+
+def _join_names(names: Iterable[str], conjunction: str = "and") -> str:
+    *first, last = list(names) or ["none"]
+    return f"{', '.join(first)} {conjunction} {last}" if first else last
+
+
+def _name_items(noun: str, names: Iterable[str], conjunction: str = "and") -> str:
+    names = list(names)
+    return f"the {noun}{'' if len(names) == 1 else 's'} {_join_names(names, conjunction)}"
+
+
+def _describe_flow(
+    contract: Contract, owner: str, fragment: Fragment, literals: dict[str, str]
+) -> Flow:
+    def substitute_values(text: str) -> str:
+        return _QUOTED_TEXT_OR_PARAMETER.sub(
+            lambda match: literals.get((match[1] or "").lower(), match[0]), text
+        )
+
+    row_filter = substitute_values(fragment.row_filter) if fragment.row_filter else None
+    aggregates = tuple(map(substitute_values, fragment.aggregates))
+    group_by = tuple(map(substitute_values, fragment.group_by))
+    if aggregates:
+        content = _name_items("aggregate", aggregates)
+        content += f" for each value of {_join_names(group_by)}, over" if group_by else " over"
+    elif fragment.source_columns:
+        content = f"{_name_items('column', fragment.source_columns)} of"
+    else:
+        content = "no column values, only the number of"
+    rows = f"the rows where {row_filter}" if row_filter else "all rows"
+    description = (
+        f"From its table {fragment.table}, {owner} sends to the escrow "
+        f"{_join_names(contract.escrows, 'or')} {content} {rows}."
+    )
+    return Flow(
+        owner=owner,
+        table=fragment.table,
+        columns=fragment.source_columns,
+        row_filter=row_filter,
+        aggregates=aggregates,
+        group_by=group_by,
+        destinations=contract.escrows,
+        description=description,
+    )
+
+
+def _describe_recipients(recipients: Iterable[str]) -> str:
+    return _join_names(
+        f"the user {recipient}" if "/" in recipient else f"every analyst of {recipient}"
+        for recipient in recipients
+    )
+
+
+def _describe_request(contract: Contract) -> Iterator[str]:
+    yield (
+        f"{contract.requester}/{contract.requester_user} requests this analysis for the purpose "
+        f"{contract.purpose}."
+    )
+    if contract.case_reference:
+        yield f"The stated case reference is {format_literal(contract.case_reference)}."
+    if contract.legal_basis:
+        yield f"The stated legal basis is {format_literal(contract.legal_basis)}."
+    yield f"Nothing is released without the approval of {_join_names(contract.approvers)}."
+    for name, literal in _format_parameters(contract).items():
+        yield f"The parameter ${name} is {literal}."
+
+
+def _describe_computation(contract: Contract) -> Iterator[str]:
+    yield (
+        f"The analysis runs at the escrow {_join_names(contract.escrows, 'or')}. Its operator is "
+        "trusted: it could read the data that it receives, and it also learns the size of each "
+        "input table, rounded up to a power of two."
+    )
+    recipients = _describe_recipients(contract.recipients)
+    if contract.function is None:
+        names = [
+            column.name
+            for query in contract.plan.queries
+            if query.name == RESULT_QUERY
+            for column in query.columns
+        ]
+        yield f"The result has {_name_items('column', names)}. It goes only to {recipients}."
+    else:
+        yield (
+            f"The Python function {contract.function.name} (hash {get_function_hash(contract)}) "
+            "produces the result, which can contain anything that the function reads. "
+            f"It goes only to {recipients}."
+        )
+
+
+def _describe_retention(contract: Contract) -> Iterator[str]:
+    expiry = datetime.datetime.fromtimestamp(contract.expires_at, datetime.UTC)
+    yield (
+        f"The contract allows {contract.max_runs:,} run{'' if contract.max_runs == 1 else 's'} and "
+        f"expires at {expiry:%Y-%m-%d %H:%M:%S} UTC, "
+        f"{format_duration(contract.expires_at - contract.created_at)} after it was proposed."
+    )
+    result_retention = "The escrow keeps the result, encrypted, until the contract expires"
+    if (reuse := contract.reuse) is None:
+        yield f"{result_retention}, and nothing else after the run."
+        return
+    yield f"{result_retention}."
+    yield (
+        f"It also keeps all rows of {_name_items('step', contract.computation.saved_steps)}, "
+        f"encrypted, for {format_duration(reuse.retention_seconds)}. A later contract may use "
+        f"them if the same members approve it, its purpose is {_join_names(reuse.purposes, 'or')}, "
+        f"and its recipients are among {_describe_recipients(reuse.recipients)}."
+    )
+
+
+def _describe_conditions(contract: Contract) -> Iterator[str]:
+    conditions = contract.conditions
+    for expression in conditions.pre:
+        yield f"Nothing is released unless this holds at each owner: {expression}"
+    if conditions.max_result_rows is not None:
+        yield f"A result of more than {conditions.max_result_rows:,} rows is refused."
+    if conditions.min_group_size is not None:
+        yield (
+            "The result is refused if any of its rows summarizes a group smaller than "
+            f"{conditions.min_group_size:,}."
+        )
+    for statement in conditions.post:
+        yield f"The result is refused unless this returns true: {statement}"
