@@ -1,0 +1,172 @@
+"""Evaluates a contract under a member's policy. The result depends on nothing else."""
+
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from consentry.model.contract import Conditions, Contract
+from consentry.model.errors import RefusalReason
+from consentry.model.hashes import get_function_hash
+from consentry.model.parameters import get_python_value
+from consentry.model.views import DecisionAction
+from consentry.policy.document import Policy, Rule, Template, matches_member
+from consentry.policy.expressions import EvaluationError
+from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses
+
+_ACTION_PHRASES = {
+    "approve": "approves the contract",
+    "review": "requires review by an officer",
+    "reject": "rejects the contract",
+}
+
+
+class Evaluation(Struct, frozen=True):
+    action: DecisionAction
+    message: str
+    rule: str | None = None  # Name of the rule or template that matched
+    reason: RefusalReason | None = None  # Set if `action` is "reject"
+    conditions: Conditions = Conditions()  # In addition to the contract's own
+    escrows: tuple[str, ...] = ()  # The contract's escrows that the member accepts
+
+
+def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluation:
+    """Apply the part of `policy` that binds officers too. The action is approve or reject."""
+    message = f"the contract is within the limits of {member}"
+    if member not in contract.owners:
+        return Evaluation("approve", message, escrows=contract.escrows)
+    escrows = tuple(
+        escrow for escrow in contract.escrows if matches_member(policy.trusted_escrows, escrow)
+    )
+    if not escrows:
+        return Evaluation(
+            "reject",
+            f"{member} trusts none of the escrows {', '.join(contract.escrows)}; "
+            "choose one from its catalog, or ask it to extend trusted_escrows",
+            reason=RefusalReason.NO_TRUSTED_ESCROW,
+        )
+    if not policy.tables:
+        return Evaluation("approve", message, escrows=escrows)
+    tables = contract.get_tables(member)
+    violations = _find_subject_violations(contract, member, policy, tables)
+    violations += _find_column_violations(contract, member, policy)
+    if violations:
+        return Evaluation("reject", "; ".join(violations), reason=RefusalReason.POLICY_VIOLATION)
+    min_group_size = max(filter(None, map(policy.get_min_group_size, tables)), default=None)
+    return Evaluation(
+        "approve", message, conditions=Conditions(min_group_size=min_group_size), escrows=escrows
+    )
+
+
+def evaluate_contract(contract: Contract, member: str, policy: Policy) -> Evaluation:
+    """Apply the limits, then the first matching rule, then the first matching template."""
+    limits = evaluate_limits(contract, member, policy)
+    if limits.action == "reject":
+        return limits
+    matcher = _Matcher(contract, member)
+    for entries in (policy.rules, policy.templates):
+        for entry in entries:
+            try:
+                if matcher.matches_entry(entry):
+                    return _apply_entry(entry, member, limits)
+            except EvaluationError as error:
+                # Skipping the entry could let a later one approve what this one would reject.
+                message = (
+                    f"rule {entry.name!r} of {member} failed, so an officer must review the "
+                    f"contract: {str(error)[:200]}"
+                )
+                return replace(limits, action="review", message=message)
+    message = f"no rule of {member} matches, so an officer must review the contract"
+    return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
+
+
+def _apply_entry(entry: Rule | Template, member: str, limits: Evaluation) -> Evaluation:
+    action = entry.action if isinstance(entry, Rule) else "approve"
+    kind = "rule" if isinstance(entry, Rule) else "template"
+    message = f"{kind} {entry.name!r} of {member} {_ACTION_PHRASES[action]}"
+    if isinstance(entry, Rule) and entry.message:
+        message += f": {entry.message}"
+    if action == "reject":
+        return Evaluation(action, message, entry.name, RefusalReason.REJECTED)
+    conditions = limits.conditions.merge(entry.conditions)
+    return Evaluation(action, message, entry.name, None, conditions, limits.escrows)
+
+
+class _Matcher:
+    """Matches one contract against rules and templates, computing each variable at most once."""
+
+    def __init__(self, contract: Contract, member: str) -> None:
+        self._contract = contract
+        self._member = member
+        self._variables: dict[str, Any] = {}
+        self._function_hash = get_function_hash(contract)
+        self.notes: list[str] = []  # Why entries that nearly matched did not
+
+    def matches_entry(self, entry: Rule | Template) -> bool:
+        if isinstance(entry, Rule):
+            return self._matches_rule(entry)
+        return self._matches_template(entry)
+
+    def _matches_rule(self, rule: Rule) -> bool:
+        if rule.function_hashes:
+            return self._function_hash in rule.function_hashes and self._evaluate_when(rule)
+        if not self._evaluate_when(rule):
+            return False
+        if rule.action == "approve" and self._function_hash is not None:
+            self.notes.append(f"rule {rule.name!r} does not list the function in function_hashes")
+            return False
+        return True
+
+    def _matches_template(self, template: Template) -> bool:
+        if template.hash != self._get_variable("contract.template_hash"):
+            return False
+        parameters = {parameter.name.lower(): parameter for parameter in self._contract.parameters}
+        for name, limits in template.parameters.items():
+            if name not in parameters or not limits.allows_value(
+                get_python_value(parameters[name])
+            ):
+                self.notes.append(f"${name} is outside the limits of template {template.name!r}")
+                return False
+        return self._evaluate_when(template)
+
+    def _evaluate_when(self, entry: Rule | Template) -> bool:
+        if entry.when is None:
+            return True
+        return RULE_DIALECT.evaluate_expression(entry.when, self._get_variable)
+
+    def _get_variable(self, name: str) -> Any:
+        if name not in self._variables:
+            _, compute_value = VARIABLES[name]
+            self._variables[name] = compute_value(self._contract, self._member)
+        return self._variables[name]
+
+
+def _find_subject_violations(
+    contract: Contract, member: str, policy: Policy, tables: list[str]
+) -> list[str]:
+    return [
+        f"{member} measures the groups of table {schema.table} by the subject column {subject}, "
+        f"but the contract names {schema.subject or 'none'}; submit the contract again"
+        for schema in contract.computation.tables
+        if schema.owner in (None, member)
+        and schema.table in tables
+        and (subject := policy.get_subject(schema.table)) is not None
+        and subject != (schema.subject or "").lower()
+    ]
+
+
+def _find_column_violations(contract: Contract, member: str, policy: Policy) -> list[str]:
+    violations = []
+    for (table, column), uses in get_column_uses(contract, member).items():
+        allowed = policy.get_allowed_uses(table, column)
+        if allowed is None or "output" in allowed:  # Any other use discloses less than output
+            continue
+        denied = [use for use in uses if use not in allowed]
+        if not uses and not allowed and column != policy.get_subject(table):
+            denied = ["release"]
+        if denied:
+            violations.append(
+                f"{member} does not allow the use {' or '.join(denied)} of column "
+                f"{table}.{column} (allowed: {', '.join(allowed) or 'none'})"
+            )
+    return violations

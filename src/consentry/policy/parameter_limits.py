@@ -1,0 +1,103 @@
+"""A template's limits on the value of one parameter."""
+
+import datetime
+import math
+import re
+from contextlib import suppress
+from decimal import Decimal
+from typing import Any
+
+from msgspec import Struct
+
+from consentry.model.conversion import describe_value
+from consentry.model.errors import InvalidPolicyError
+from consentry.model.validation import check_range
+
+# Forms that Python and DuckDB read as the same point in time, whichever type DuckDB casts them to.
+_TIME_TEXT = re.compile(r"\d{4}-\d\d-\d\d(?:[T ]\d\d:\d\d:\d\d(?:\.\d{1,6})?(?:Z|\+00:00)?)?")
+
+
+class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """`min`, `max` and `values` apply to each item of a list. Times are stored as ISO 8601 text."""
+
+    min: Any = None
+    max: Any = None
+    values: Any = None  # A list
+    max_items: int | None = None
+
+    def allows_value(self, value: Any) -> bool:
+        items = value if isinstance(value, list) else [value]
+        if self.max_items is not None and len(items) > self.max_items:
+            return False
+        return all(map(self._allows_item, items))
+
+    def _allows_item(self, item: Any) -> bool:
+        key = _get_sort_key(item)
+        if self.values is not None and not any(_is_equal(item, allowed) for allowed in self.values):
+            return False
+        return (self.min is None or _is_ordered(_get_sort_key(self.min), key)) and (
+            self.max is None or _is_ordered(key, _get_sort_key(self.max))
+        )
+
+
+def normalize_limits(path: str, limits: ParameterLimits) -> ParameterLimits:
+    """Validate `limits`, and return them with values that survive JSON and MessagePack."""
+    check_range(f"{path}.max_items", limits.max_items)
+    minimum = _normalize_bound(f"{path}.min", limits.min)
+    maximum = _normalize_bound(f"{path}.max", limits.max)
+    if None not in (minimum, maximum) and not _is_ordered(*map(_get_sort_key, (minimum, maximum))):
+        raise InvalidPolicyError(f"{path}: no value lies between {minimum} and {maximum}")
+    values = limits.values
+    if values is not None:
+        items = values if isinstance(values, list) else [values]
+        values = [_normalize_value(f"{path}.values", item) for item in items]
+    return ParameterLimits(minimum, maximum, values, limits.max_items)
+
+
+def _normalize_bound(path: str, bound: Any) -> Any:
+    if bound is None:
+        return None
+    value = _normalize_value(path, bound)
+    if _get_sort_key(value) is None:
+        raise InvalidPolicyError(
+            f"{path}: expected a number, date or UTC timestamp, got {describe_value(bound)}"
+        )
+    return value
+
+
+def _normalize_value(path: str, value: Any) -> Any:
+    match value:
+        case str():
+            return value
+        case int() if -(2**63) <= value < 2**63:
+            return value
+        case float() if math.isfinite(value):
+            return value
+        case Decimal() if value.is_finite() and Decimal(repr(float(value))) == value:
+            return float(value)
+        case datetime.date():
+            return value.isoformat()
+    raise InvalidPolicyError(
+        f"{path}: expected text, a Boolean, a 64-bit number or a date, got {describe_value(value)}"
+    )
+
+
+def _get_sort_key(value: Any) -> Decimal | datetime.datetime | None:
+    """Return None for a value that is neither a number nor a time."""
+    if isinstance(value, datetime.date):
+        value = value.isoformat()
+    if isinstance(value, str) and _TIME_TEXT.fullmatch(value):
+        with suppress(ValueError):
+            return datetime.datetime.fromisoformat(value).replace(tzinfo=None)
+    is_number = isinstance(value, int | float | Decimal) and not isinstance(value, bool)
+    return Decimal(str(value)) if is_number else None
+
+
+def _is_ordered(lower: Any, upper: Any) -> bool:
+    return lower is not None and type(lower) is type(upper) and bool(lower <= upper)
+
+
+def _is_equal(value: Any, allowed: Any) -> bool:
+    if isinstance(value, str | bool):
+        return type(value) is type(allowed) and bool(value == allowed)
+    return value is not None and _get_sort_key(value) == _get_sort_key(allowed) is not None

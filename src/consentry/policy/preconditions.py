@@ -1,0 +1,53 @@
+"""Conditions on an owner's input, which the owner evaluates before it grants a permit."""
+
+import re
+from collections.abc import Collection, Iterable, Mapping
+
+from consentry.model.conversion import suggest_name
+from consentry.model.documents import reraise_as
+from consentry.model.errors import InvalidContractError
+from consentry.policy.expressions import Dialect, EvaluationError
+
+# Another member writes these expressions. Without comprehensions and regular expressions, their
+# cost is bounded by their length. See journal/policy.md.
+_DIALECT = Dialect(
+    {"input.row_count": "int", "input.tables": "map<string,map<string,int>>"},
+    """
+    stdlib:
+      exclude_macros: [all, exists, exists_one, filter, map]
+      exclude_functions: [{name: matches}]
+    """,
+)
+_TABLE_REFERENCE = re.compile(r"\binput\.tables\.(\w+)\.(\w+)")
+
+
+def check_preconditions(expressions: Iterable[str], tables: Collection[str] | None = None) -> None:
+    """Raise `InvalidContractError` for an invalid expression, or a table not in `tables`."""
+    for index, expression in enumerate(expressions):
+        with reraise_as(InvalidContractError, f"conditions.pre[{index}]"):
+            _DIALECT.check_expression(expression)
+            # To the type checker, these names are map keys.
+            for table, field in _TABLE_REFERENCE.findall(expression):
+                if field != "row_count":
+                    raise InvalidContractError(f"unknown field {field!r}; expected row_count")
+                if tables is not None and table not in tables:
+                    raise InvalidContractError(
+                        f"the contract reads no table {table!r}; {suggest_name(table, tables)}"
+                    )
+
+
+def find_failed_precondition(
+    expressions: Iterable[str], row_counts: Mapping[str, int]
+) -> str | None:
+    """Return the first expression that is not true. `row_counts` is keyed by table name."""
+    variables = {
+        "input.row_count": sum(row_counts.values()),
+        "input.tables": {table: {"row_count": count} for table, count in row_counts.items()},
+    }
+    for expression in expressions:
+        try:
+            if not _DIALECT.evaluate_expression(expression, variables.__getitem__):
+                return expression
+        except EvaluationError:  # Its text can contain a row count, so it is not reported
+            return expression
+    return None

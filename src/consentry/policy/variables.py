@@ -1,0 +1,100 @@
+"""The `contract.*` variables of a rule's `when` expression."""
+
+import datetime
+from collections.abc import Callable
+from decimal import Decimal
+from typing import Any
+
+from consentry.model.contract import Contract
+from consentry.model.hashes import get_function_hash, get_template_hash
+from consentry.model.parameters import get_python_value
+from consentry.policy.expressions import Dialect
+
+
+def get_column_uses(contract: Contract, member: str) -> dict[tuple[str, str], list[str]]:
+    """Return the uses of each (table, column) of `member` that is read, with names in lower case.
+
+    A column without a use only reaches a saved step or the measurement of group sizes.
+    """
+    uses: dict[tuple[str, str], list[str]] = {
+        (fragment.table.lower(), column.lower()): []
+        for fragment in contract.get_fragments(member)
+        for column in fragment.source_columns
+    }
+    if member in contract.owners:
+        for usage in contract.plan.column_usage:
+            if usage.owner in (None, member):
+                known = uses.setdefault((usage.table.lower(), usage.column.lower()), [])
+                known.extend(use for use in usage.uses if use not in known)
+    return uses
+
+
+def _get_qualified_uses(contract: Contract, member: str) -> dict[str, list[str]]:
+    return {".".join(name): uses for name, uses in get_column_uses(contract, member).items()}
+
+
+def _get_parameters(contract: Contract, _member: str) -> dict[str, Any]:
+    return {item.name: _to_cel_value(get_python_value(item)) for item in contract.parameters}
+
+
+def _to_cel_value(value: Any) -> Any:
+    match value:
+        case list():
+            return [_to_cel_value(item) for item in value]
+        case Decimal():
+            return float(value)
+        case datetime.datetime():  # The library accepts no datetime unless protobuf is installed
+            return f"{value.replace(tzinfo=None).isoformat()}Z"
+        case datetime.date():
+            return value.isoformat()
+    return value
+
+
+_TEXT, _TEXT_LIST = "string", "list<string>"
+
+# Name -> (CEL type, function of the contract and the evaluating member)
+VARIABLES: dict[str, tuple[str, Callable[[Contract, str], Any]]] = {
+    "contract.title": (_TEXT, lambda contract, _: contract.title),
+    "contract.purpose": (_TEXT, lambda contract, _: contract.purpose),
+    "contract.case_reference": (_TEXT, lambda contract, _: contract.case_reference or ""),
+    "contract.legal_basis": (_TEXT, lambda contract, _: contract.legal_basis or ""),
+    "contract.requester": (_TEXT, lambda contract, _: contract.requester),
+    "contract.requester_user": (_TEXT, lambda contract, _: contract.requester_user),
+    "contract.owners": (_TEXT_LIST, lambda contract, _: list(contract.owners)),
+    "contract.approvers": (_TEXT_LIST, lambda contract, _: list(contract.approvers)),
+    # Members, so that `"bank_09" in contract.recipients` also catches `bank_09/<user>`.
+    "contract.recipients": (_TEXT_LIST, lambda contract, _: contract.recipient_members),
+    "contract.escrows": (_TEXT_LIST, lambda contract, _: list(contract.escrows)),
+    "contract.tables": (_TEXT_LIST, Contract.get_tables),
+    "contract.columns": (
+        _TEXT_LIST,
+        lambda contract, member: list(_get_qualified_uses(contract, member)),
+    ),
+    "contract.column_uses": ("map<string,list<string>>", _get_qualified_uses),
+    "contract.parameters": ("map<string,dyn>", _get_parameters),
+    "contract.max_runs": ("int", lambda contract, _: contract.max_runs),
+    "contract.valid_for_seconds": (
+        "int",
+        lambda contract, _: round(contract.expires_at - contract.created_at),
+    ),
+    "contract.reuse": ("bool", lambda contract, _: contract.reuse is not None),
+    "contract.retention_seconds": (
+        "int",
+        lambda contract, _: round(contract.reuse.retention_seconds) if contract.reuse else 0,
+    ),
+    "contract.reuse_purposes": (
+        _TEXT_LIST,
+        lambda contract, _: list(contract.reuse.purposes) if contract.reuse else [],
+    ),
+    "contract.reuse_recipients": (
+        _TEXT_LIST,
+        lambda contract, _: [
+            recipient.partition("/")[0]
+            for recipient in (contract.reuse.recipients if contract.reuse else ())
+        ],
+    ),
+    "contract.template_hash": (_TEXT, lambda contract, _: get_template_hash(contract)),
+    "contract.function_hash": (_TEXT, lambda contract, _: get_function_hash(contract) or ""),
+}
+
+RULE_DIALECT = Dialect({name: cel_type for name, (cel_type, _) in VARIABLES.items()})

@@ -1,0 +1,74 @@
+"""Builds contracts with a handwritten plan, so that these tests need no DuckDB."""
+
+from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract
+from consentry.model.parameters import create_parameters
+from consentry.model.plan import (
+    Column,
+    ColumnUsage,
+    Fragment,
+    Plan,
+    PlanRequest,
+    Query,
+    TableSchema,
+)
+
+CREATED_AT = 1_800_000_000.0
+DEFAULT_USES = {"account_id": ("join", "group"), "amount": ("filter", "aggregate")}
+
+
+def create_contract(
+    *,
+    values=None,
+    uses=DEFAULT_USES,
+    sql="SELECT 1",
+    subject=None,
+    table_owner=None,
+    saved_steps=(),
+    fragment_fields=(),
+    **fields,
+):
+    """Return a valid contract over the table `transactions`. `fields` override the defaults."""
+    parameters = create_parameters({"min_amount": 900} if values is None else values)
+    columns = tuple(Column(name, "BIGINT") for name in uses)
+    fragment = Fragment(
+        **{
+            "name": "_fragment_0",
+            "owner": table_owner,
+            "table": "transactions",
+            "sql": "SELECT * FROM source",
+            "columns": columns,
+            "source_columns": (*uses, subject) if subject else tuple(uses),
+            **dict(fragment_fields),
+        }
+    )
+    defaults = {
+        "format_version": CONTRACT_FORMAT_VERSION,
+        "title": "Large transfers",
+        "purpose": "fraud_investigation",
+        "requester": "bank_01",
+        "requester_user": "analyst",
+        "owners": ("bank_02", "bank_03"),
+        "approvers": ("bank_01", "bank_02", "bank_03"),
+        "recipients": ("bank_01",),
+        "escrows": ("bank_04", "bank_05"),
+        "computation": PlanRequest(
+            queries=(("sql", sql),),
+            tables=(TableSchema(table_owner, "transactions", columns, subject),),
+            parameter_types=tuple((item.name, item.type) for item in parameters),
+            saved_steps=saved_steps,
+        ),
+        "parameters": parameters,
+        "plan": Plan(
+            fragments=(fragment,),
+            queries=(Query("sql", sql, (Column("total", "BIGINT"),)),),
+            column_usage=tuple(
+                ColumnUsage(table_owner, "transactions", name, column_uses)
+                for name, column_uses in uses.items()
+            ),
+        ),
+        "max_runs": 1,
+        "created_at": CREATED_AT,
+        "expires_at": CREATED_AT + 86400,
+        "nonce": "0" * 32,
+    }
+    return Contract(**defaults | fields)
