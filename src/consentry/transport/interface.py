@@ -52,7 +52,7 @@ class Transport(Protocol):
         """Serve `request_type`. A handler returns the response or an awaitable of it.
 
         A `ConsentryError` is re-raised at the caller. Any other exception is logged and reaches the
-        caller as an `UnavailableError` without its text. A handler is never cancelled by its caller.
+        caller as an `UnavailableError` without its text. A caller never cancels a handler.
         """
 
     def call(

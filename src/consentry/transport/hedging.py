@@ -1,0 +1,120 @@
+"""Runs an operation on one of several equivalent nodes, and moves on from a silent one."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Generic, TypeVar
+
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, Transport
+
+ResultT = TypeVar("ResultT")
+
+# An operation that finishes within this time costs one timer: no task and no probe.
+WATCH_DELAY_SECONDS = 0.01
+
+
+class _Hedge(Generic[ResultT]):
+    def __init__(
+        self,
+        transport: Transport,
+        nodes: Sequence[NodeId],
+        operation: Callable[[NodeId], Awaitable[ResultT]],
+    ) -> None:
+        self._transport = transport
+        self._nodes = nodes
+        self._operation = operation
+        self._loop = asyncio.get_running_loop()
+        self._operations: list[asyncio.Future[ResultT]] = []
+        self._failure_count = 0
+        self._watch: asyncio.TimerHandle | asyncio.Task[None] | None = None
+        self.result: asyncio.Future[ResultT] = self._loop.create_future()
+
+    def start_next_node(self) -> None:
+        index = len(self._operations)
+        if self.result.done() or index == len(self._nodes):
+            return
+        node = self._nodes[index]
+        future: asyncio.Future[ResultT]
+        try:
+            future = asyncio.ensure_future(self._operation(node))
+        except Exception as error:
+            future = self._loop.create_future()
+            future.set_exception(error)
+        future.add_done_callback(self._handle_outcome)
+        self._operations.append(future)
+        if index + 1 < len(self._nodes):
+            self._watch = self._loop.call_later(WATCH_DELAY_SECONDS, self._start_watch, node)
+
+    def cancel(self) -> None:
+        self._stop_watch()
+        for future in self._operations:
+            future.cancel()
+
+    def _start_watch(self, node: NodeId) -> None:
+        self._watch = self._loop.create_task(self._watch_node(node))
+
+    async def _watch_node(self, node: NodeId) -> None:
+        await self._transport.wait_until_silent(node)
+        self._watch = None
+        self.start_next_node()
+
+    def _stop_watch(self) -> None:
+        if self._watch is not None:
+            self._watch.cancel()
+            self._watch = None
+
+    def _handle_outcome(self, future: asyncio.Future[ResultT]) -> None:
+        error = (
+            UnavailableError("the operation was cancelled")
+            if future.cancelled()
+            else future.exception()
+        )
+        if self.result.done():
+            return
+        if error is None:
+            self.result.set_result(future.result())
+            return
+        self._failure_count += 1
+        if not isinstance(error, UnavailableError) or self._failure_count == len(self._nodes):
+            self.result.set_exception(error)
+        elif future is self._operations[-1]:  # An earlier operation already has a successor
+            self._stop_watch()
+            self.start_next_node()
+
+
+async def hedge(
+    transport: Transport,
+    nodes: Sequence[NodeId],
+    operation: Callable[[NodeId], Awaitable[ResultT]],
+) -> ResultT:
+    """Run `operation` on `nodes[0]`, and on each next node once the previous fails or is silent.
+
+    An operation on a silent node keeps running. The first result, or the first error other than
+    `UnavailableError`, cancels the other operations without waiting for them. If every node fails,
+    the last `UnavailableError` is raised.
+    """
+    if not nodes:
+        raise UnavailableError("there is no node to call")
+    state = _Hedge(transport, nodes, operation)
+    try:
+        state.start_next_node()
+        return await state.result
+    finally:
+        state.cancel()
+
+
+async def call_member(
+    transport: Transport,
+    member: str,
+    request: Request[ResultT],
+    *,
+    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    affinity: str | None = None,
+) -> ResultT:
+    """Send the idempotent `request` to any node of `member`. `timeout_seconds` applies per node."""
+    return await hedge(
+        transport,
+        transport.rank_nodes(member, affinity),
+        lambda node: transport.call(node, request, timeout_seconds),
+    )

@@ -1,0 +1,183 @@
+"""The serving side: the listening socket and the connections that peers opened."""
+
+import asyncio
+import itertools
+import logging
+import socket
+import ssl
+from functools import partial
+
+from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.transport import framing
+from consentry.transport.connection import MAX_BACKLOG_BYTES, Connection, configure_socket
+from consentry.transport.dispatch import Dispatcher, encode_message
+from consentry.transport.framing import Frame, ProtocolError
+from consentry.transport.interface import Lane, Peer
+from consentry.transport.tls import TlsIdentity
+
+MAX_HANDSHAKES = 1024
+
+_ACCEPT_RETRY_SECONDS = 0.1
+_LOG_INTERVAL_SECONDS = 10.0
+_PONG_FRAME = framing.encode_frame(framing.PONG)
+_LANES = {bytes([lane]): lane for lane in Lane if lane is not Lane.URGENT}
+
+_logger = logging.getLogger(__name__)
+
+
+class Server:
+    """Accepts connections, and keeps at most one per peer and lane."""
+
+    def __init__(self, identity: TlsIdentity, dispatcher: Dispatcher) -> None:
+        self.identity = identity
+        self.dispatcher = dispatcher
+        self._loop = asyncio.get_running_loop()
+        self._listener: socket.socket | None = None
+        self._connection_ids = itertools.count(1)
+        self._handshakes: dict[InboundConnection, None] = {}  # Oldest first
+        self._connections: dict[tuple[NodeId, Lane], InboundConnection] = {}
+        self._next_log_time = 0.0
+
+    def listen(self, host: str, port: int) -> int:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self._listener = socket.create_server((host, port), family=family, backlog=MAX_HANDSHAKES)
+        configure_socket(self._listener)
+        self._resume_accepting()
+        return int(self._listener.getsockname()[1])
+
+    def close(self) -> None:
+        if self._listener is not None:
+            self._loop.remove_reader(self._listener.fileno())
+            self._listener.close()
+            self._listener = None
+        for connection in [*self._handshakes, *self._connections.values()]:
+            connection.abort("the node is stopping")
+
+    def abort_connection(self, node: NodeId, lane: Lane, reason: str) -> None:
+        if (connection := self._connections.get((node, lane))) is not None:
+            connection.abort(reason)
+
+    def abort_members(self, members: set[str], reason: str) -> None:
+        for connection in [*self._handshakes, *self._connections.values()]:
+            if connection.peer is not None and connection.peer.member in members:
+                connection.abort(reason)
+
+    def add_connection(self, connection: "InboundConnection", node: NodeId, lane: Lane) -> None:
+        # A peer reconnects only after it has lost the earlier connection, which is now half-open.
+        self.abort_connection(node, lane, "replaced by a new connection")
+        del self._handshakes[connection]
+        self._connections[node, lane] = connection
+
+    def remove_connection(self, connection: "InboundConnection", reason: str) -> None:
+        if connection.peer is not None and connection.lane is not None:
+            del self._connections[connection.peer.node, connection.lane]
+        else:
+            del self._handshakes[connection]
+            self._log_failure(f"connection from {connection.remote_host} failed: {reason}")
+
+    def _log_failure(self, message: str) -> None:
+        """Log at a bounded rate, because unauthenticated clients can cause these failures."""
+        if self._loop.time() >= self._next_log_time:
+            self._next_log_time = self._loop.time() + _LOG_INTERVAL_SECONDS
+            _logger.warning(message)
+
+    def _resume_accepting(self) -> None:
+        if self._listener is not None:
+            self._loop.add_reader(self._listener.fileno(), self._accept, self._listener)
+
+    def _accept(self, listener: socket.socket) -> None:
+        for _ in range(MAX_HANDSHAKES):
+            try:
+                context = self.identity.get_server_context()
+                tcp_socket, address = listener.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:  # Such as EMFILE, which leaves the listener readable
+                self._log_failure(f"cannot accept a peer connection: {error}")
+                self._loop.remove_reader(listener.fileno())
+                self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting)
+                return
+            configure_socket(tcp_socket)
+            if len(self._handshakes) >= MAX_HANDSHAKES:
+                next(iter(self._handshakes)).abort(f"over {MAX_HANDSHAKES} pending handshakes")
+            connection_id = next(self._connection_ids)
+            connection = InboundConnection(self, connection_id, address[0], tcp_socket, context)
+            self._handshakes[connection] = None
+
+
+class InboundConnection(Connection):
+    def __init__(
+        self,
+        server: Server,
+        connection_id: int,
+        remote_host: str,
+        tcp_socket: socket.socket,
+        context: ssl.SSLContext,
+    ) -> None:
+        super().__init__(b"")
+        self.remote_host = remote_host
+        self.peer: Peer | None = None  # Known after the TLS handshake
+        self.lane: Lane | None = None  # Known after the hello frame
+        self._server = server
+        self._connection_id = connection_id
+        self._start_handshake(tcp_socket, context, None)
+
+    def _authenticate_peer(self, tls: ssl.SSLObject) -> None:
+        self.peer = Peer(self._server.identity.authenticate(tls), self._connection_id)
+
+    def _handle_hello(self, payload: bytes) -> None:
+        assert self.peer is not None
+        if payload not in _LANES:
+            raise ProtocolError(f"unknown lane {payload[:8]!r} in the hello frame")
+        self.lane = _LANES[payload]
+        self._server.add_connection(self, self.peer.node, self.lane)
+
+    def _handle_frames(self, frames: list[Frame]) -> None:
+        dispatcher = self._server.dispatcher
+        peer = self.peer
+        for kind, call_id, method, payload in frames:
+            if self.is_closed:  # A handler aborted this connection
+                return
+            assert peer is not None
+            if kind == framing.REQUEST:
+                try:
+                    request = dispatcher.decode_request(method.decode("latin-1"), payload)
+                except ConsentryError as error:
+                    self._respond(call_id, False, error)
+                else:
+                    respond = partial(self._respond, call_id, request.lane is Lane.URGENT)
+                    dispatcher.dispatch(peer, request, respond)
+            elif kind == framing.PING:
+                self.send(_PONG_FRAME, is_urgent=True)
+            else:
+                raise ProtocolError(f"unexpected frame kind {kind} from a client")
+        if self.backlog_bytes > 2 * MAX_BACKLOG_BYTES:
+            raise ProtocolError("the peer does not read its responses")
+
+    def _respond(self, call_id: int, is_urgent: bool, outcome: object) -> None:
+        try:
+            if isinstance(outcome, ConsentryError):
+                frame = _encode_error(call_id, outcome)
+            elif self.backlog_bytes > MAX_BACKLOG_BYTES and not is_urgent:
+                frame = _encode_error(call_id, UnavailableError("too many responses are queued"))
+            else:
+                frame = _encode_response(call_id, outcome)
+        except (TypeError, ValueError, OverflowError):
+            _logger.exception("cannot encode a response of type %s", type(outcome).__name__)
+            frame = _encode_error(call_id, UnavailableError("internal error in the response"))
+        self.send(frame, is_urgent)
+
+    def _handle_close(self, reason: str) -> None:
+        self._server.remove_connection(self, reason)
+
+
+def _encode_response(call_id: int, response: object) -> bytes:
+    payload = encode_message(response)
+    if len(payload) > framing.MAX_PAYLOAD_BYTES:
+        raise ValueError(f"{len(payload)} bytes exceed the limit of {framing.MAX_PAYLOAD_BYTES}")
+    return framing.encode_frame(framing.RESPONSE, call_id, b"", payload)
+
+
+def _encode_error(call_id: int, error: ConsentryError) -> bytes:
+    return framing.encode_frame(framing.ERROR, call_id, b"", encode_message(error.to_info()))

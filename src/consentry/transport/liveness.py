@@ -1,0 +1,171 @@
+"""Detects that a peer is paused, cut off or down.
+
+Suspicion only changes which node is tried next. A false one costs duplicate work, never safety.
+The constants are explained in journal/transport.md.
+"""
+
+import asyncio
+from collections.abc import Callable
+from time import monotonic
+
+MIN_SLACK_SECONDS = 0.03
+MAX_SLACK_SECONDS = 1.0
+
+_INITIAL_ROUND_TRIP_SECONDS = 0.1
+_PEAK_HALF_LIFE_SECONDS = 2.0
+_MAX_SHARED_DELAY_SECONDS = 0.1  # Bounds the effect of one slow peer on the others' timeouts
+_MIN_PING_INTERVAL_SECONDS = 0.01
+_MAX_PING_INTERVAL_SECONDS = 1.0
+_PING_INTERVAL_PER_WATCH_SECOND = 0.125
+_RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
+_POLL_DELAY_SECONDS = 0.001
+
+
+class DecayingPeak:
+    """The maximum of recent delays, each discounted exponentially by its age."""
+
+    def __init__(self) -> None:
+        self._seconds = 0.0
+        self._time = 0.0
+
+    def get_seconds(self, now: float) -> float:
+        decay: float = 0.5 ** ((now - self._time) / _PEAK_HALF_LIFE_SECONDS)
+        return self._seconds * decay
+
+    def add_sample(self, seconds: float, now: float) -> None:
+        if seconds > self.get_seconds(now):
+            self._seconds = seconds
+            self._time = now
+
+
+class FailureDetector:
+    """Suspects one peer once it has sent nothing for a round trip plus slack after a ping.
+
+    The slack follows the recent delays of this peer's pongs, of other peers' pongs and of the local
+    event loop. The last two are in `shared_delay`, which all detectors of a node share.
+    """
+
+    def __init__(self, send_ping: Callable[[], None], shared_delay: DecayingPeak) -> None:
+        self.is_suspected = False
+        self._send_ping = send_ping
+        self._shared_delay = shared_delay
+        self._delay = DecayingPeak()
+        self._loop = asyncio.get_running_loop()
+        self._round_trip_seconds = _INITIAL_ROUND_TRIP_SECONDS
+        self._receive_time = 0.0
+        self._failure_time = 0.0
+        self._ping_time: float | None = None  # Of the one unanswered ping
+        self._probe_time: float | None = None  # Since when a sign of life is expected
+        self._watchers: dict[asyncio.Future[None], float] = {}  # Value: start time
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def wait_until_silent(self) -> None:
+        if self.is_suspected and self._probe_time is not None:
+            await asyncio.sleep(0)  # A caller's retry loop must yield to the event loop
+            return
+        watcher = self._loop.create_future()
+        self._watchers[watcher] = monotonic()
+        try:
+            self._check()
+            await watcher
+        finally:
+            del self._watchers[watcher]
+
+    def probe_for_recovery(self) -> None:
+        """Ping a suspected peer, unless a ping is unanswered or a connection has just failed."""
+        if monotonic() - self._failure_time > _RECOVERY_PROBE_INTERVAL_SECONDS:
+            self._ensure_ping()
+
+    def record_receive(self) -> None:
+        self._receive_time = monotonic()
+        self._probe_time = None
+        self.is_suspected = False
+
+    def record_connect(self, duration_seconds: float) -> None:
+        """Record a TCP handshake. It is no sign of life: a paused peer's kernel completes it."""
+        self._round_trip_seconds = min(duration_seconds, MAX_SLACK_SECONDS)
+        if self._probe_time is not None:
+            self._probe_time = monotonic()
+            self._check()
+
+    def record_handshake(self) -> None:
+        if self._ping_time is not None:
+            self._ping_time = monotonic()  # The ping was queued until now
+
+    def record_pong(self) -> None:
+        if self._ping_time is None:
+            return
+        now = monotonic()
+        delay = now - self._ping_time - self._round_trip_seconds
+        self._ping_time = None
+        if delay < 0:
+            self._round_trip_seconds += delay
+        elif delay < MAX_SLACK_SECONDS:  # A longer delay is a pause, which predicts nothing
+            delay = min(delay, self._get_slack(now))  # One outlier at most triples the slack
+            self._round_trip_seconds += delay / 16
+            self._delay.add_sample(delay, now)
+            self._shared_delay.add_sample(min(delay, _MAX_SHARED_DELAY_SECONDS), now)
+
+    def record_failure(self) -> None:
+        """Record that the connection which carries the pings has failed."""
+        self._ping_time = self._probe_time = None
+        self._failure_time = monotonic()
+        self._suspect()
+
+    def _get_slack(self, now: float) -> float:
+        peak = max(self._delay.get_seconds(now), self._shared_delay.get_seconds(now))
+        return min(MIN_SLACK_SECONDS + 2 * peak, MAX_SLACK_SECONDS)
+
+    def _get_ping_interval(self, now: float) -> float:
+        """Long watches ping rarely: detection then adds a fixed fraction to the time waited."""
+        watch_seconds = now - next(reversed(self._watchers.values()))
+        interval = watch_seconds * _PING_INTERVAL_PER_WATCH_SECOND
+        return min(max(interval, _MIN_PING_INTERVAL_SECONDS), _MAX_PING_INTERVAL_SECONDS)
+
+    def _ensure_ping(self) -> None:
+        if self._ping_time is None:
+            self._ping_time = monotonic()
+            self._send_ping()
+
+    def _check(self, *, has_polled: bool = False) -> None:
+        if not self._watchers:
+            return
+        now = monotonic()
+        if self._probe_time is None:
+            ping_time = self._receive_time + self._get_ping_interval(now)
+            if now < ping_time:
+                self._set_timer(ping_time - now)
+                return
+            self._probe_time = now
+            self._ensure_ping()
+            if self._probe_time is None:  # The write failed
+                return
+        deadline = self._probe_time + self._round_trip_seconds + self._get_slack(now)
+        if now < deadline:
+            self._set_timer(deadline - now)
+        elif has_polled:
+            self._suspect()
+        else:
+            # After a local stall the answer may be unread in the socket: let the loop poll first.
+            self._set_timer(_POLL_DELAY_SECONDS, is_poll=True)
+
+    def _set_timer(self, delay_seconds: float, *, is_poll: bool = False) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        delay_seconds = max(delay_seconds, _POLL_DELAY_SECONDS)  # uvloop rounds to milliseconds
+        self._timer = self._loop.call_later(
+            delay_seconds, self._handle_timer, monotonic() + delay_seconds, is_poll
+        )
+
+    def _handle_timer(self, scheduled_time: float, is_poll: bool) -> None:
+        now = monotonic()
+        lag = now - scheduled_time
+        if lag < MAX_SLACK_SECONDS:
+            self._shared_delay.add_sample(lag, now)
+        self._check(has_polled=is_poll)
+
+    def _suspect(self) -> None:
+        self.is_suspected = True
+        for watcher in self._watchers:
+            if not watcher.done():
+                watcher.set_result(None)

@@ -1,0 +1,136 @@
+"""The production implementation of `Transport`."""
+
+import asyncio
+import zlib
+from functools import partial
+from typing import Any
+
+from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.identity import MemberInfo, NodeId, Roster
+from consentry.transport.dispatch import Dispatcher, Handler
+from consentry.transport.inbound import Server
+from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Lane, Peer, Request, ResponseT
+from consentry.transport.liveness import DecayingPeak
+from consentry.transport.outbound import Link
+from consentry.transport.pending import PendingCalls, complete_future
+from consentry.transport.tls import TlsIdentity
+
+_LOCAL_CONNECTION_ID = 0
+
+
+class TlsTransport:
+    """Calls and serves the nodes in `roster`. Must be created inside the running loop."""
+
+    def __init__(self, node: NodeId, roster: Roster, identity: TlsIdentity) -> None:
+        self._node = node
+        self._roster = roster
+        self._identity = identity
+        self._loop = asyncio.get_running_loop()
+        self._dispatcher = Dispatcher(node.member)
+        self._server = Server(identity, self._dispatcher)
+        self._local_peer = Peer(node, _LOCAL_CONNECTION_ID)
+        self._local_calls = PendingCalls(node)
+        self._links: dict[NodeId, Link] = {}
+        self._node_ids: dict[str, list[NodeId]] = {}
+        self._shared_delay = DecayingPeak()
+        self._members = self._get_members()
+        self._is_closed = False
+        roster.add_listener(self._apply_roster)
+
+    def register(self, request_type: type[Request[Any]], handler: Handler) -> None:
+        self._dispatcher.register(request_type, handler)
+
+    def listen(self, host: str, port: int) -> int:
+        """Start serving, and return the bound port."""
+        return self._server.listen(host, port)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._server.close()
+        self._dispatcher.cancel_handlers()
+        self._local_calls.fail_all("the node is stopping")
+        while self._links:
+            self._links.popitem()[1].abort("the node is stopping")
+
+    def call(
+        self,
+        node: NodeId,
+        request: Request[ResponseT],
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> asyncio.Future[ResponseT]:
+        future: asyncio.Future[ResponseT] = self._loop.create_future()
+        if node == self._node:
+            call_id = self._local_calls.add(future, type(request), timeout_seconds)
+            respond = partial(self._local_calls.finish, call_id)
+            self._dispatcher.dispatch(self._local_peer, request, respond)
+            return future
+        try:
+            self._get_link(node).send_request(request, future, timeout_seconds)
+        except ConsentryError as error:
+            # Deferred, so that a caller's retry loop always yields to the event loop.
+            self._loop.call_soon(complete_future, future, error)
+        return future
+
+    def rank_nodes(self, member: str, affinity: str | None = None) -> list[NodeId]:
+        nodes = self._node_ids.get(member)
+        if nodes is None:
+            nodes = self._node_ids[member] = self._roster.get_member(member).node_ids
+        if affinity is not None:
+            offset = zlib.crc32(affinity.encode())
+        elif member == self._node.member:
+            offset = self._node.index
+        else:  # Spreads the callers of a member evenly over its nodes
+            offset = self._node.index + zlib.crc32(self._node.member.encode())
+        offset %= len(nodes)
+        return sorted(nodes[offset:] + nodes[:offset], key=self.is_suspected)
+
+    def is_suspected(self, node: NodeId) -> bool:
+        """Whether the last contact with `node` failed. If so, this probes it in the background."""
+        link = self._links.get(node)
+        if link is None or not link.detector.is_suspected:
+            return False
+        link.detector.probe_for_recovery()
+        return True
+
+    async def wait_until_silent(self, node: NodeId) -> None:
+        if node == self._node:
+            await self._loop.create_future()  # The local node is never silent
+        try:
+            link = self._get_link(node)
+        except UnavailableError:
+            await asyncio.sleep(0)
+        else:
+            await link.detector.wait_until_silent()
+
+    def reset_deliveries(self, node: NodeId) -> None:
+        reason = "deliveries were reset"
+        self._server.abort_connection(node, Lane.DELIVERY, reason)
+        if (link := self._links.get(node)) is not None:
+            link.abort(reason, Lane.DELIVERY)
+
+    def _get_link(self, node: NodeId) -> Link:
+        link = self._links.get(node)
+        if link is None:
+            if self._is_closed:
+                raise UnavailableError("the node is stopping")
+            member = self._members.get(node.member)
+            if member is None or not 0 <= node.index < len(member.nodes):
+                raise UnavailableError(f"node {node} is not in the roster")
+            address = member.nodes[node.index].peer_address
+            link = self._links[node] = Link(node, address, self._identity, self._shared_delay)
+        return link
+
+    def _get_members(self) -> dict[str, MemberInfo]:
+        return {member.name: member for member in self._roster}
+
+    def _apply_roster(self) -> None:
+        previous_members, self._members = self._members, self._get_members()
+        changed_members = {
+            name for name, member in previous_members.items() if self._members.get(name) != member
+        }
+        self._identity.replace_members(self._roster)
+        self._node_ids.clear()
+        reason = "the member's roster entry was changed or removed"
+        self._server.abort_members(changed_members, reason)
+        for node in [node for node in self._links if node.member in changed_members]:
+            self._links.pop(node).abort(reason)

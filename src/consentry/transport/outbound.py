@@ -1,0 +1,165 @@
+"""The calling side: one link per peer, with up to three lazily opened connections."""
+
+import asyncio
+import socket
+import ssl
+from functools import cache
+from time import monotonic
+from typing import Any
+
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConsentryError,
+    ErrorInfo,
+    InvalidRequestError,
+    OverloadedError,
+    UnavailableError,
+)
+from consentry.model.identity import NodeId
+from consentry.transport import framing
+from consentry.transport.addresses import split_address
+from consentry.transport.connection import MAX_BACKLOG_BYTES, Connection, create_socket
+from consentry.transport.dispatch import DECODE_ERRORS, decode_response, encode_message
+from consentry.transport.framing import Frame, ProtocolError
+from consentry.transport.interface import Lane, Request
+from consentry.transport.liveness import DecayingPeak, FailureDetector
+from consentry.transport.pending import PendingCalls
+from consentry.transport.tls import TlsIdentity
+
+_RECONNECT_DELAY_SECONDS = 0.05
+_PING_FRAME = framing.encode_frame(framing.PING)
+
+
+@cache
+def _get_method(request_type: type) -> bytes:
+    return request_type.__name__.encode("ascii")
+
+
+class Link:
+    """The state that this node keeps about one peer."""
+
+    def __init__(
+        self, node: NodeId, address: str, identity: TlsIdentity, shared_delay: DecayingPeak
+    ) -> None:
+        self.node = node
+        self.address = address
+        self.identity = identity
+        self.detector = FailureDetector(self._send_ping, shared_delay)
+        self._connections: dict[Lane, OutboundConnection] = {}
+
+    def send_request(
+        self, request: Request[Any], future: asyncio.Future[Any], timeout_seconds: float
+    ) -> None:
+        request_type = type(request)
+        is_urgent = request.lane is Lane.URGENT
+        payload = encode_message(request)
+        if len(payload) > framing.MAX_PAYLOAD_BYTES:
+            raise InvalidRequestError(
+                f"the {request_type.__name__} request has {len(payload)} bytes; "
+                f"the limit is {framing.MAX_PAYLOAD_BYTES}"
+            )
+        connection = self._get_connection(Lane.NORMAL if is_urgent else request.lane)
+        if connection.backlog_bytes > MAX_BACKLOG_BYTES and not is_urgent:
+            raise OverloadedError(f"over {MAX_BACKLOG_BYTES} bytes are queued for {self.node}")
+        call_id = connection.calls.add(future, request_type, timeout_seconds)
+        frame = framing.encode_frame(framing.REQUEST, call_id, _get_method(request_type), payload)
+        connection.send(frame, is_urgent)
+
+    def abort(self, reason: str, lane: Lane | None = None) -> None:
+        """Abort the connection of `lane`, or all connections."""
+        for connection_lane, connection in self._connections.items():
+            if lane in (None, connection_lane):
+                connection.abort(reason)
+
+    def _get_connection(self, lane: Lane) -> "OutboundConnection":
+        connection = self._connections.get(lane)
+        if connection is None or connection.is_closed:
+            connect_time = 0.0 if connection is None else connection.reconnect_time
+            connection = self._connections[lane] = OutboundConnection(self, lane, connect_time)
+        return connection
+
+    def _send_ping(self) -> None:
+        connection = self._get_connection(Lane.NORMAL)
+        connection.send(_PING_FRAME, is_urgent=True)
+        connection.flush()
+
+
+class OutboundConnection(Connection):
+    def __init__(self, link: Link, lane: Lane, connect_time: float) -> None:
+        super().__init__(bytes([lane]))
+        self.calls = PendingCalls(link.node)
+        self.reconnect_time = 0.0  # The earliest time at which a successor may connect
+        self._link = link
+        self._detector = link.detector
+        self._carries_pings = lane is Lane.NORMAL
+        self._connect_task = self._loop.create_task(self._connect(connect_time))
+
+    async def _connect(self, connect_time: float) -> None:
+        if (delay_seconds := connect_time - monotonic()) > 0:
+            await asyncio.sleep(delay_seconds)
+        self.reconnect_time = monotonic() + _RECONNECT_DELAY_SECONDS
+        identity = self._link.identity
+        try:
+            context = identity.get_client_context(self._link.node.member)
+            tcp_socket = await self._open_socket()
+        except (OSError, UnicodeError, ConsentryError) as error:
+            self.abort(str(error))
+        else:
+            self._start_handshake(tcp_socket, context, identity.server_name)
+
+    async def _open_socket(self) -> socket.socket:
+        host, port = split_address(self._link.address)
+        candidates = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        while True:
+            family, _, _, _, socket_address = candidates.pop(0)
+            tcp_socket = create_socket(family)
+            start_time = monotonic()
+            try:
+                await self._loop.sock_connect(tcp_socket, socket_address)
+            except BaseException as error:
+                tcp_socket.close()
+                if not (candidates and isinstance(error, OSError)):
+                    raise
+            else:
+                if self._carries_pings:
+                    self._detector.record_connect(monotonic() - start_time)
+                return tcp_socket
+
+    def _authenticate_peer(self, tls: ssl.SSLObject) -> None:
+        self._link.identity.authenticate(tls, expected=self._link.node)
+        if self._carries_pings:
+            self._detector.record_handshake()
+
+    def _handle_hello(self, payload: bytes) -> None:
+        self.reconnect_time = 0.0
+
+    def _handle_frames(self, frames: list[Frame]) -> None:
+        self._detector.record_receive()
+        calls = self.calls
+        for kind, call_id, _, payload in frames:
+            if kind == framing.RESPONSE:
+                request_type = calls.get_request_type(call_id)
+                if request_type is not None:
+                    try:
+                        calls.finish(call_id, decode_response(request_type, payload))
+                    except UnavailableError as error:
+                        calls.finish(call_id, error)
+            elif kind == framing.ERROR:
+                calls.finish(call_id, _decode_error(payload))
+            elif kind == framing.PONG:
+                self._detector.record_pong()
+            else:
+                raise ProtocolError(f"unexpected frame kind {kind} from a server")
+
+    def _handle_close(self, reason: str) -> None:
+        self._connect_task.cancel()
+        self.calls.fail_all(reason)
+        if self._carries_pings:
+            self._detector.record_failure()
+
+
+def _decode_error(payload: bytes) -> ConsentryError:
+    try:
+        return ConsentryError.from_info(decode(payload, ErrorInfo))
+    except DECODE_ERRORS as error:
+        return UnavailableError(f"malformed error response: {error}")

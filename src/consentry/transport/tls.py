@@ -1,0 +1,135 @@
+"""Mutual TLS 1.3 between nodes, with one certificate authority per member.
+
+Each context trusts exactly one member's root, so authorities with equal subject names or key
+identifiers cannot shadow each other, and a node pays only for the members that it talks to. A
+client selects the server's context by sending its own root's fingerprint as the server name. That
+claim is not trusted: `authenticate` identifies the member by the root that verified the chain.
+"""
+
+import hashlib
+import re
+import socket
+import ssl
+import struct
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, cast
+
+from consentry.model.errors import AuthenticationError
+from consentry.model.identity import MemberInfo, NodeId
+
+NODE_URI_PREFIX = "consentry:node:"  # Followed by the node index, as a subject alternative name
+
+_NODE_URI_PATTERN = re.compile(re.escape(NODE_URI_PREFIX) + "([0-9]{1,3})")
+_LINGER_ZERO = struct.pack("ii", 1, 0)
+
+TlsConnection = ssl.SSLObject | ssl.SSLSocket
+
+
+def compute_fingerprint(certificate_pem: str) -> str:
+    """Return the SHA-256 of the certificate's DER encoding, in hexadecimal."""
+    return hashlib.sha256(ssl.PEM_cert_to_DER_cert(certificate_pem)).hexdigest()
+
+
+def set_abortive_close(tcp_socket: socket.socket) -> None:
+    """Make `close` and process exit discard unsent bytes and reset the connection."""
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_ZERO)
+
+
+def _format_server_name(fingerprint: str) -> str:
+    return f"{fingerprint[:32]}.{fingerprint[32:]}.invalid"  # A DNS label has at most 63 bytes
+
+
+class TlsIdentity:
+    """The TLS contexts of one node of `member`, created on first use."""
+
+    def __init__(
+        self, member: str, certificate_path: Path, key_path: Path, members: Iterable[MemberInfo]
+    ) -> None:
+        self._member = member
+        self._certificate_path = certificate_path
+        self._key_path = key_path
+        self._contexts: dict[tuple[str | None, bool], ssl.SSLContext] = {}
+        self.replace_members(members)
+
+    @property
+    def server_name(self) -> str:
+        """The `server_hostname` that this node must send when it connects as a client."""
+        return _format_server_name(self._fingerprints[self._member])
+
+    def replace_members(self, members: Iterable[MemberInfo]) -> None:
+        members = list(members)
+        self._fingerprints = {
+            member.name: compute_fingerprint(member.ca_certificate) for member in members
+        }
+        self._members_by_server_name = {
+            _format_server_name(self._fingerprints[member.name]): member for member in members
+        }
+
+    def reload_certificate(self) -> None:
+        """Use the current content of the certificate and key files for new connections."""
+        self._contexts.clear()
+
+    def get_client_context(self, member: str) -> ssl.SSLContext:
+        """Return a context that accepts only servers of `member`."""
+        if member not in self._fingerprints:
+            raise AuthenticationError(f"member {member!r} is not in the roster")
+        info = self._members_by_server_name[_format_server_name(self._fingerprints[member])]
+        return self._get_context(info.ca_certificate, is_server=False)
+
+    def get_server_context(self) -> ssl.SSLContext:
+        """Return the context for accepted connections. It trusts no root until one is selected."""
+        return self._get_context(None, is_server=True)
+
+    def authenticate(self, connection: TlsConnection, expected: NodeId | None = None) -> NodeId:
+        """Return the peer of a completed handshake, which must be `expected` if that is given."""
+        # `get_verified_chain` is public from Python 3.13, and on the wrapped object from 3.10.
+        chain = cast("Any", connection)._sslobj.get_verified_chain()
+        if not chain:
+            raise AuthenticationError("the peer presented no verified certificate chain")
+        fingerprint = compute_fingerprint(chain[-1].public_bytes())
+        member = self._members_by_server_name.get(_format_server_name(fingerprint))
+        if member is None:
+            raise AuthenticationError(f"root certificate {fingerprint} is not in the roster")
+        indexes = [
+            int(match[1])
+            for kind, name in chain[0].get_info().get("subjectAltName", ())
+            if kind == "URI" and (match := _NODE_URI_PATTERN.fullmatch(name))
+        ]
+        if len(indexes) != 1 or indexes[0] >= len(member.nodes):
+            raise AuthenticationError(
+                f"the certificate must name one of the {len(member.nodes)} nodes of "
+                f"{member.name}, but names indexes {indexes}"
+            )
+        node = NodeId(member.name, indexes[0])
+        if expected is not None and node != expected:
+            raise AuthenticationError(f"expected node {expected}, but reached {node}")
+        return node
+
+    def _get_context(self, ca_certificate: str | None, *, is_server: bool) -> ssl.SSLContext:
+        context = self._contexts.get((ca_certificate, is_server))
+        if context is not None:
+            return context
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False  # `authenticate` checks the node identity instead
+        context.verify_mode = ssl.CERT_REQUIRED
+        if is_server:
+            context.num_tickets = 0  # A resumed session has no verified chain
+        if ca_certificate is None:
+            context.sni_callback = self._select_context
+        else:
+            context.load_cert_chain(self._certificate_path, self._key_path)
+            context.load_verify_locations(cadata=ca_certificate)
+        self._contexts[ca_certificate, is_server] = context
+        return context
+
+    def _select_context(
+        self, connection: TlsConnection, server_name: str | None, _context: object
+    ) -> int | None:
+        member = self._members_by_server_name.get(server_name or "")
+        if member is None:
+            return ssl.ALERT_DESCRIPTION_UNKNOWN_CA
+        # OpenSSL verifies the client against the store of the context that is set here.
+        connection.context = self._get_context(member.ca_certificate, is_server=True)
+        return None
