@@ -151,8 +151,6 @@ def _infer_type(value: object, path: str) -> Any:
             raise _create_error(
                 path, f"invalid date or time {describe_value(value)} ({error}); quote it for text"
             ) from None
-    if isinstance(value, Mapping):
-        return {key: _infer_type(item, f"{path}.{key}") for key, item in value.items()}
     if not isinstance(value, list | tuple):
         return value
     items = [_infer_type(item, path) for item in value]

@@ -72,3 +72,27 @@ def create_contract(
         "nonce": "0" * 32,
     }
     return Contract(**defaults | fields)
+
+
+FULL_POLICY = f"""
+trusted_escrows: [bank_04, bank_05]
+host_for: ["*"]
+required_officers: 2
+tables:
+  Transactions:
+    columns: {{account_id: [join, group], customer_name: [], "*": [output]}}
+    min_group_size: 5
+    subject: Customer_ID
+rules:
+  - name: fraud
+    when: contract.purpose == "fraud_investigation" && contract.parameters.min_amount > 5
+    action: approve
+    conditions: {{pre: input.row_count > 9, post: SELECT count(*) < 9 FROM result}}
+templates:
+  - name: mules
+    hash: {"0" * 64}
+    parameters:
+      min_amount: {{min: 900, max: 1e6}}
+      since: {{min: 2027-01-01}}
+      countries: {{values: [NO, SE], max_items: 2}}
+"""
