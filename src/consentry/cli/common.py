@@ -18,6 +18,27 @@ if TYPE_CHECKING:
 
     from consentry.client.blocking import Client
 
+EXIT_ERROR = 1
+EXIT_REFUSED = 3
+EXIT_PENDING = 4
+
+limit_option = click.option(
+    "--limit", type=click.IntRange(min=1), default=100, show_default=True, help="Most to list."
+)
+
+
+def timeout_option(default: float | None) -> Callable[[Callable[..., None]], Callable[..., None]]:
+    return click.option(
+        "--timeout",
+        "--timeout-seconds",
+        "timeout_seconds",
+        type=click.FloatRange(min=0),
+        default=default,
+        show_default=True,
+        metavar="SECONDS",
+        help="Wait at most this long, then exit with code 4.",
+    )
+
 
 def _store_option(context: click.Context, parameter: click.Parameter, value: object) -> None:
     if value:
@@ -73,7 +94,7 @@ def get_console(*, stderr: bool = False) -> "Console":
 
     console = Console(stderr=stderr, markup=False, emoji=False, highlight=False)
     if not console.is_terminal:
-        console.width = 240  # A pipe has no width, and wrapped identifiers cannot be searched.
+        console.width = 10_000  # A pipe has no width, and wrapped identifiers cannot be searched.
     return console
 
 
@@ -91,7 +112,7 @@ def print_json(value: object) -> None:
 
     import msgspec
 
-    click.echo(json.dumps(msgspec.to_builtins(value, enc_hook=str), indent=2))
+    click.echo(json.dumps(msgspec.json.decode(msgspec.json.encode(value, enc_hook=str)), indent=2))
 
 
 def print_result(value: object, print_text: Callable[[], object]) -> None:

@@ -5,11 +5,15 @@ from typing import Any
 
 import click
 
-from consentry.cli.common import Group, is_json, print_json, print_line
-
-EXIT_ERROR = 1
-EXIT_REFUSED = 3
-EXIT_PENDING = 4
+from consentry.cli.common import (
+    EXIT_ERROR,
+    EXIT_PENDING,
+    EXIT_REFUSED,
+    Group,
+    is_json,
+    print_json,
+    print_line,
+)
 
 # name -> ("module:attribute", short help). The help is here so that `--help` imports no module.
 COMMANDS = {

@@ -80,8 +80,8 @@ class Endpoint:
             response = await self._http.request(
                 method, self.url + path, params=parameters, data=content, allow_redirects=False
             )
-            self._responded_at = self._loop.time()
             if response.status < 300:
+                self._responded_at = self._loop.time()
                 return response
             data = await response.read()
         try:
@@ -103,7 +103,7 @@ class Endpoint:
             raise UnavailableError(f"{self.url}: {error or type(error).__name__}") from None
 
     async def wait_until_silent(self) -> None:
-        """Return when the node stops answering probes, however long its requests take."""
+        """Return when the node stops answering probes as ready, however long requests take."""
         started_at = self._loop.time()
         while True:
             interval_seconds = min(
@@ -128,7 +128,7 @@ class Endpoint:
         started_at = self._loop.time()
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                await self.request("GET", "/v1/health/live", bytes)
+                await self.request("GET", "/v1/health/ready", bytes)
         except (ConsentryError, TimeoutError):
             return
         # The estimate rises at once and decays slowly, so that a busy node is not suspected twice.

@@ -1,8 +1,10 @@
 """Runs requests against a member's nodes, with hedging, failover and retries."""
 
 import asyncio
+import math
 import random
 import ssl
+import time
 import urllib.parse
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine
 from contextlib import suppress
@@ -31,12 +33,33 @@ KEEPALIVE_SECONDS = 240.0  # Below the node's, so that the client closes idle co
 BACKOFF_SECONDS_MIN = 0.02
 BACKOFF_SECONDS_MAX = 1.0
 CLOSE_TIMEOUT_SECONDS = 2.0
+LONG_POLL_SECONDS = 20.0
+RESPONSE_GRACE_SECONDS = 0.5
 
 
 def quote(path_segment: str) -> str:
     if path_segment in ("", ".", ".."):
         raise InvalidRequestError(f"{path_segment!r} is not a valid identifier")
     return urllib.parse.quote(path_segment, safe="")
+
+
+class Deadline:
+    """The end of a wait that nodes perform for the client. None means no limit."""
+
+    def __init__(self, timeout_seconds: float | None) -> None:
+        self._end = math.inf if timeout_seconds is None else time.monotonic() + timeout_seconds
+
+    @property
+    def is_expired(self) -> bool:
+        return time.monotonic() >= self._end
+
+    def get_wait_seconds(self) -> float:
+        """Return how long a node should hold the next request."""
+        return round(min(max(self._end - time.monotonic(), 0), LONG_POLL_SECONDS), 3)
+
+    def get_timeout_seconds(self) -> float:
+        """Return the remaining time, plus enough for a node to report what it still waits for."""
+        return self._end - time.monotonic() + RESPONSE_GRACE_SECONDS
 
 
 class Session:
@@ -100,7 +123,7 @@ class Session:
     ) -> AsyncGenerator[ResultT]:
         """Yield the items of a paginated list: all, or the first `limit`."""
         page_type = Page[item_type]  # type: ignore[valid-type]
-        remaining_count = float("inf") if limit is None else limit
+        remaining_count = math.inf if limit is None else limit
         cursor = None
         while remaining_count > 0:
             position = {"cursor": cursor, "limit": min(remaining_count, PAGE_SIZE_MAX)}
@@ -131,7 +154,7 @@ class Session:
             timeout_seconds = self.timeout_seconds
         attempts: dict[asyncio.Task[ResultT], Endpoint] = {}
         errors: dict[Endpoint, UnavailableError] = {}
-        timeout = asyncio.timeout(None if timeout_seconds == float("inf") else timeout_seconds)
+        timeout = asyncio.timeout(None if timeout_seconds == math.inf else timeout_seconds)
         try:
             async with timeout:
                 return await self._hedge(operation, first, attempts, errors)

@@ -1,6 +1,6 @@
 """Request bodies, envelopes and constants of the HTTPS API."""
 
-from typing import Annotated, Any, Generic, TypeVar
+from typing import Annotated, Any, Generic, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
@@ -16,6 +16,7 @@ FETCH_ID_HEADER = "Consentry-Fetch-Id"
 WAIT_SECONDS_MAX = 60.0
 PAGE_SIZE_MAX = 1000
 
+NodeState = Literal["ready", "recovering", "no_quorum", "storage_error", "unreachable"]
 WaitSeconds = Annotated[float, Meta(ge=0, le=WAIT_SECONDS_MAX)]
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Reason = Annotated[str, Meta(max_length=2000)]
@@ -65,8 +66,31 @@ class UserInfo(Struct, frozen=True):
     roles: tuple[Role, ...]
 
 
+class SignInOptions(Struct, frozen=True):
+    member: str
+    has_oidc: bool
+
+
+class PeerHealth(Struct, frozen=True):
+    """A member as one node sees it. Only nodes that it had reason to call can be suspected."""
+
+    member: str
+    node_count: int
+    suspected_nodes: tuple[int, ...]
+
+
+class NodeHealth(Struct, frozen=True, kw_only=True):
+    node: str
+    url: str
+    state: NodeState
+    message: str = ""
+    disk_free_bytes: int | None = None
+    certificate_expires_at: float | None = None
+    peers: tuple[PeerHealth, ...] = ()
+
+
 class TokenRequest(Struct, frozen=True, forbid_unknown_fields=True):
-    user: Annotated[str, Meta(pattern=r"^[\w.@+-]{1,128}\Z")]
+    user: str
     roles: Annotated[tuple[Role, ...], Meta(min_length=1)]
     valid_for: str = "90d"
 

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract
-from consentry.model.errors import RefusalReason
+from consentry.model.errors import RefusalReason, RunPendingError
 from consentry.model.plan import Column
 
 RunState = Literal["pending_approval", "running", "ready", "refused"]
@@ -33,6 +33,14 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     escrow: str | None = None
     reused_intermediates: tuple[str, ...] = ()  # Labels of the saved steps
     events: tuple[RunEvent, ...] = ()
+
+    @property
+    def is_finished(self) -> bool:
+        return self.state in ("ready", "refused")
+
+    def create_pending_error(self) -> RunPendingError:
+        members = f", waiting for {', '.join(self.waiting_for)}" if self.waiting_for else ""
+        return RunPendingError(f"run {self.run_id} continues: state {self.state}{members}")
 
 
 class Flow(Struct, frozen=True):

@@ -13,7 +13,9 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.identity import Role, User
 
 if TYPE_CHECKING:
+    from consentry.node.api.authenticator import Authenticator
     from consentry.node.context import NodeContext
+    from consentry.node.metrics import Metrics
 
 ItemT = TypeVar("ItemT")
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
@@ -30,6 +32,8 @@ class Call:
     context: "NodeContext"
     user: User
     request: web.Request
+    authenticator: "Authenticator"
+    metrics: "Metrics"
 
 
 @dataclass(frozen=True)
@@ -40,6 +44,8 @@ class Route:
     roles: tuple[Role, ...]  # The user needs one of them. Empty: any authenticated user
     is_public: bool
     needs_ledger: bool
+    is_rate_limited: bool
+    has_open_query: bool  # Whether undeclared query parameters are ignored instead of refused
     request_media_type: str
     response_media_type: str
     parameters: dict[str, inspect.Parameter]  # Path and query parameters
@@ -59,6 +65,8 @@ class Router:
         roles: tuple[Role, ...] = (),
         is_public: bool = False,
         needs_ledger: bool = True,
+        is_rate_limited: bool = True,
+        has_open_query: bool = False,
         request_media_type: str = JSON_MEDIA_TYPE,
         response_media_type: str = JSON_MEDIA_TYPE,
     ) -> Callable[[HandlerT], HandlerT]:
@@ -81,6 +89,8 @@ class Router:
                     roles,
                     is_public,
                     needs_ledger,
+                    is_rate_limited,
+                    has_open_query,
                     request_media_type,
                     response_media_type,
                     parameters,

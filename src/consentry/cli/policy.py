@@ -1,0 +1,47 @@
+"""`consentry policy`."""
+
+from pathlib import Path
+
+import click
+
+from consentry.cli.common import Group, connect, print_line, print_result
+
+_file_argument = click.argument("file", type=click.Path(path_type=Path))
+
+
+@click.group(cls=Group, invoke_without_command=True)
+@click.pass_context
+def policy(context: click.Context) -> None:
+    """Show, check or apply the member's policy. Without a subcommand, show it."""
+    if context.invoked_subcommand is None:
+        context.invoke(show)
+
+
+@policy.command()
+def show() -> None:
+    """Print the current policy as YAML that `apply` accepts."""
+    import yaml
+
+    info = connect().get_policy()
+    text = yaml.safe_dump(info.policy, sort_keys=False, default_flow_style=None, width=100)
+    author = f", applied by {info.user}" if info.user else ""
+    print_result(info, lambda: print_line(f"# Version {info.version}{author}\n{text.rstrip()}"))
+
+
+@policy.command()
+@_file_argument
+def check(file: Path) -> None:
+    """Check the fields and rules of FILE offline."""
+    from consentry.client.documents import encode_policy
+    from consentry.policy.document import parse_policy
+
+    parse_policy(encode_policy(file))
+    print_result({"is_valid": True}, lambda: print_line(f"{file} is a valid policy."))
+
+
+@policy.command()
+@_file_argument
+def apply(file: Path) -> None:
+    """Replace the policy with FILE."""
+    version = connect().apply_policy(file)
+    print_result({"version": version}, lambda: print_line(f"Applied policy version {version}."))

@@ -1,0 +1,117 @@
+"""The officer's commands for reviewing contracts."""
+
+from collections.abc import Sequence
+from textwrap import indent
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from consentry.cli.common import (
+    Command,
+    connect,
+    format_time,
+    limit_option,
+    print_fields,
+    print_line,
+    print_result,
+)
+from consentry.cli.flows import print_flows
+
+if TYPE_CHECKING:
+    from consentry.model.views import ContractInfo
+
+
+@click.command(cls=Command)
+@limit_option
+def pending(limit: int) -> None:
+    """List the contracts that wait for an officer."""
+    found = connect().list_pending(limit)
+    print_result(found, lambda: _print_list(found, limit))
+
+
+@click.command(cls=Command)
+@limit_option
+def contracts(limit: int) -> None:
+    """List the contracts that this member was asked to approve."""
+    found = connect().list_contracts(limit)
+    print_result(found, lambda: _print_list(found, limit))
+
+
+@click.command(cls=Command)
+@click.argument("contract_id")
+def show(contract_id: str) -> None:
+    """Show CONTRACT_ID: its flows, terms and code."""
+    info = connect().get_contract(contract_id)
+    print_result(info, lambda: _print_contract(info))
+
+
+@click.command(cls=Command)
+@click.argument("contract_id")
+@click.option("--max-result-rows", type=click.IntRange(min=1), help="Refuse a larger result.")
+@click.option("--min-group-size", type=click.IntRange(min=1), help="Refuse smaller groups.")
+@click.option("--pre", multiple=True, metavar="CEL", help="Add a precondition.")
+@click.option("--post", multiple=True, metavar="SQL", help="Add a postcondition.")
+def approve(contract_id: str, **conditions: Any) -> None:
+    """Approve CONTRACT_ID, optionally with additional conditions."""
+    info = connect().approve(contract_id, conditions)
+    print_result(info, lambda: _print_header(info))
+
+
+@click.command(cls=Command)
+@click.argument("contract_id")
+@click.option("--reason", default="", help="Shown to the requester.")
+def reject(contract_id: str, reason: str) -> None:
+    """Reject CONTRACT_ID."""
+    info = connect().reject(contract_id, reason)
+    print_result(info, lambda: _print_header(info))
+
+
+def _print_list(infos: Sequence["ContractInfo"], limit: int) -> None:
+    for info in infos:
+        _print_header(info)
+        print_line()
+    if not infos:
+        print_line("No contracts.")
+    elif len(infos) == limit:
+        print_line(f"Stopped at --limit {limit}.", "yellow")
+
+
+def _print_header(info: "ContractInfo") -> None:
+    print_fields(
+        {
+            "Contract": info.contract_id,
+            "Title": info.title,
+            "Purpose": info.purpose,
+            "Case": info.contract.case_reference,
+            "Legal basis": info.contract.legal_basis,
+            "Requester": info.requester,
+            "Received": format_time(info.received_at),
+            "State": info.state,
+            "Decided by": ", ".join(info.decided_by),
+            "Note": info.message,
+        }
+    )
+
+
+def _print_contract(info: "ContractInfo") -> None:
+    import msgspec
+
+    contract = info.contract
+    _print_header(info)
+    print_flows(info.flows, contract.escrows, contract.recipients, info.summary)
+    print_fields(
+        {
+            **{f"${parameter.name}": parameter.value for parameter in contract.parameters},
+            **{
+                f"Our {name}": value for name, value in msgspec.to_builtins(info.conditions).items()
+            },
+            "Template hash": info.template_hash,
+            "Function hash": info.function_hash,
+        }
+    )
+    sources = list(contract.computation.queries)
+    if contract.function is not None:
+        sources.append((f"function {contract.function.name}", contract.function.source))
+    for name, source in sources:
+        print_line(f"\n{name}:", "bold")
+        print_line(indent(source.rstrip(), "│ ", lambda _: True))

@@ -1,0 +1,131 @@
+"""The officer's commands for revoking and reinstating."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from consentry.cli.common import (
+    Command,
+    connect,
+    format_time,
+    get_console,
+    print_fields,
+    print_line,
+    print_result,
+    print_table,
+    timeout_option,
+)
+
+if TYPE_CHECKING:
+    from consentry.model.views import RevocationPreview, RevocationStatus
+
+_SCOPE_OPTIONS = (
+    click.option("--contract", "--contract-id", "contract_id", metavar="ID", help="One contract."),
+    click.option("--table", metavar="NAME", help="Contracts that read this table of ours."),
+    click.option("--purpose", metavar="NAME", help="Contracts with this purpose."),
+    click.option("--counterparty", metavar="MEMBER", help="Contracts that involve this member."),
+    click.option("--escrow", metavar="MEMBER", help="Contracts that may run in this escrow."),
+    click.option("--rule", metavar="NAME", help="Contracts that this policy rule approved."),
+)
+
+
+def _add_scope_options(function: Callable[..., None]) -> Callable[..., None]:
+    for option in reversed(_SCOPE_OPTIONS):
+        function = option(function)
+    return function
+
+
+def _check_scope(scope: dict[str, str | None]) -> None:
+    if sum(value is not None for value in scope.values()) != 1:
+        raise click.UsageError(
+            "Give exactly one of --contract, --table, --purpose, --counterparty, --escrow, --rule."
+        )
+
+
+@click.command(cls=Command)
+@_add_scope_options
+@click.option("--reason", default="", help="Recorded in the audit trail.")
+@click.option("--preview", "is_preview", is_flag=True, help="Only show what would be stopped.")
+@timeout_option(30.0)
+def revoke(reason: str, is_preview: bool, timeout_seconds: float, **scope: Any) -> None:
+    """Withdraw this member's approvals in one scope.
+
+    Exits with 0 only once the revocation is acknowledged. After exit code 4, repeat the command to
+    continue waiting.
+    """
+    _check_scope(scope)
+    client = connect()
+    if is_preview:
+        preview = client.preview_revocation(**scope)
+        print_result(preview, lambda: _print_preview(preview))
+        return
+    with get_console(stderr=True).status("Closing open permits"):
+        status = client.revoke(reason=reason, timeout_seconds=timeout_seconds, **scope)
+    print_result(status, lambda: _print_status(status))
+
+
+@click.command(cls=Command)
+@_add_scope_options
+def reinstate(**scope: Any) -> None:
+    """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
+    _check_scope(scope)
+    status = connect().reinstate(**scope)
+    print_result(status, lambda: _print_status(status))
+
+
+@click.command(cls=Command)
+def revocations() -> None:
+    """List this member's revocations."""
+    statuses = connect().list_revocations()
+    headers = ("Scope", "State", "Recorded", "By", "Waiting for")
+    rows = (
+        (
+            item.scope,
+            item.state,
+            format_time(item.recorded_at),
+            item.user,
+            ", ".join(item.waiting_for),
+        )
+        for item in statuses
+    )
+    print_result(statuses, lambda: print_table(headers, rows))
+
+
+@click.command(cls=Command)
+def holdings() -> None:
+    """List the results and intermediates that escrows store of this member's data."""
+    objects = connect().list_holdings()
+    headers = ("Contract", "Escrow", "Kind", "Label", "Tables", "Expires")
+    rows = (
+        (
+            item.contract_id,
+            item.escrow,
+            item.kind,
+            item.label,
+            ", ".join(item.tables),
+            format_time(item.expires_at),
+        )
+        for item in objects
+    )
+    print_result(objects, lambda: print_table(headers, rows))
+
+
+def _print_status(status: "RevocationStatus") -> None:
+    print_fields(
+        {
+            "Scope": status.scope,
+            "State": status.state,
+            "By": status.user,
+            "Reason": status.reason,
+            "Recorded": format_time(status.recorded_at),
+            "Acknowledged": format_time(status.acknowledged_at),
+        }
+    )
+
+
+def _print_preview(preview: "RevocationPreview") -> None:
+    print_fields({"Contracts": preview.contract_count, "Open permits": preview.open_permit_count})
+    if preview.contracts:
+        print_line()
+        print_table(("Contract", "Title"), preview.contracts)

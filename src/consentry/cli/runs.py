@@ -1,0 +1,218 @@
+"""The analyst's commands."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from consentry.cli.common import (
+    EXIT_PENDING,
+    EXIT_REFUSED,
+    Command,
+    connect,
+    create_text,
+    format_time,
+    get_console,
+    is_json,
+    limit_option,
+    print_fields,
+    print_json,
+    print_line,
+    print_result,
+    print_table,
+    timeout_option,
+)
+from consentry.cli.flows import print_flows
+
+if TYPE_CHECKING:
+    from consentry.client.blocking import Run
+    from consentry.model.views import Explanation, RunStatus
+
+PROGRESS_INTERVAL_SECONDS = 0.5
+TRANSFER_TIMEOUT_SECONDS = 60.0
+
+
+def _check_output(_context: click.Context, _parameter: object, path: Path | None) -> Path | None:
+    """Refuse an unusable path before anything is proposed."""
+    if path is not None and path.suffix.lower() not in (".parquet", ".csv"):
+        raise click.BadParameter(f"{path} must end in .parquet or .csv")
+    if path is not None and not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
+        raise click.BadParameter(f"{path.parent} is not a writable directory")
+    return path
+
+
+_contract_argument = click.argument("contract", type=click.Path(path_type=Path))
+_key_option = click.option(
+    "--idempotency-key", metavar="KEY", help="Repeating a key returns the same run."
+)
+_output_option = click.option(
+    "--output",
+    "-o",
+    type=click.Path(dir_okay=False, path_type=Path),
+    callback=_check_output,
+    help="Write the result to a .parquet or .csv file.",
+)
+
+
+@click.command(cls=Command)
+@_contract_argument
+def explain(contract: Path) -> None:
+    """Show what CONTRACT would release and who must approve it. Proposes nothing."""
+    plan = connect().explain(contract)
+    print_result(plan, lambda: _print_explanation(plan))
+
+
+@click.command(cls=Command)
+@_contract_argument
+@_key_option
+def submit(contract: Path, idempotency_key: str | None) -> None:
+    """Propose CONTRACT and print its run, without waiting."""
+    _print_new_run(connect().submit(contract, idempotency_key).status)
+
+
+@click.command(cls=Command)
+@click.argument("contract_id")
+@_key_option
+def start(contract_id: str, idempotency_key: str | None) -> None:
+    """Start another run of CONTRACT_ID, within its max_runs."""
+    _print_new_run(connect().start_run(contract_id, idempotency_key).status)
+
+
+@click.command(cls=Command)
+@_contract_argument
+@_key_option
+@_output_option
+@timeout_option(None)
+def run(
+    contract: Path, idempotency_key: str | None, output: Path | None, timeout_seconds: float | None
+) -> None:
+    """Propose CONTRACT, show its progress, and print or save the result."""
+    new_run = connect().submit(contract, idempotency_key)
+    print_line(f"Run {new_run.run_id} of contract {new_run.contract_id}", "dim", stderr=True)
+    _deliver_result(new_run, output, timeout_seconds)
+
+
+@click.command(cls=Command)
+@click.argument("run_id")
+@_output_option
+@timeout_option(30.0)
+def fetch(run_id: str, output: Path | None, timeout_seconds: float | None) -> None:
+    """Wait for RUN_ID, and print or save its result."""
+    _deliver_result(connect().get_run(run_id), output, timeout_seconds)
+
+
+@click.command(cls=Command)
+@click.argument("run_id")
+@timeout_option(0.0)
+def status(run_id: str, timeout_seconds: float) -> None:
+    """Show the state of RUN_ID. Exits with 0 if ready, 3 if refused and 4 otherwise."""
+    found_run = connect().get_run(run_id)
+    if timeout_seconds:
+        with suppress(TimeoutError):
+            found_run.wait(timeout_seconds)
+    _print_status(found_run.status)
+    exit_codes = {"ready": 0, "refused": EXIT_REFUSED}
+    click.get_current_context().exit(exit_codes.get(found_run.state, EXIT_PENDING))
+
+
+@click.command(cls=Command)
+@click.argument("run_id")
+def cancel(run_id: str) -> None:
+    """Cancel RUN_ID."""
+    _print_status(connect().get_run(run_id).cancel())
+
+
+@click.command(cls=Command)
+@limit_option
+def runs(limit: int) -> None:
+    """List runs, newest first."""
+    statuses = [listed_run.status for listed_run in connect().list_runs(limit)]
+    rows = (
+        (item.run_id, format_time(item.submitted_at), item.reason or item.state, item.title)
+        for item in statuses
+    )
+    print_result(statuses, lambda: print_table(("Run", "Submitted", "State", "Title"), rows))
+
+
+def _print_explanation(plan: "Explanation") -> None:
+    print_line(plan.title or "Untitled contract", "bold")
+    print_flows(plan.flows, plan.escrows, plan.recipients, plan.summary)
+    print_table(
+        ("Approver", "Expected", "Why"),
+        ((item.member, item.action, item.message) for item in plan.expected_decisions),
+    )
+    print_line()
+    print_fields(
+        {
+            "Result": ", ".join(f"{column.name} {column.type}" for column in plan.result_columns),
+            "Reuses": ", ".join(plan.reused_intermediates),
+            "Template hash": plan.template_hash,
+            "Function hash": plan.function_hash,
+        }
+    )
+
+
+def _print_status(run_status: "RunStatus") -> None:
+    from consentry.client.presentation import describe_status
+
+    print_result(
+        run_status, lambda: print_fields({"Title": run_status.title, **describe_status(run_status)})
+    )
+
+
+def _print_new_run(run_status: "RunStatus") -> None:
+    _print_status(run_status)
+    if run_status.state == "refused":
+        click.get_current_context().exit(EXIT_REFUSED)
+
+
+def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:
+    from consentry.cli import results  # Arrow loads while the run proceeds
+
+    _wait_with_progress(pending_run, timeout_seconds)
+    summary = {"run_id": pending_run.run_id, "contract_id": pending_run.contract_id}
+    if output is not None:
+        with get_console(stderr=True).status("Downloading"):
+            batches = pending_run.iter_batches(TRANSFER_TIMEOUT_SECONDS)
+            row_count = results.write_batches(batches, output)
+        print_result(
+            {**summary, "row_count": row_count, "output": output},
+            lambda: print_line(f"Wrote {row_count:,} rows to {output}"),
+        )
+        return
+    table = results.collect_batches(pending_run.iter_batches(TRANSFER_TIMEOUT_SECONDS))
+    if is_json():
+        rows = results.convert_to_records(table)
+        print_json({**summary, "row_count": table.num_rows, "rows": rows})
+    else:
+        results.print_rows(table)
+
+
+def _wait_with_progress(pending_run: "Run", timeout_seconds: float | None) -> None:
+    from consentry.client.session import Deadline
+
+    console = get_console(stderr=True)
+    deadline = Deadline(timeout_seconds)
+    previous_text = ""
+    with console.status("") as spinner:
+        while not pending_run.status.is_finished:
+            text = _describe_progress(pending_run.status)
+            spinner.update(create_text(text))
+            if text != previous_text and not console.is_terminal:
+                print_line(text, stderr=True)
+            previous_text = text
+            try:
+                pending_run.wait(min(deadline.get_wait_seconds(), PROGRESS_INTERVAL_SECONDS))
+            except TimeoutError:
+                if deadline.is_expired:
+                    raise pending_run.status.create_pending_error() from None
+
+
+def _describe_progress(run_status: "RunStatus") -> str:
+    members = ", ".join(run_status.waiting_for)
+    if run_status.state == "pending_approval":
+        return f"Waiting for approval{members and ' by '}{members}"
+    escrow = f" in escrow {run_status.escrow}" if run_status.escrow else ""
+    return f"Running{escrow}{members and ', waiting for '}{members}"

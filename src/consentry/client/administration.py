@@ -1,0 +1,48 @@
+"""What admins do: manage API tokens and check the nodes' health."""
+
+import asyncio
+from collections.abc import Iterable
+
+from consentry.client.endpoint import Endpoint
+from consentry.client.session import ClientBase, quote
+from consentry.model.api import IssuedToken, NodeHealth, TokenInfo, TokenRequest, UserInfo
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import Role
+
+HEALTH_TIMEOUT_SECONDS = 4.0
+
+
+class AdministrationMethods(ClientBase):
+    async def get_user(self) -> UserInfo:
+        """Return the member, name and roles of the profile's user."""
+        return await self._session.request("GET", "/v1/user", UserInfo)
+
+    async def create_token(
+        self, user: str, roles: Iterable[Role], valid_for: str = "90d"
+    ) -> IssuedToken:
+        body = TokenRequest(user, tuple(roles), valid_for)
+        return await self._session.request("POST", "/v1/tokens", IssuedToken, body=body)
+
+    async def list_tokens(self, limit: int | None = None) -> list[TokenInfo]:
+        """Return API tokens, newest first."""
+        pages = self._session.iter_pages("/v1/tokens", TokenInfo, limit=limit)
+        return [info async for info in pages]
+
+    async def revoke_token(self, token_id: str) -> TokenInfo:
+        """Return once no node accepts the token."""
+        return await self._session.request("DELETE", f"/v1/tokens/{quote(token_id)}", TokenInfo)
+
+    async def get_health(self, probe_peers: bool = False) -> list[NodeHealth]:
+        """Ask each node of the profile for its health. `probe_peers` also tests other members."""
+
+        async def get_node_health(endpoint: Endpoint) -> NodeHealth:
+            try:
+                async with asyncio.timeout(HEALTH_TIMEOUT_SECONDS):
+                    query = {"probe_peers": probe_peers}
+                    return await endpoint.request("GET", "/v1/health", NodeHealth, query=query)
+            except (UnavailableError, TimeoutError) as error:
+                message = str(error) or f"no response within {HEALTH_TIMEOUT_SECONDS:g} s"
+                return NodeHealth(node="", url=endpoint.url, state="unreachable", message=message)
+
+        endpoints = sorted(self._session.endpoints, key=lambda endpoint: endpoint.url)
+        return await asyncio.gather(*map(get_node_health, endpoints))

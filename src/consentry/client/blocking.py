@@ -1,0 +1,127 @@
+"""The blocking, thread-safe client."""
+
+import weakref
+from collections.abc import Callable, Coroutine
+from functools import wraps
+from typing import Any, Concatenate, Self
+
+from consentry.client.asynchronous import AsyncClient, ProfileSource, connect_async
+from consentry.client.notebook import RunStatus
+from consentry.client.runs import AsyncRun
+from consentry.client.session import DEFAULT_TIMEOUT_SECONDS
+from consentry.client.threads import (
+    BlockingWrapper,
+    Parameters,
+    get_loop_thread,
+    wrap_coroutine,
+    wrap_iterator,
+)
+from consentry.model.views import RunState
+
+
+class Run(BlockingWrapper):
+    """A run. `status` is the latest one that this object has received."""
+
+    _target: AsyncRun
+
+    def __init__(self, client: "Client", target: AsyncRun) -> None:
+        self.run_id = target.run_id
+        self.contract_id = target.contract_id
+        self._client = client  # Keeps the connections open
+        self._loop_thread = client._loop_thread
+        self._target = target
+
+    def __repr__(self) -> str:
+        return repr(self._target)
+
+    def _repr_html_(self) -> str:
+        return self._target._repr_html_()
+
+    @property
+    def status(self) -> RunStatus:
+        return self._target.status
+
+    @property
+    def state(self) -> RunState:
+        return self._target.state
+
+    get_status = wrap_coroutine(AsyncRun.get_status)
+    wait = wrap_coroutine(AsyncRun.wait)
+    cancel = wrap_coroutine(AsyncRun.cancel)
+    fetch_result = wrap_coroutine(AsyncRun.fetch_result)
+    fetch_pandas = wrap_coroutine(AsyncRun.fetch_pandas)
+    fetch_polars = wrap_coroutine(AsyncRun.fetch_polars)
+    iter_batches = wrap_iterator(AsyncRun.iter_batches, read_ahead=1)
+
+
+def _wrap_run(
+    method: Callable[Concatenate[Any, Parameters], Coroutine[Any, Any, AsyncRun]],
+) -> Callable[Concatenate["Client", Parameters], Run]:
+    @wraps(method)
+    def call(self: "Client", /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> Run:
+        return Run(self, self._loop_thread.run(method(self._target, *args, **kwargs)))
+
+    return call
+
+
+class Client(BlockingWrapper):
+    """One user's connection to the nodes of their member. Threads may share it."""
+
+    _target: AsyncClient
+
+    def __init__(self, target: AsyncClient) -> None:
+        self.profile = target.profile
+        self._target = target
+        self._loop_thread = get_loop_thread()
+        self._finalizer = weakref.finalize(self, self._loop_thread.finalize, target.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Send outstanding receipts and close the connections. Also happens at exit."""
+        self._finalizer()
+
+    def list_runs(self, limit: int | None = None) -> list[Run]:
+        """Return runs, newest first."""
+        return [Run(self, run) for run in self._loop_thread.run(self._target.list_runs(limit))]
+
+    list_catalogs = wrap_coroutine(AsyncClient.list_catalogs)
+    explain = wrap_coroutine(AsyncClient.explain)
+    submit = _wrap_run(AsyncClient.submit)
+    start_run = _wrap_run(AsyncClient.start_run)
+    get_run = _wrap_run(AsyncClient.get_run)
+
+    list_pending = wrap_coroutine(AsyncClient.list_pending)
+    list_contracts = wrap_coroutine(AsyncClient.list_contracts)
+    get_contract = wrap_coroutine(AsyncClient.get_contract)
+    approve = wrap_coroutine(AsyncClient.approve)
+    reject = wrap_coroutine(AsyncClient.reject)
+    revoke = wrap_coroutine(AsyncClient.revoke)
+    reinstate = wrap_coroutine(AsyncClient.reinstate)
+    get_revocation = wrap_coroutine(AsyncClient.get_revocation)
+    preview_revocation = wrap_coroutine(AsyncClient.preview_revocation)
+    list_revocations = wrap_coroutine(AsyncClient.list_revocations)
+    list_holdings = wrap_coroutine(AsyncClient.list_holdings)
+    get_policy = wrap_coroutine(AsyncClient.get_policy)
+    apply_policy = wrap_coroutine(AsyncClient.apply_policy)
+
+    get_user = wrap_coroutine(AsyncClient.get_user)
+    create_token = wrap_coroutine(AsyncClient.create_token)
+    list_tokens = wrap_coroutine(AsyncClient.list_tokens)
+    revoke_token = wrap_coroutine(AsyncClient.revoke_token)
+    get_health = wrap_coroutine(AsyncClient.get_health)
+
+
+def connect(
+    profile: ProfileSource = None, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+) -> Client:
+    """Return a client for `profile`, a path that defaults to the `CONSENTRY_PROFILE` variable.
+
+    The client fails over between the member's nodes, and retries each request for up to
+    `timeout_seconds`. It connects on first use.
+    """
+    return Client(connect_async(profile, timeout_seconds=timeout_seconds))

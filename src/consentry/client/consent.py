@@ -1,0 +1,173 @@
+"""What officers do: review contracts, revoke and reinstate, and set the policy."""
+
+from collections.abc import Mapping
+from typing import Any, TypedDict, Unpack
+
+from consentry.client.documents import Document, encode_policy
+from consentry.client.endpoint import Endpoint
+from consentry.client.session import ClientBase, Deadline, quote
+from consentry.model.api import (
+    ApproveRequest,
+    PolicyInfo,
+    ReinstateRequest,
+    RejectRequest,
+    RevokeRequest,
+)
+from consentry.model.consent import Scope, ScopeKind
+from consentry.model.contract import Conditions
+from consentry.model.drafts import parse_conditions
+from consentry.model.errors import InvalidRequestError, RevocationPendingError, UnavailableError
+from consentry.model.views import ContractInfo, Holding, RevocationPreview, RevocationStatus
+
+# A node that cannot record a revocation within this time loses it to the next node.
+REVOKE_WAIT_SECONDS_MAX = 2.0
+
+
+class ScopeArguments(TypedDict, total=False):
+    """Exactly one of these names the scope."""
+
+    contract_id: str | None
+    table: str | None
+    purpose: str | None
+    counterparty: str | None
+    escrow: str | None
+    rule: str | None
+
+
+_SCOPE_KINDS: dict[str, ScopeKind] = {
+    "contract_id": "contract",
+    "table": "table",
+    "purpose": "purpose",
+    "counterparty": "counterparty",
+    "escrow": "escrow",
+    "rule": "rule",
+}
+
+
+def _create_scope(arguments: ScopeArguments) -> Scope:
+    names = [name for name, value in arguments.items() if value is not None]
+    if len(names) != 1 or names[0] not in _SCOPE_KINDS:
+        raise InvalidRequestError(
+            f"pass exactly one of {', '.join(_SCOPE_KINDS)}; got {', '.join(names) or 'none'}"
+        )
+    return Scope(_SCOPE_KINDS[names[0]], str(arguments.get(names[0])))
+
+
+def _create_query(arguments: ScopeArguments) -> dict[str, str]:
+    scope = _create_scope(arguments)
+    return {"kind": scope.kind, "name": scope.name}
+
+
+class ConsentMethods(ClientBase):
+    async def list_pending(self, limit: int | None = None) -> list[ContractInfo]:
+        """Return the contracts that wait for a decision of this member's officers."""
+        pages = self._session.iter_pages("/v1/pending", ContractInfo, limit=limit)
+        return [contract async for contract in pages]
+
+    async def list_contracts(self, limit: int | None = None) -> list[ContractInfo]:
+        """Return the contracts that this member was asked to approve."""
+        pages = self._session.iter_pages("/v1/contracts", ContractInfo, limit=limit)
+        return [contract async for contract in pages]
+
+    async def get_contract(self, contract_id: str) -> ContractInfo:
+        return await self._session.request(
+            "GET", f"/v1/contracts/{quote(contract_id)}", ContractInfo
+        )
+
+    async def approve(
+        self, contract_id: str, conditions: Conditions | Mapping[str, Any] | None = None
+    ) -> ContractInfo:
+        """Approve a contract. `conditions` are added to its own, and the strictest apply."""
+        if not isinstance(conditions, Conditions):
+            conditions = parse_conditions(conditions or {})
+        path = f"/v1/contracts/{quote(contract_id)}/approve"
+        return await self._session.request(
+            "POST", path, ContractInfo, body=ApproveRequest(conditions)
+        )
+
+    async def reject(self, contract_id: str, reason: str = "") -> ContractInfo:
+        path = f"/v1/contracts/{quote(contract_id)}/reject"
+        return await self._session.request("POST", path, ContractInfo, body=RejectRequest(reason))
+
+    async def revoke(
+        self,
+        *,
+        reason: str = "",
+        timeout_seconds: float | None = 30.0,
+        **scope: Unpack[ScopeArguments],
+    ) -> RevocationStatus:
+        """Revoke this member's approvals in a scope, and return once that is acknowledged.
+
+        Otherwise raises `RevocationPendingError`. Calling again continues the wait.
+        """
+        target = _create_scope(scope)
+        deadline = Deadline(timeout_seconds)
+        pending = RevocationPendingError(recorded=False, waiting_for=())
+
+        async def revoke_at(endpoint: Endpoint) -> RevocationStatus:
+            nonlocal pending
+            while True:
+                wait_seconds = min(deadline.get_wait_seconds(), REVOKE_WAIT_SECONDS_MAX)
+                body = RevokeRequest(target.kind, target.name, reason, wait_seconds)
+                try:
+                    return await endpoint.request(
+                        "POST", "/v1/revocations", RevocationStatus, body=body
+                    )
+                except RevocationPendingError as error:
+                    if error.recorded or not pending.recorded:
+                        pending = error
+                    if deadline.is_expired:
+                        raise pending from None
+                    if not error.recorded:
+                        raise UnavailableError(str(error)) from None
+
+        try:
+            return await self._session.run(revoke_at, deadline.get_timeout_seconds())
+        except TimeoutError as error:
+            raise pending from error
+
+    async def reinstate(self, **scope: Unpack[ScopeArguments]) -> RevocationStatus:
+        """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
+        # Naming the generation keeps a delayed copy of the request from undoing a later revocation.
+        current = await self.get_revocation(**scope)
+        body = ReinstateRequest(current.scope.kind, current.scope.name, current.generation)
+        return await self._session.request(
+            "POST", "/v1/reinstatements", RevocationStatus, body=body
+        )
+
+    async def get_revocation(self, **scope: Unpack[ScopeArguments]) -> RevocationStatus:
+        """Return the state of the scope's latest revocation."""
+        return await self._session.request(
+            "GET", "/v1/revocations/status", RevocationStatus, query=_create_query(scope)
+        )
+
+    async def preview_revocation(self, **scope: Unpack[ScopeArguments]) -> RevocationPreview:
+        """Return what `revoke` would stop now."""
+        return await self._session.request(
+            "GET", "/v1/revocations/preview", RevocationPreview, query=_create_query(scope)
+        )
+
+    async def list_revocations(self) -> list[RevocationStatus]:
+        return await self._session.request("GET", "/v1/revocations", list[RevocationStatus])
+
+    async def list_holdings(self) -> list[Holding]:
+        """Return the results and intermediates that escrows store of this member's data."""
+        return await self._session.request("GET", "/v1/holdings", list[Holding])
+
+    async def get_policy(self) -> PolicyInfo:
+        return await self._session.request("GET", "/v1/policy", PolicyInfo)
+
+    async def apply_policy(self, policy: Document, expected_version: int | None = None) -> int:
+        """Replace the policy and return its version.
+
+        Raises `ConflictError` if another policy replaced `expected_version`, by default the current
+        one. A delayed copy of the request therefore cannot overwrite a later policy.
+        """
+        content = encode_policy(policy)
+        if expected_version is None:
+            expected_version = (await self.get_policy()).version
+        query = {"expected_version": expected_version}
+        info = await self._session.request(
+            "PUT", "/v1/policy", PolicyInfo, query=query, content=content
+        )
+        return info.version

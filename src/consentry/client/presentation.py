@@ -1,0 +1,42 @@
+"""Plain-text forms of flows and statuses, shared by the command line and notebooks."""
+
+from collections.abc import Sequence
+
+from consentry.model.views import Flow, RunStatus
+
+
+def describe_status(status: RunStatus) -> dict[str, str]:
+    """Return the fields of `status` that have a value, by label."""
+    fields = {
+        "Run": status.run_id,
+        "Contract": status.contract_id,
+        "Requester": status.requester,
+        "State": status.state,
+        "Waiting for": ", ".join(status.waiting_for),
+        "Reason": status.reason,
+        "Refused by": status.member,
+        "Message": status.message,
+        "Escrow": status.escrow,
+        "Reused": ", ".join(status.reused_intermediates),
+    }
+    return {label: str(value) for label, value in fields.items() if value}
+
+
+def draw_flows(flows: Sequence[Flow], escrows: Sequence[str], recipients: Sequence[str]) -> str:
+    """Draw each owner's tables joining in the escrow, and the result leaving it."""
+    tables: dict[str, dict[str, None]] = {}
+    for flow in flows:
+        tables.setdefault(flow.owner, {})[flow.table] = None
+    sources = [f"{owner}: {', '.join(names)} " for owner, names in tables.items()]
+    width = max(map(len, sources), default=0) + 1
+    lines = [
+        f"{source.ljust(width, '─')}{'┤' if index else '┐'}" for index, source in enumerate(sources)
+    ]
+    indent = " " * width
+    return "\n".join(
+        [
+            *lines,
+            f"{indent}└─▶ escrow: {' or '.join(escrows)}",
+            f"{indent}      └─▶ result: {', '.join(recipients)}",
+        ]
+    )

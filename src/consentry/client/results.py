@@ -1,0 +1,189 @@
+"""Reads a run's result as one byte stream, across any number of failovers."""
+
+import asyncio
+import secrets
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from typing import TYPE_CHECKING
+
+import aiohttp
+
+from consentry.client.endpoint import Endpoint, Query
+from consentry.client.session import Deadline, Session, quote
+from consentry.model.errors import RunPendingError
+
+if TYPE_CHECKING:
+    import pyarrow
+
+RECEIPT_TIMEOUT_SECONDS = 600.0
+
+
+class _Download:
+    """One HTTP request for the result, which is one delivery attempt at one node."""
+
+    def __init__(self, session: Session, endpoint: Endpoint, run_id: str) -> None:
+        self.endpoint = endpoint
+        self._session = session
+        self._path = f"/v1/runs/{quote(run_id)}/result"
+        self._fetch_id: str | None = None  # Set while the node may hold an open fetch
+        self._response: aiohttp.ClientResponse | None = None
+        self._offset = 0
+
+    @property
+    def is_complete(self) -> bool:
+        return self._response is not None and self._response.content.at_eof()
+
+    async def read(self, offset: int, deadline: Deadline) -> bytes:
+        """Return bytes from `offset` on, or none at the end of a complete response."""
+        while self._response is None:
+            await self._open(deadline)
+        # Every delivery of a run repeats the same stored bytes.
+        while True:
+            with self.endpoint.translate_errors():
+                chunk = await self._response.content.readany()
+            start = offset - self._offset
+            self._offset += len(chunk)
+            if self._offset > offset or not chunk:
+                return chunk[start:]
+
+    async def _open(self, deadline: Deadline) -> None:
+        self._fetch_id = secrets.token_hex(16)
+        query: Query = {"fetch_id": self._fetch_id, "wait_seconds": deadline.get_wait_seconds()}
+        try:
+            self._response = await self.endpoint.open_response("GET", self._path, query=query)
+        except RunPendingError:
+            self._fetch_id = None
+            if deadline.is_expired:
+                raise
+
+    def close(self) -> None:
+        """Drop an unfinished connection, then tell any node that nothing more can arrive.
+
+        That receipt closes the delivery's permits even if the delivering node is paused.
+        """
+        if self._response is not None:
+            self._response.close()
+        if self._fetch_id is not None:
+            path, self._fetch_id = f"/v1/fetches/{self._fetch_id}/receipt", None
+            self._session.start_background(
+                self._session.request("POST", path, bytes, timeout_seconds=RECEIPT_TIMEOUT_SECONDS)
+            )
+
+
+class ResultStream:
+    """The result in Arrow's IPC stream format."""
+
+    def __init__(self, session: Session, run_id: str) -> None:
+        self._session = session
+        self._run_id = run_id
+        self._download: _Download | None = None
+        self._offset = 0
+        self._is_complete = False
+
+    async def read(self, deadline: Deadline) -> bytes:
+        """Return the next bytes, or none once the whole result has arrived."""
+        if self._is_complete:
+            return b""
+        current, self._download = self._download, None
+        downloads = {current.endpoint: current} if current else {}
+
+        async def read_from(endpoint: Endpoint) -> tuple[_Download, bytes]:
+            if endpoint not in downloads:
+                downloads[endpoint] = _Download(self._session, endpoint, self._run_id)
+            try:
+                return downloads[endpoint], await downloads[endpoint].read(self._offset, deadline)
+            except Exception:
+                downloads.pop(endpoint).close()
+                raise
+
+        try:
+            self._download, chunk = await self._session.run(
+                read_from,
+                deadline.get_timeout_seconds(),
+                first=current.endpoint if current else None,
+            )
+        finally:
+            for download in downloads.values():
+                if download is not self._download:
+                    download.close()
+        self._offset += len(chunk)
+        if self._download.is_complete:
+            self._is_complete = True
+            await self.aclose()
+        return chunk
+
+    async def aclose(self) -> None:
+        if self._download is not None:
+            self._download.close()
+
+
+async def fetch_table(
+    session: Session, run_id: str, timeout_seconds: float | None
+) -> "pyarrow.Table":
+    deadline = Deadline(timeout_seconds)
+    data = bytearray()
+    async with aclosing(ResultStream(session, run_id)) as stream:
+        while chunk := await stream.read(deadline):
+            data += chunk
+    return await asyncio.to_thread(lambda: _open_reader(data).read_all())
+
+
+async def iter_batches(
+    session: Session, run_id: str, timeout_seconds: float | None
+) -> AsyncGenerator["pyarrow.RecordBatch"]:
+    async with aclosing(ResultStream(session, run_id)) as stream:
+        # The wait for the run may be long, so it must not occupy a thread.
+        first_chunk = await stream.read(Deadline(timeout_seconds))
+        async with aclosing(_BlockingFile(stream, first_chunk, timeout_seconds)) as file:
+            reader = await asyncio.to_thread(_open_reader, file)
+            batch_count = 0
+            while (batch := await asyncio.to_thread(next, reader, None)) is not None:
+                batch_count += 1
+                yield batch
+        # Arrow accepts a stream that stops between batches; only HTTP proves that it is complete.
+        while await stream.read(Deadline(timeout_seconds)):
+            pass
+    if batch_count == 0:
+        import pyarrow
+
+        yield pyarrow.RecordBatch.from_pylist([], schema=reader.schema)
+
+
+def _open_reader(source: object) -> "pyarrow.RecordBatchReader":
+    import pyarrow
+
+    return pyarrow.ipc.open_stream(
+        pyarrow.py_buffer(source) if isinstance(source, bytearray) else source
+    )
+
+
+class _BlockingFile:
+    """Lets Arrow's blocking reader, in another thread, pull from a `ResultStream`."""
+
+    def __init__(self, stream: ResultStream, data: bytes, timeout_seconds: float | None) -> None:
+        self.closed = False
+        self._stream = stream
+        self._buffer = bytearray(data)
+        self._timeout_seconds = timeout_seconds
+        self._loop = asyncio.get_running_loop()
+        self._fill_task: asyncio.Task[object] | None = None
+
+    def read(self, byte_count: int) -> bytes:
+        if len(self._buffer) < byte_count:
+            asyncio.run_coroutine_threadsafe(self._fill(byte_count), self._loop).result()
+        data = bytes(memoryview(self._buffer)[:byte_count])
+        del self._buffer[:byte_count]
+        return data
+
+    async def _fill(self, byte_count: int) -> None:
+        self._fill_task = asyncio.current_task()
+        while len(self._buffer) < byte_count and not self.closed:
+            chunk = await self._stream.read(Deadline(self._timeout_seconds))
+            if not chunk:
+                return
+            self._buffer += chunk
+
+    async def aclose(self) -> None:
+        self.closed = True
+        if self._fill_task is not None:
+            self._fill_task.cancel()

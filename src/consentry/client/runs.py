@@ -1,0 +1,153 @@
+"""What analysts do: explain and submit contracts, follow runs and fetch results."""
+
+import secrets
+from collections.abc import AsyncGenerator, Sequence
+from typing import TYPE_CHECKING, Any
+
+from consentry.client import results
+from consentry.client.documents import Contract, Document, encode_contract
+from consentry.client.endpoint import Endpoint
+from consentry.client.notebook import Explanation, RunStatus
+from consentry.client.session import ClientBase, Deadline, Session, quote
+from consentry.model.storage import Catalog
+from consentry.model.views import RunState
+
+if TYPE_CHECKING:
+    import pyarrow
+
+
+class AsyncRun:
+    """A run. `status` is the latest one that this object has received.
+
+    A `timeout_seconds` of None waits indefinitely. A `TimeoutError` leaves the run going.
+    """
+
+    def __init__(self, session: Session, status: RunStatus) -> None:
+        self.run_id = status.run_id
+        self.contract_id = status.contract_id
+        self.status = status
+        self._session = session
+        self._path = f"/v1/runs/{quote(status.run_id)}"
+
+    def __repr__(self) -> str:
+        return f"<Run {self.run_id} {self.state}>"
+
+    def _repr_html_(self) -> str:
+        return self.status._repr_html_()
+
+    @property
+    def state(self) -> RunState:
+        return self.status.state
+
+    async def get_status(self) -> RunStatus:
+        self.status = await self._session.request("GET", self._path, RunStatus)
+        return self.status
+
+    async def wait(self, timeout_seconds: float | None = None) -> RunStatus:
+        """Return the status once the run is ready or refused."""
+        deadline = Deadline(timeout_seconds)
+
+        async def wait_at(endpoint: Endpoint) -> RunStatus:
+            while True:
+                query = {"wait_seconds": deadline.get_wait_seconds()}
+                status = await endpoint.request("GET", self._path, RunStatus, query=query)
+                if status.is_finished or deadline.is_expired:
+                    return status
+
+        self.status = await self._session.run(wait_at, deadline.get_timeout_seconds())
+        if not self.status.is_finished:
+            raise self.status.create_pending_error()
+        return self.status
+
+    async def cancel(self) -> RunStatus:
+        self.status = await self._session.request("POST", f"{self._path}/cancel", RunStatus)
+        return self.status
+
+    async def fetch_result(self, timeout_seconds: float | None = None) -> "pyarrow.Table":
+        """Wait for the run and return its result, or raise `RefusedError`."""
+        return await results.fetch_table(self._session, self.run_id, timeout_seconds)
+
+    def iter_batches(
+        self, timeout_seconds: float | None = None
+    ) -> AsyncGenerator["pyarrow.RecordBatch"]:
+        """Wait for the run and stream its result. An empty result is one empty batch.
+
+        `timeout_seconds` limits each wait for data. The iteration ends normally only after the
+        complete result.
+        """
+        return results.iter_batches(self._session, self.run_id, timeout_seconds)
+
+    async def fetch_pandas(self, timeout_seconds: float | None = None) -> Any:
+        """Return the result as a pandas DataFrame with Arrow types, which keep integers exact."""
+        import pandas
+
+        return (await self.fetch_result(timeout_seconds)).to_pandas(types_mapper=pandas.ArrowDtype)
+
+    async def fetch_polars(self, timeout_seconds: float | None = None) -> Any:
+        """Return the result as a Polars DataFrame."""
+        import polars
+
+        return polars.from_arrow(await self.fetch_result(timeout_seconds))
+
+
+class RunMethods(ClientBase):
+    async def list_catalogs(self, members: Sequence[str] = ()) -> list[Catalog]:
+        """Return the tables and columns that `members`, by default all, publish."""
+        query = {"members": ",".join(members) or None}
+        return await self._session.request("GET", "/v1/catalogs", list[Catalog], query=query)
+
+    async def explain(self, contract: Contract | Document) -> Explanation:
+        """Return the contract's flows, approvers and expected decisions. Proposes nothing."""
+        return await self._session.request(
+            "POST", "/v1/explanations", Explanation, content=encode_contract(contract)
+        )
+
+    async def submit(
+        self,
+        contract: Contract | Document,
+        idempotency_key: str | None = None,
+        timeout_seconds: float | None = None,
+    ) -> AsyncRun:
+        """Propose the contract, and return its run once that is recorded.
+
+        The same `idempotency_key` returns the same run, also after a `TimeoutError`.
+        """
+        content = encode_contract(contract)
+        return await self._create_run("/v1/runs", content, idempotency_key, timeout_seconds)
+
+    async def start_run(
+        self,
+        contract_id: str,
+        idempotency_key: str | None = None,
+        timeout_seconds: float | None = None,
+    ) -> AsyncRun:
+        """Start another run of a contract, within its `max_runs`."""
+        path = f"/v1/contracts/{quote(contract_id)}/runs"
+        return await self._create_run(path, None, idempotency_key, timeout_seconds)
+
+    async def _create_run(
+        self,
+        path: str,
+        content: bytes | None,
+        idempotency_key: str | None,
+        timeout_seconds: float | None,
+    ) -> AsyncRun:
+        key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
+        status = await self._session.request(
+            "POST",
+            path,
+            RunStatus,
+            query={"idempotency_key": key},
+            content=content,
+            timeout_seconds=timeout_seconds,
+        )
+        return AsyncRun(self._session, status)
+
+    async def get_run(self, run_id: str) -> AsyncRun:
+        status = await self._session.request("GET", f"/v1/runs/{quote(run_id)}", RunStatus)
+        return AsyncRun(self._session, status)
+
+    async def list_runs(self, limit: int | None = None) -> list[AsyncRun]:
+        """Return runs, newest first."""
+        statuses = self._session.iter_pages("/v1/runs", RunStatus, limit=limit)
+        return [AsyncRun(self._session, status) async for status in statuses]

@@ -1,0 +1,37 @@
+"""Identifies the user behind a request, by API token or OIDC token."""
+
+from typing import TYPE_CHECKING
+
+from aiohttp import web
+
+from consentry.model.errors import AuthenticationError
+from consentry.model.identity import User
+from consentry.node.authentication import TOKEN_PREFIX, TokenStore
+
+if TYPE_CHECKING:
+    from consentry.node.authentication_oidc import OidcProvider
+    from consentry.node.context import NodeContext
+
+
+def get_bearer_token(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not token.isascii():
+        raise AuthenticationError("send the header `Authorization: Bearer <token>`")
+    return token.strip()
+
+
+class Authenticator:
+    def __init__(self, context: "NodeContext") -> None:
+        self.tokens = TokenStore(context.environment, context.ledger, context.config.directory)
+        self.oidc: OidcProvider | None = None
+        if context.config.oidc is not None:
+            # A node without a provider does not spend memory on PyJWT.
+            from consentry.node import authentication_oidc
+
+            self.oidc = authentication_oidc.OidcProvider(context.config.oidc)
+
+    async def authenticate(self, request: web.Request, *, needs_quorum: bool = True) -> User:
+        token = get_bearer_token(request)
+        if self.oidc is not None and not token.startswith(TOKEN_PREFIX):
+            return await self.oidc.authenticate(token)
+        return await self.tokens.authenticate(token, needs_quorum=needs_quorum)

@@ -1,0 +1,89 @@
+"""Routes for load balancers, monitoring and operators."""
+
+import asyncio
+from contextlib import suppress
+
+from aiohttp import web
+
+from consentry.model.api import NodeHealth, NodeState, PeerHealth
+from consentry.model.errors import UnavailableError
+from consentry.model.tasks import gather_or_cancel
+from consentry.node.api.routing import Call, Router
+from consentry.node.context import NodeContext
+from consentry.node.metrics import METRICS_MEDIA_TYPE, get_certificate_expiry, get_disk_free_bytes
+
+router = Router()
+
+PROBE_SECONDS = 1.5
+
+
+@router.route("GET", "/v1/health/live", is_public=True, needs_ledger=False)
+async def check_liveness(call: Call) -> dict[str, str]:
+    """Succeed while the process serves requests."""
+    return {"state": "live"}
+
+
+@router.route("GET", "/v1/health/ready", is_public=True, needs_ledger=False)
+async def check_readiness(call: Call) -> dict[str, str]:
+    """Fail with status 503 while the node recovers or lacks a majority of its member's nodes."""
+    state, _ = _get_state(call.context)
+    if state in ("recovering", "no_quorum"):
+        raise UnavailableError(f"the node is not ready: {state}")
+    return {"state": state}
+
+
+@router.route("GET", "/v1/health", needs_ledger=False)
+async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
+    """Return this node's state and which nodes it suspects.
+
+    A node suspects only nodes that it has called. `probe_peers` first calls the whole roster.
+    """
+    context = call.context
+    transport, members = context.transport, list(context.environment.roster)
+    if probe_peers:
+        nodes = [node for member in members for node in member.node_ids]
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PROBE_SECONDS):
+                await gather_or_cancel(map(transport.wait_until_silent, nodes))
+    state, message = _get_state(context)
+    return NodeHealth(
+        node=str(context.environment.node),
+        url=context.config.api_urls[context.config.index],
+        state=state,
+        message=message,
+        disk_free_bytes=get_disk_free_bytes(context),
+        certificate_expires_at=get_certificate_expiry(context),
+        peers=tuple(
+            PeerHealth(
+                member.name,
+                len(member.nodes),
+                tuple(node.index for node in member.node_ids if transport.is_suspected(node)),
+            )
+            for member in members
+        ),
+    )
+
+
+@router.route(
+    "GET",
+    "/v1/metrics",
+    roles=("admin", "auditor"),
+    needs_ledger=False,
+    response_media_type="text/plain",
+)
+async def get_metrics(call: Call) -> web.Response:
+    """Return this node's metrics in Prometheus's text format."""
+    return web.Response(body=call.metrics.encode(), headers={"Content-Type": METRICS_MEDIA_TYPE})
+
+
+def _get_state(context: NodeContext) -> tuple[NodeState, str]:
+    status = context.ledger.get_status()
+    if not status.is_active:
+        return "recovering", f"waiting for {', '.join(map(str, status.waiting_for)) or 'peers'}"
+    nodes = context.environment.roster.get_member(context.environment.member).node_ids
+    suspected_nodes = [str(node) for node in nodes if context.transport.is_suspected(node)]
+    if 2 * len(suspected_nodes) > len(nodes):
+        return "no_quorum", f"no answer from {', '.join(suspected_nodes)}"
+    if status.storage_error is not None:
+        return "storage_error", status.storage_error
+    return "ready", ""

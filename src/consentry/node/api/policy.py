@@ -1,0 +1,29 @@
+"""Routes for the member's policy."""
+
+from typing import Annotated
+
+import msgspec
+
+from consentry.model.api import PolicyInfo
+from consentry.node.api.routing import Call, Router
+from consentry.policy.document import Policy
+
+router = Router()
+
+Version = Annotated[int, msgspec.Meta(ge=0)]
+
+
+@router.route("GET", "/v1/policy", roles=("officer", "auditor", "admin"))
+async def get_policy(call: Call) -> PolicyInfo:
+    """Return the current policy. Version 0 is the empty policy of a new member."""
+    current = await call.context.services.policies.get_policy()
+    return PolicyInfo(current.version, current.user, msgspec.to_builtins(current.policy))
+
+
+@router.route("PUT", "/v1/policy")
+async def apply_policy(
+    call: Call, body: Policy, expected_version: Version | None = None
+) -> PolicyInfo:
+    """Replace the policy. With `expected_version`, only if that version is the current one."""
+    version = await call.context.services.policies.apply_policy(call.user, body, expected_version)
+    return PolicyInfo(version, call.user.name, msgspec.to_builtins(body))

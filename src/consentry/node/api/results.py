@@ -1,0 +1,86 @@
+"""Routes that deliver results."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+from aiohttp import HttpVersion11, web
+
+from consentry.model.api import ARROW_STREAM_MEDIA_TYPE, FETCH_ID_HEADER, WaitSeconds
+from consentry.model.errors import ConflictError, ConsentryError, InvalidRequestError
+from consentry.node.api.connection import ClientConnection
+from consentry.node.api.routing import Call, Router
+
+if TYPE_CHECKING:
+    from consentry.runs.delivery import Fetch
+
+router = Router()
+
+FetchId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
+
+
+@router.route("GET", "/v1/runs/{run_id}/result", response_media_type=ARROW_STREAM_MEDIA_TYPE)
+async def fetch_result(
+    call: Call, run_id: str, wait_seconds: WaitSeconds = 0, fetch_id: FetchId | None = None
+) -> web.StreamResponse:
+    """Stream a run's result in Arrow's IPC format, after waiting up to `wait_seconds` for it.
+
+    Every request obtains fresh permits from all approvers. If the delivery fails or is revoked
+    midway, the connection is reset before the last HTTP chunk. `fetch_id` is a random value, new
+    for each request, that names it in a receipt.
+    """
+    if call.request.version < HttpVersion11:
+        raise InvalidRequestError("results need HTTP/1.1, whose chunks reveal a truncated response")
+    connection = call.request.protocol
+    assert isinstance(connection, ClientConnection)
+    fetch_id = fetch_id or call.context.environment.create_id()
+    fetch = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds)
+    connection.add_fetch(fetch)
+    try:
+        chunk = await fetch.read_chunk()
+    except BaseException:
+        fetch.close()
+        raise
+    response = web.StreamResponse(
+        headers={
+            "Content-Type": ARROW_STREAM_MEDIA_TYPE,
+            "Cache-Control": "no-store",
+            FETCH_ID_HEADER: fetch_id,
+        }
+    )
+    try:
+        await response.prepare(call.request)
+        while chunk:
+            await response.write(chunk)  # Waits while the client's connection is backed up
+            call.metrics.record_result_bytes(len(chunk))
+            chunk = await fetch.read_chunk()
+        await response.write_eof()
+    except BaseException as error:
+        # The client repeats the request, and then receives the error, if it lasts.
+        connection.reset()
+        fetch.close()
+        if not isinstance(error, ConsentryError | ConnectionError):
+            raise
+    return response
+
+
+async def _open_fetch(
+    call: Call, connection: ClientConnection, run_id: str, fetch_id: str, wait_seconds: float
+) -> "Fetch":
+    services = call.context.services
+    try:
+        return await services.deliveries.open_fetch(call.user, run_id, fetch_id, connection.reset)
+    except ConflictError:
+        status = await services.gateway.get_status(call.user, run_id, wait_seconds)
+    if not status.is_finished or not connection.is_open:
+        raise status.create_pending_error()
+    user = await call.authenticator.authenticate(call.request)  # It may have been revoked since
+    return await services.deliveries.open_fetch(user, run_id, fetch_id, connection.reset)
+
+
+@router.route("POST", "/v1/fetches/{fetch_id}/receipt", is_rate_limited=False)
+async def confirm_receipt(call: Call, fetch_id: FetchId) -> None:
+    """Report that the client has read the whole response, or has closed its connection.
+
+    Any node of the member accepts it. Closing the connection to a running node has the same effect.
+    """
+    await call.context.services.deliveries.confirm_receipt(call.user, fetch_id)

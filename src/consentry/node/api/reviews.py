@@ -1,0 +1,51 @@
+"""Routes for officers: list, approve and reject contracts."""
+
+from consentry.model.api import ApproveRequest, Page, RejectRequest
+from consentry.model.validation import check_conditions
+from consentry.model.views import ContractInfo
+from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+
+router = Router()
+
+
+@router.route("GET", "/v1/pending")
+async def list_pending(
+    call: Call, cursor: str | None = None, limit: Limit = 100
+) -> Page[ContractInfo]:
+    """List the contracts that wait for a decision of this member's officers."""
+    reviews = call.context.services.reviews
+    contracts = await reviews.list_pending(call.user, parse_cursor(cursor), limit)
+    return create_page(contracts, limit, _get_position)
+
+
+@router.route("GET", "/v1/contracts")
+async def list_contracts(
+    call: Call, cursor: str | None = None, limit: Limit = 100
+) -> Page[ContractInfo]:
+    """List the contracts that this member was asked to approve."""
+    reviews = call.context.services.reviews
+    contracts = await reviews.list_contracts(call.user, parse_cursor(cursor), limit)
+    return create_page(contracts, limit, _get_position)
+
+
+@router.route("GET", "/v1/contracts/{contract_id}")
+async def get_contract(call: Call, contract_id: str) -> ContractInfo:
+    """Return a contract, its flows and this member's decision."""
+    return await call.context.services.reviews.get_contract(call.user, contract_id)
+
+
+@router.route("POST", "/v1/contracts/{contract_id}/approve")
+async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -> ContractInfo:
+    """Approve a contract, optionally with additional conditions."""
+    check_conditions("conditions", body.conditions)
+    return await call.context.services.reviews.approve(call.user, contract_id, body.conditions)
+
+
+@router.route("POST", "/v1/contracts/{contract_id}/reject")
+async def reject_contract(call: Call, contract_id: str, body: RejectRequest) -> ContractInfo:
+    """Reject a contract. The requester sees `reason`."""
+    return await call.context.services.reviews.reject(call.user, contract_id, body.reason)
+
+
+def _get_position(contract: ContractInfo) -> tuple[float, str]:
+    return contract.received_at, contract.contract_id

@@ -1,0 +1,52 @@
+"""Routes for revoking and reinstating scopes, and for what escrows still hold."""
+
+from consentry.model.api import Name, ReinstateRequest, RevokeRequest
+from consentry.model.consent import Scope, ScopeKind
+from consentry.model.views import Holding, RevocationPreview, RevocationStatus
+from consentry.node.api.routing import Call, Router
+
+router = Router()
+
+
+@router.route("POST", "/v1/revocations", is_rate_limited=False)
+async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
+    """Revoke this member's approvals in a scope.
+
+    Succeeds only once the revocation is acknowledged. After `wait_seconds` it fails with the code
+    `revocation_pending`; the revocation continues, and the same request waits again.
+    """
+    return await call.context.services.revocations.revoke(
+        call.user, Scope(body.kind, body.name), body.reason, body.wait_seconds
+    )
+
+
+@router.route("GET", "/v1/revocations")
+async def list_revocations(call: Call) -> list[RevocationStatus]:
+    """List this member's revocations."""
+    return await call.context.services.revocations.list_revocations(call.user)
+
+
+@router.route("GET", "/v1/revocations/status")
+async def get_revocation(call: Call, kind: ScopeKind, name: Name) -> RevocationStatus:
+    """Return the state of a scope's latest revocation, and whom it waits for."""
+    return await call.context.services.revocations.get_status(call.user, Scope(kind, name))
+
+
+@router.route("GET", "/v1/revocations/preview")
+async def preview_revocation(call: Call, kind: ScopeKind, name: Name) -> RevocationPreview:
+    """Return what a revocation of the scope would stop now."""
+    return await call.context.services.revocations.preview(call.user, Scope(kind, name))
+
+
+@router.route("POST", "/v1/reinstatements")
+async def reinstate_scope(call: Call, body: ReinstateRequest) -> RevocationStatus:
+    """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
+    return await call.context.services.revocations.reinstate(
+        call.user, Scope(body.kind, body.name), body.generation
+    )
+
+
+@router.route("GET", "/v1/holdings")
+async def list_holdings(call: Call) -> list[Holding]:
+    """List the results and intermediates that escrows store of this member's data."""
+    return await call.context.services.holdings.list_holdings(call.user)

@@ -1,0 +1,75 @@
+"""Routes for analysts: explain, submit, follow and cancel runs."""
+
+from consentry.model.api import Name, Page, WaitSeconds
+from consentry.model.contract import ContractDraft
+from consentry.model.storage import Catalog
+from consentry.model.views import Explanation, RunStatus
+from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+
+router = Router()
+
+
+@router.route("GET", "/v1/catalogs")
+async def list_catalogs(call: Call, members: str | None = None) -> list[Catalog]:
+    """List the tables and columns that members publish.
+
+    `members` is a comma-separated list. The default is the whole roster.
+    """
+    return await call.context.services.gateway.list_catalogs(
+        members.split(",") if members else None
+    )
+
+
+@router.route("POST", "/v1/explanations")
+async def explain_contract(call: Call, body: ContractDraft) -> Explanation:
+    """Return a contract's flows, approvers and expected decisions without proposing it."""
+    return await call.context.services.gateway.explain(call.user, body)
+
+
+@router.route("POST", "/v1/runs")
+async def submit_contract(
+    call: Call,
+    body: ContractDraft,
+    idempotency_key: Name | None = None,
+    wait_seconds: WaitSeconds = 0,
+) -> RunStatus:
+    """Propose a contract and start its first run.
+
+    A repeated `idempotency_key` returns the same run. The response waits up to `wait_seconds` for
+    the run to be ready or refused.
+    """
+    gateway = call.context.services.gateway
+    status = await gateway.submit(call.user, body, _get_key(call, idempotency_key))
+    if wait_seconds:
+        return await gateway.get_status(call.user, status.run_id, wait_seconds)
+    return status
+
+
+@router.route("POST", "/v1/contracts/{contract_id}/runs")
+async def start_run(call: Call, contract_id: str, idempotency_key: Name | None = None) -> RunStatus:
+    """Start another run of a contract, within its `max_runs`."""
+    key = _get_key(call, idempotency_key)
+    return await call.context.services.gateway.start_run(call.user, contract_id, key)
+
+
+@router.route("GET", "/v1/runs")
+async def list_runs(call: Call, cursor: str | None = None, limit: Limit = 100) -> Page[RunStatus]:
+    """List runs, newest first."""
+    runs = await call.context.services.gateway.list_runs(call.user, parse_cursor(cursor), limit)
+    return create_page(runs, limit, lambda run: (run.submitted_at, run.run_id))
+
+
+@router.route("GET", "/v1/runs/{run_id}")
+async def get_run(call: Call, run_id: str, wait_seconds: WaitSeconds = 0) -> RunStatus:
+    """Return a run's status, after waiting up to `wait_seconds` for it to be ready or refused."""
+    return await call.context.services.gateway.get_status(call.user, run_id, wait_seconds)
+
+
+@router.route("POST", "/v1/runs/{run_id}/cancel")
+async def cancel_run(call: Call, run_id: str) -> RunStatus:
+    """Cancel a run."""
+    return await call.context.services.gateway.cancel(call.user, run_id)
+
+
+def _get_key(call: Call, idempotency_key: str | None) -> str:
+    return idempotency_key or call.context.environment.create_id()

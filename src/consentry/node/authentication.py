@@ -1,0 +1,219 @@
+"""API tokens. The ledger stores their hashes and their revocations."""
+
+import asyncio
+import hashlib
+import secrets
+import time
+from collections.abc import Iterable, Mapping
+from itertools import chain
+from pathlib import Path
+
+import msgspec
+
+from consentry.ledger.interface import Ledger, Record
+from consentry.model.api import IssuedToken, TokenInfo
+from consentry.model.encoding import decode, encode
+from consentry.model.environment import Environment
+from consentry.model.errors import (
+    AuthenticationError,
+    ConsentryError,
+    NotFoundError,
+    UnavailableError,
+)
+from consentry.model.identity import Role, User
+from consentry.model.records import AUDIT_TOPIC, EventRecord
+from consentry.node.rate_limit import RateLimiter
+
+TOKEN_PREFIX = "cst_"
+TOKEN_VALID_SECONDS_MAX = 366 * 86400.0
+BOOTSTRAP_FILE_NAME = "bootstrap_tokens.json"
+BOOTSTRAP_FORMAT_VERSION = 1
+
+# A node trusts a majority read of a token for this long, and `revoke_token` waits as long.
+LEASE_SECONDS = 2.0
+OPTIONAL_READ_TIMEOUT_SECONDS = 0.5
+UNKNOWN_TOKENS_PER_SECOND = 100
+
+_TOKEN_TOPIC = "token"
+_TOKEN_ID_LENGTH = 32
+
+
+class _BootstrapFile(msgspec.Struct, frozen=True):
+    format_version: int
+    tokens: list[TokenInfo]
+
+
+def get_token_id(token: str) -> str:
+    """Return the first 128 bits of the SHA-256 of `token`. They identify and verify it."""
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()[:_TOKEN_ID_LENGTH]
+
+
+def _generate_token(
+    user: str, roles: Iterable[Role], created_by: str, created_at: float, valid_seconds: float
+) -> IssuedToken:
+    token = TOKEN_PREFIX + secrets.token_urlsafe(32)
+    info = TokenInfo(
+        token_id=get_token_id(token),
+        user=user,
+        roles=tuple(sorted(set(roles))),
+        created_by=created_by,
+        created_at=created_at,
+        expires_at=created_at + valid_seconds,
+    )
+    return IssuedToken(token, info)
+
+
+def create_bootstrap_tokens(
+    node_directories: Iterable[Path], users: Mapping[str, Iterable[Role]]
+) -> dict[str, str]:
+    """Return a token for each of `users`. The nodes accept them from their next start."""
+    issued_tokens = [
+        _generate_token(user, roles, "bootstrap", time.time(), TOKEN_VALID_SECONDS_MAX)
+        for user, roles in users.items()
+    ]
+    for directory in node_directories:
+        tokens = _read_bootstrap_tokens(directory) + [issued.info for issued in issued_tokens]
+        path = directory / BOOTSTRAP_FILE_NAME
+        path.touch(mode=0o600)
+        path.write_bytes(msgspec.json.encode(_BootstrapFile(BOOTSTRAP_FORMAT_VERSION, tokens)))
+    return {issued.info.user: issued.token for issued in issued_tokens}
+
+
+def _read_bootstrap_tokens(directory: Path) -> list[TokenInfo]:
+    path = directory / BOOTSTRAP_FILE_NAME
+    if not path.exists():
+        return []
+    try:
+        content = msgspec.json.decode(path.read_bytes(), type=_BootstrapFile)
+    except msgspec.DecodeError as error:
+        raise ConsentryError(f"invalid {path}: {error}") from None
+    if content.format_version != BOOTSTRAP_FORMAT_VERSION:
+        raise ConsentryError(f"{path} has unsupported format_version={content.format_version}")
+    return content.tokens
+
+
+def _get_keys(token_id: str) -> tuple[str, str]:
+    """Return the keys of the token and of its revocation, which is an audit event."""
+    return f"{_TOKEN_TOPIC}/{token_id}", f"event/token_revoked.{token_id}"
+
+
+def _create_event(kind: str, user: str, event_time: float, info: TokenInfo) -> Record:
+    details = {
+        "token_id": info.token_id,
+        "token_user": info.user,
+        "roles": info.roles,
+        "expires_at": info.expires_at,
+    }
+    value = encode(EventRecord(kind, user, details))
+    return Record(f"event/{kind}.{info.token_id}", value, event_time, topic=AUDIT_TOPIC)
+
+
+def _create_records(info: TokenInfo) -> list[Record]:
+    return [
+        Record(_get_keys(info.token_id)[0], encode(info), info.created_at, topic=_TOKEN_TOPIC),
+        _create_event("token_created", info.created_by, info.created_at, info),
+    ]
+
+
+class TokenStore:
+    def __init__(self, environment: Environment, ledger: Ledger, directory: Path) -> None:
+        self._environment = environment
+        self._ledger = ledger
+        self._bootstrap_tokens = {info.token_id: info for info in _read_bootstrap_tokens(directory)}
+        self._leases: dict[str, tuple[TokenInfo, float]] = {}  # token_id -> (info, end)
+        self._unknown_token_limiter = RateLimiter(UNKNOWN_TOKENS_PER_SECOND)
+
+    async def publish_bootstrap_tokens(self) -> None:
+        """Append the provisioned tokens, so that a replacement node accepts them too."""
+        await self._ledger.wait_until_active()
+        records = chain.from_iterable(map(_create_records, self._bootstrap_tokens.values()))
+        missing = [record for record in records if self._ledger.get_local(record.key) is None]
+        while missing:
+            try:
+                return await self._ledger.append(missing)
+            except UnavailableError:
+                await asyncio.sleep(1)
+
+    async def authenticate(self, token: str, *, needs_quorum: bool = True) -> User:
+        """Without `needs_quorum`, the local replica decides if no majority answers promptly."""
+        token_id = get_token_id(token)
+        info: TokenInfo | None
+        lease = self._leases.get(token_id)
+        if lease is not None and asyncio.get_running_loop().time() < lease[1]:
+            info = lease[0]
+        else:
+            try:
+                async with asyncio.timeout(None if needs_quorum else OPTIONAL_READ_TIMEOUT_SECONDS):
+                    info = await self._renew_lease(token_id)
+            except (UnavailableError, TimeoutError):
+                info = self._get_local_token(token_id)
+                if needs_quorum or info is None:
+                    raise UnavailableError(
+                        f"node {self._environment.node} cannot verify the token without a "
+                        "majority of its member's nodes"
+                    ) from None
+        if info is None:
+            raise AuthenticationError("the token is unknown to this member")
+        if info.revoked_at is not None:
+            raise AuthenticationError("the token was revoked; ask an admin for a new one")
+        if self._environment.get_time() >= info.expires_at:
+            raise AuthenticationError("the token has expired; ask an admin for a new one")
+        return User(info.user, frozenset(info.roles))
+
+    async def _renew_lease(self, token_id: str) -> TokenInfo | None:
+        if token_id not in self._leases and self._get_local_token(token_id) is None:
+            self._unknown_token_limiter.acquire("unknown tokens")
+        lease_end = asyncio.get_running_loop().time() + LEASE_SECONDS
+        info = await self._read_token(token_id)
+        if info is not None:
+            self._leases[token_id] = (info, lease_end)
+        return info
+
+    async def _read_token(self, token_id: str) -> TokenInfo | None:
+        keys = _get_keys(token_id)
+        records = await self._ledger.read(keys)
+        return self._decode_token(token_id, *map(records.get, keys))
+
+    def _get_local_token(self, token_id: str) -> TokenInfo | None:
+        return self._decode_token(token_id, *map(self._ledger.get_local, _get_keys(token_id)))
+
+    def _decode_token(
+        self, token_id: str, record: Record | None, revocation: Record | None
+    ) -> TokenInfo | None:
+        info = decode(record.value, TokenInfo) if record else self._bootstrap_tokens.get(token_id)
+        if info is None or revocation is None:
+            return info
+        return msgspec.structs.replace(info, revoked_at=revocation.time)
+
+    async def create_token(
+        self, user: str, roles: Iterable[Role], created_by: str, valid_seconds: float
+    ) -> IssuedToken:
+        now = self._environment.get_time()
+        issued = _generate_token(user, roles, created_by, now, valid_seconds)
+        await self._ledger.append(_create_records(issued.info))
+        return issued
+
+    async def list_tokens(self, cursor: tuple[float, str] | None, limit: int) -> list[TokenInfo]:
+        """Return the tokens before `cursor`, a (created_at, token_id) pair, newest first."""
+        records = await self._ledger.list_records(
+            _TOKEN_TOPIC,
+            cursor=cursor and (cursor[0], _get_keys(cursor[1])[0]),
+            limit=limit,
+            is_descending=True,
+        )
+        infos = await asyncio.gather(
+            *(self._read_token(record.key.partition("/")[2]) for record in records)
+        )
+        return [info for info in infos if info is not None]
+
+    async def revoke_token(self, token_id: str, revoked_by: str) -> TokenInfo:
+        """Return once every lease on the token has ended, so that no node accepts it."""
+        info = await self._read_token(token_id)
+        if info is None:
+            raise NotFoundError(f"token_id={token_id!r} does not exist")
+        if info.revoked_at is None:
+            now = self._environment.get_time()
+            await self._ledger.append([_create_event("token_revoked", revoked_by, now, info)])
+            info = msgspec.structs.replace(info, revoked_at=now)
+        await asyncio.sleep(LEASE_SECONDS)
+        return info

@@ -1,0 +1,97 @@
+"""Prometheus metrics of one node. Gauges are computed on a scrape, so an idle node does no work."""
+
+import shutil
+from collections.abc import Callable
+
+import prometheus_client
+
+from consentry.consent.approvals import REVIEW_GROUP
+from consentry.consent.permits import PERMIT_GROUP
+from consentry.node.context import NodeContext
+
+# Not the library's latest format: every Prometheus version reads this one.
+METRICS_MEDIA_TYPE = prometheus_client.CONTENT_TYPE_PLAIN_0_0_4
+
+_DURATION_BUCKETS = (0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 1, 2.5, 10, 60)
+
+
+class Metrics:
+    def __init__(self, context: NodeContext) -> None:
+        self._registry = registry = prometheus_client.CollectorRegistry()
+        prometheus_client.ProcessCollector(registry=registry)
+        self._requests = prometheus_client.Counter(
+            "consentry_api_requests",
+            "API requests, by operation and HTTP status.",
+            ("operation", "status"),
+            registry=registry,
+        )
+        self._durations = prometheus_client.Histogram(
+            "consentry_api_request_seconds",
+            "Duration of API requests, including any wait that they asked for.",
+            ("operation",),
+            buckets=_DURATION_BUCKETS,
+            registry=registry,
+        )
+        self._result_bytes = prometheus_client.Counter(
+            "consentry_result_bytes", "Result bytes relayed to clients.", registry=registry
+        )
+        ledger, transport = context.ledger, context.transport
+        gauges: dict[str, tuple[str, Callable[[], float]]] = {
+            "ledger_active": ("1 once the ledger has recovered.", lambda: ledger.is_active),
+            "ledger_storage_error": (
+                "1 while the ledger cannot write to its disk.",
+                lambda: ledger.get_status().storage_error is not None,
+            ),
+            "open_permits": (
+                "Permits that this member issued and has not closed.",
+                lambda: len(ledger.list_open_local(PERMIT_GROUP)),
+            ),
+            "open_revocations": (
+                "Revocations that are recorded but not acknowledged.",
+                lambda: len(ledger.list_open_local("revocation")),
+            ),
+            "pending_reviews": (
+                "Contracts that wait for an officer.",
+                lambda: len(ledger.list_open_local(REVIEW_GROUP)),
+            ),
+            "suspected_nodes": (
+                "Nodes, of any member, that failed to answer this node.",
+                lambda: sum(
+                    transport.is_suspected(node)
+                    for member in context.environment.roster
+                    for node in member.node_ids
+                ),
+            ),
+            "disk_free_bytes": (
+                "Free space on the node directory's file system.",
+                lambda: get_disk_free_bytes(context),
+            ),
+            "certificate_expiry_timestamp_seconds": (
+                "When the node's certificate expires.",
+                lambda: get_certificate_expiry(context),
+            ),
+        }
+        for name, (description, get_value) in gauges.items():
+            gauge = prometheus_client.Gauge(f"consentry_{name}", description, registry=registry)
+            gauge.set_function(get_value)
+
+    def record_request(self, operation: str, status: int, duration_seconds: float) -> None:
+        self._requests.labels(operation, status).inc()
+        self._durations.labels(operation).observe(duration_seconds)
+
+    def record_result_bytes(self, byte_count: int) -> None:
+        self._result_bytes.inc(byte_count)
+
+    def encode(self) -> bytes:
+        return prometheus_client.generate_latest(self._registry)
+
+
+def get_disk_free_bytes(context: NodeContext) -> int:
+    return shutil.disk_usage(context.config.directory).free
+
+
+def get_certificate_expiry(context: NodeContext) -> float:
+    from cryptography import x509  # Several megabytes, which an unmonitored node does not need
+
+    certificate = x509.load_pem_x509_certificate(context.config.certificate_path.read_bytes())
+    return certificate.not_valid_after_utc.timestamp()
