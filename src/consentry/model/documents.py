@@ -4,6 +4,7 @@ import json
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from itertools import chain
 from typing import Any
 
 import yaml
@@ -12,9 +13,14 @@ from consentry.model.errors import InvalidRequestError
 
 DOCUMENT_BYTES_MAX = 256 * 1024
 NESTING_DEPTH_MAX = 16
+VALUE_COUNT_MAX = 25_000
 
 _SIZE_MESSAGE = f"the document exceeds the size limit of {DOCUMENT_BYTES_MAX // 1024} KB"
 _DEPTH_MESSAGE = f"the document exceeds the nesting limit of {NESTING_DEPTH_MAX} levels"
+_COUNT_MESSAGE = (
+    f"the document exceeds the limit of {VALUE_COUNT_MAX:,} values, "
+    "counting each use of a YAML alias"
+)
 _UNSUPPORTED_CHARACTER = re.compile("[\0\ud800-\udfff]")
 
 
@@ -41,30 +47,34 @@ def load_document(document: object) -> Any:
         except UnicodeDecodeError as error:
             raise InvalidRequestError(f"the document is not UTF-8: {error}") from None
     if isinstance(document, str):
-        _measure_size(document, depth=0, remaining_bytes=DOCUMENT_BYTES_MAX)
+        _Budget().add_value(document)
         document = _parse_text(document.removeprefix("\ufeff"))
-    _measure_size(document, depth=0, remaining_bytes=DOCUMENT_BYTES_MAX)
+    _Budget().add_value(document)
     return document
 
 
-def _measure_size(value: object, depth: int, remaining_bytes: int) -> int:
-    """Return `remaining_bytes` minus the size of `value`, counting an alias at every use."""
-    if depth > NESTING_DEPTH_MAX:
-        raise InvalidRequestError(_DEPTH_MESSAGE)
-    if isinstance(value, str):
-        if match := _UNSUPPORTED_CHARACTER.search(value):
-            raise InvalidRequestError(f"the document contains the character {match[0]!a}")
-        remaining_bytes -= len(value.encode()) or 1
-    else:
-        remaining_bytes -= 1
-        if isinstance(value, Mapping):
-            value = [*value, *value.values()]
-        if isinstance(value, list | tuple):
-            for item in value:
-                remaining_bytes = _measure_size(item, depth + 1, remaining_bytes)
-    if remaining_bytes < 0:
-        raise InvalidRequestError(f"{_SIZE_MESSAGE}, counting each use of a YAML alias")
-    return remaining_bytes
+class _Budget:
+    """Measures a document, counting an alias at every use, and stops at the first limit."""
+
+    def __init__(self) -> None:
+        self._byte_count = 0
+        self._value_count = 0
+
+    def add_value(self, value: object, depth: int = 0) -> None:
+        if depth > NESTING_DEPTH_MAX:
+            raise InvalidRequestError(_DEPTH_MESSAGE)
+        self._value_count += 1
+        if self._value_count > VALUE_COUNT_MAX:
+            raise InvalidRequestError(_COUNT_MESSAGE)
+        if isinstance(value, str):
+            if match := _UNSUPPORTED_CHARACTER.search(value):
+                raise InvalidRequestError(f"the document contains the character {match[0]!a}")
+            self._byte_count += len(value.encode())
+            if self._byte_count > DOCUMENT_BYTES_MAX:
+                raise InvalidRequestError(_SIZE_MESSAGE)
+        elif isinstance(value, list | tuple | Mapping):
+            for item in chain(value, value.values()) if isinstance(value, Mapping) else value:
+                self.add_value(item, depth + 1)
 
 
 def _parse_text(text: str) -> Any:
@@ -109,6 +119,7 @@ class _YamlReader:
     def __init__(self, text: str) -> None:
         self._events: Iterator[Any] = yaml.parse(text, Loader=yaml.CSafeLoader)
         self._anchors: dict[str, Any] = {}
+        self._value_count = 0
 
     def read_document(self) -> Any:
         documents = [
@@ -123,6 +134,9 @@ class _YamlReader:
     def _read_value(self, event: Any, depth: int) -> Any:
         if depth > NESTING_DEPTH_MAX:
             raise self._create_error(event, _DEPTH_MESSAGE)
+        self._value_count += 1
+        if self._value_count > VALUE_COUNT_MAX:
+            raise InvalidRequestError(_COUNT_MESSAGE)
         if isinstance(event, yaml.AliasEvent):
             if event.anchor not in self._anchors:
                 raise self._create_error(event, f"undefined or recursive alias *{event.anchor}")

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 
 from consentry.model.conversion import describe_value
-from consentry.model.documents import reraise_as
+from consentry.model.documents import VALUE_COUNT_MAX, reraise_as
 from consentry.model.errors import InvalidContractError
 from consentry.model.plan import Parameter
 
@@ -50,6 +50,11 @@ def create_parameters(values: Mapping[str, Any]) -> tuple[Parameter, ...]:
     if len(values) > PARAMETER_COUNT_MAX:
         raise InvalidContractError(
             f"parameters: {len(values)} parameters exceed the limit of {PARAMETER_COUNT_MAX}"
+        )
+    item_count = sum(len(value) for value in values.values() if isinstance(value, list | tuple))
+    if item_count > VALUE_COUNT_MAX:
+        raise InvalidContractError(
+            f"parameters: {item_count:,} list items exceed the limit of {VALUE_COUNT_MAX:,}"
         )
     parameters: dict[str, Parameter] = {}
     for name in sorted(values):

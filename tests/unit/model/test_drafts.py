@@ -194,6 +194,7 @@ def test_parse_draft_names_invalid_field(fields, expected_message):
         pytest.param('{"sql": "a", "sql": "b"}', "duplicate key 'sql'", id="json_duplicate"),
         pytest.param(f"{MINIMAL_YAML}---\n{MINIMAL_YAML}", "one YAML document", id="two"),
         pytest.param(ALIAS_EXPANSION, "counting each use of a YAML alias", id="alias_expansion"),
+        pytest.param("a: [" + "1," * 100_000, "limit of 25,000 values", id="long_list"),
         pytest.param("a: &a [*a]", "undefined or recursive alias", id="recursive_alias"),
         pytest.param("[" * 200_000, "nesting limit", id="json_nesting"),
         pytest.param("a: " + "[" * 200_000, "nesting", id="yaml_nesting"),

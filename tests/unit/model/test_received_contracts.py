@@ -37,6 +37,7 @@ COMPUTATION = create_contract().computation
         ({"parameters": (Parameter("min_amount", "INTEGER); --", "1"),)}, "not a value of type"),
         ({"parameters": (Parameter("min_amount", "INTEGER() --", "1"),)}, "canonical form"),
         ({"parameters": (Parameter("min_amount", "INTEGER", "1"),) * 2}, "canonical form"),
+        ({"parameters": (Parameter("a", "INTEGER[]", str([1] * 30_000)),)}, "limit of 25,000"),
         ({"table_owner": "bank_09"}, "a table of 'bank_09', which is not listed"),
         ({"computation": replace(COMPUTATION, tables=COMPUTATION.tables * 2)}, "more than once"),
         ({"computation": replace(COMPUTATION, queries=(("rows", "SELECT 1"),))}, "`function`"),
