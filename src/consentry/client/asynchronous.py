@@ -5,7 +5,9 @@ from collections.abc import Generator
 from typing import Any, Self
 
 from consentry.client.administration import AdministrationMethods
+from consentry.client.audit import AuditMethods
 from consentry.client.consent import ConsentMethods
+from consentry.client.loading.methods import TableMethods
 from consentry.client.profile import Profile, load_profile
 from consentry.client.runs import RunMethods
 from consentry.client.session import DEFAULT_TIMEOUT_SECONDS, Session
@@ -13,7 +15,7 @@ from consentry.client.session import DEFAULT_TIMEOUT_SECONDS, Session
 ProfileSource = Profile | str | os.PathLike[str] | None
 
 
-class AsyncClient(RunMethods, ConsentMethods, AdministrationMethods):
+class AsyncClient(RunMethods, ConsentMethods, AuditMethods, TableMethods, AdministrationMethods):
     """One user's connection to the nodes of their member, for use in one event loop."""
 
     def __init__(self, profile: Profile, timeout_seconds: float) -> None:

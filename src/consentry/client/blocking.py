@@ -109,6 +109,13 @@ class Client(BlockingWrapper):
     get_policy = wrap_coroutine(AsyncClient.get_policy)
     apply_policy = wrap_coroutine(AsyncClient.apply_policy)
 
+    iter_audit_records = wrap_iterator(AsyncClient.iter_audit_records)
+    export_audit = wrap_coroutine(AsyncClient.export_audit)
+
+    list_tables = wrap_coroutine(AsyncClient.list_tables)
+    load_table = wrap_coroutine(AsyncClient.load_table)
+    drop_table = wrap_coroutine(AsyncClient.drop_table)
+
     get_user = wrap_coroutine(AsyncClient.get_user)
     create_token = wrap_coroutine(AsyncClient.create_token)
     list_tokens = wrap_coroutine(AsyncClient.list_tokens)

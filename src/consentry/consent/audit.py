@@ -1,0 +1,173 @@
+"""Searches and exports the local member's audit trail."""
+
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import suppress
+
+import msgspec
+
+from consentry.consent.audit_records import RELEASE_PREFIX, create_audit_record, get_key_prefix
+from consentry.consent.contracts import get_contract_key
+from consentry.consent.decisions import get_decision_prefix
+from consentry.consent.permits import get_permit_key
+from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
+from consentry.model.audit_export import (
+    EXPORT_FORMAT_VERSION,
+    EvidenceLine,
+    ExportLine,
+    ExportSeal,
+    HeaderLine,
+    RecordLine,
+    SealLine,
+    compute_line_hash,
+)
+from consentry.model.consent import Permit
+from consentry.model.encoding import decode
+from consentry.model.environment import Environment
+from consentry.model.identity import User
+from consentry.model.records import AUDIT_TOPIC, PermitSet, ReleaseRecord, get_sequence_key
+from consentry.model.signing import Signer
+from consentry.model.views import AuditRecord
+
+# A batch occupies the event loop for a few milliseconds.
+BATCH_RECORD_COUNT = 250
+# Keeps a ledger reply that consists of large contracts within the frame limit.
+_CONTRACTS_PER_READ = 8
+
+
+class AuditLog:
+    def __init__(self, environment: Environment, ledger: Ledger, signer: Signer) -> None:
+        self._environment = environment
+        self._ledger = ledger
+        self._signer = signer
+
+    async def list_records(
+        self,
+        user: User,
+        *,
+        contract_id: str | None = None,
+        kind: str | None = None,
+        table: str | None = None,
+        destination: str | None = None,
+        since: float | None = None,
+        until: float | None = None,
+        cursor: tuple[float, str] | None = None,
+        limit: int = 100,
+        is_descending: bool = False,
+    ) -> list[AuditRecord]:
+        """Return up to `limit` matching records beyond `cursor`, with `since <= time < until`."""
+        user.require_role("auditor", "officer")
+        start_time, end_time = (until, since) if is_descending else (since, until)
+        if cursor is None and start_time is not None:
+            cursor = (start_time, "")
+        key_prefix = get_key_prefix(kind) if kind else RELEASE_PREFIX if destination else ""
+        matches: list[AuditRecord] = []
+        async for batch in self._iter_batches(contract_id, key_prefix, cursor, is_descending):
+            records = [
+                record
+                for record in batch
+                if end_time is None or (record.time >= end_time) == is_descending
+            ]
+            closures = await self._read_records(_get_closure_keys(records))
+            for record in records:
+                item = create_audit_record(record, closures.get(CLOSED_PREFIX + record.key))
+                if (
+                    kind in (None, item.kind)
+                    and destination in (None, item.destination)
+                    and (table is None or table.lower() == item.table)
+                ):
+                    matches.append(item)
+            if len(matches) >= limit or len(records) < len(batch):
+                break
+        return matches[:limit]
+
+    async def iter_export(self, user: User) -> AsyncIterator[bytes]:
+        """Yield an export that includes every record acknowledged before this call."""
+        user.require_role("auditor")
+        member, now = self._environment.member, self._environment.get_time()
+        chain = _HashChain()
+        chunk = chain.add_line(HeaderLine("", EXPORT_FORMAT_VERSION, member, user.name, now))
+        async for batch in self._iter_batches(None, "", None, is_descending=False):
+            chunk += chain.add_records(EvidenceLine, await self._read_evidence(batch))
+            yield chunk + chain.add_records(RecordLine, batch)
+            chunk = b""
+        seal = self._signer.sign(ExportSeal(chain.last_hash))
+        yield chain.add_line(SealLine(chain.last_hash, seal))
+
+    async def _iter_batches(
+        self,
+        contract_id: str | None,
+        key_prefix: str,
+        cursor: tuple[float, str] | None,
+        is_descending: bool,
+    ) -> AsyncIterator[list[Record]]:
+        """Yield at least one batch. Only the last can be empty."""
+        while True:
+            batch = await self._ledger.list_records(
+                AUDIT_TOPIC,
+                subject=contract_id,
+                key_prefix=key_prefix,
+                cursor=cursor,
+                limit=BATCH_RECORD_COUNT,
+                is_descending=is_descending,
+            )
+            yield batch
+            if len(batch) < BATCH_RECORD_COUNT:
+                return
+            cursor = (batch[-1].time, batch[-1].key)
+
+    async def _read_evidence(self, batch: Sequence[Record]) -> list[Record]:
+        """Return the contracts, decisions, permits and closures behind the releases in `batch`."""
+        releases = [
+            decode(record.value, ReleaseRecord)
+            for record in batch
+            if record.key.startswith(RELEASE_PREFIX)
+        ]
+        contract_ids = list(dict.fromkeys(release.contract_id for release in releases))
+        evidence = await self._read_records(f"permit_set/{item.attempt_id}" for item in releases)
+        keys = [get_sequence_key(get_decision_prefix(item), 0) for item in contract_ids]
+        for record in evidence.values():
+            keys += self._get_own_permit_keys(decode(record.value, PermitSet))
+        evidence |= await self._read_records([*keys, *_get_closure_keys(batch)])
+        for start in range(0, len(contract_ids), _CONTRACTS_PER_READ):
+            group = contract_ids[start : start + _CONTRACTS_PER_READ]
+            evidence |= await self._read_records(map(get_contract_key, group))
+        return list(evidence.values())
+
+    def _get_own_permit_keys(self, permit_set: PermitSet) -> list[str]:
+        keys = []
+        for signed in permit_set.permits:
+            # Beside the approvers' verified permits, a peer can have put anything into the set.
+            with suppress(msgspec.DecodeError):
+                if signed.member == self._environment.member:
+                    permit = decode(signed.payload, Permit)
+                    keys.append(get_permit_key(permit.attempt_id, permit.variant))
+        return keys
+
+    async def _read_records(self, keys: Iterable[str]) -> dict[str, Record]:
+        """Records are immutable, so only a key that the local replica lacks needs a majority."""
+        local = {key: self._ledger.get_local(key) for key in dict.fromkeys(keys)}
+        records = {key: record for key, record in local.items() if record is not None}
+        if missing_keys := [key for key in local if key not in records]:
+            records |= await self._ledger.read(missing_keys)
+        return records
+
+
+def _get_closure_keys(records: Iterable[Record]) -> list[str]:
+    return [CLOSED_PREFIX + item.key for item in records if item.key.startswith(RELEASE_PREFIX)]
+
+
+class _HashChain:
+    def __init__(self) -> None:
+        self.last_hash = ""
+
+    def add_line(self, line: ExportLine) -> bytes:
+        data = msgspec.json.encode(line)
+        self.last_hash = compute_line_hash(data)
+        return data + b"\n"
+
+    def add_records(self, line_type: type[RecordLine], records: Iterable[Record]) -> bytes:
+        lines = []
+        for record in records:
+            value = msgspec.Raw(msgspec.json.encode(msgspec.msgpack.decode(record.value)))
+            lines.append(self.add_line(line_type(self.last_hash, record.key, record.time, value)))
+        return b"".join(lines)

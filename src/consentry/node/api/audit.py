@@ -1,0 +1,68 @@
+"""Routes of the audit trail."""
+
+from typing import Annotated, Literal
+
+from aiohttp import web
+from msgspec import Meta
+
+from consentry.consent.audit import AuditLog
+from consentry.model.api import Page
+from consentry.model.audit_export import EXPORT_MEDIA_TYPE
+from consentry.model.views import AuditRecord
+from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+
+UnixTime = Annotated[float, Meta(ge=0, le=2**40)]
+
+router = Router()
+
+
+def _create_audit_log(call: Call) -> AuditLog:
+    return AuditLog(call.context.environment, call.context.ledger, call.context.signer)
+
+
+@router.route("GET", "/v1/audit", roles=("auditor", "officer"))
+async def list_audit_records(
+    call: Call,
+    contract_id: str | None = None,
+    kind: str | None = None,
+    table: str | None = None,
+    destination: str | None = None,
+    since: UnixTime | None = None,
+    until: UnixTime | None = None,
+    order: Literal["asc", "desc"] = "asc",
+    cursor: str | None = None,
+    limit: Limit = 100,
+) -> Page[AuditRecord]:
+    """List the audit records that match every given filter, ordered by time."""
+    records = await _create_audit_log(call).list_records(
+        call.user,
+        contract_id=contract_id,
+        kind=kind,
+        table=table,
+        destination=destination,
+        since=since,
+        until=until,
+        cursor=parse_cursor(cursor),
+        limit=limit,
+        is_descending=order == "desc",
+    )
+    return create_page(records, limit, lambda record: (record.time, record.key))
+
+
+@router.route("GET", "/v1/audit/export", roles=("auditor",), response_media_type=EXPORT_MEDIA_TYPE)
+async def export_audit_trail(call: Call) -> web.StreamResponse:
+    """Stream the whole audit trail, hash-chained and signed."""
+    chunks = _create_audit_log(call).iter_export(call.user)
+    first_chunk = await anext(chunks)  # An error up to here still becomes an error response
+    response = web.StreamResponse(headers={"Content-Type": EXPORT_MEDIA_TYPE})
+    await response.prepare(call.request)
+    try:
+        await response.write(first_chunk)
+        async for chunk in chunks:
+            await response.write(chunk)
+    except Exception:
+        # Without the final HTTP chunk, the client sees a failed transfer.
+        if call.request.transport is not None:
+            call.request.transport.abort()
+        raise
+    return response
