@@ -1,0 +1,79 @@
+"""Forks node processes from one parent that has imported their code, and reaps them.
+
+Usage: python -m consentry.devtools.supervisor NODE_DIRECTORY...
+
+The nodes share the parent's memory pages, so a node costs neither the time nor the memory of
+its imports. Standard output carries one line per node, `<pid> <start ticks>`, and is then closed.
+"""
+
+import ctypes
+import gc
+import os
+import resource
+import signal
+import sys
+import traceback
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from consentry.devtools.processes import LOG_FILE_NAME, get_start_ticks
+from consentry.engine.template import Template, start_template
+from consentry.node.process import run_node
+
+_PR_SET_CHILD_SUBREAPER = 36
+_NODES_PER_TEMPLATE = 16
+
+
+def main() -> None:
+    if os.fork():  # The launcher reaps this parent; the child is detached from it.
+        return
+    # Adopt the workers of killed nodes, so that they are reaped and their CPU time is counted.
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    node_directories = [Path(argument) for argument in sys.argv[1:]]
+    report_descriptor = os.dup(sys.stdout.fileno())
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    template = start_template(process_count=_get_template_count(len(node_directories)))
+    gc.freeze()  # A collection in a node would otherwise write to, and copy, the shared pages.
+
+    report_lines = []
+    for directory in node_directories:
+        pid = os.fork()
+        if pid == 0:
+            os.close(report_descriptor)
+            _run_forked_node(directory, template)
+        os.setpgid(pid, pid)  # Also here, so that the group exists before its id is reported
+        report_lines.append(f"{pid} {get_start_ticks(pid) or 0}\n")
+    template.close()
+    with open(report_descriptor, "w") as report:
+        report.writelines(report_lines)
+
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Exit only after the last child
+    with suppress(ChildProcessError):
+        while True:
+            os.wait()
+
+
+def _get_template_count(node_count: int) -> int:
+    return max(1, min(node_count // _NODES_PER_TEMPLATE, len(os.sched_getaffinity(0)) // 4))
+
+
+def _run_forked_node(directory: Path, template: Template) -> NoReturn:
+    exit_code = 1
+    try:
+        os.setpgid(0, 0)
+        with open(directory / LOG_FILE_NAME, "ab") as log_file:
+            os.dup2(log_file.fileno(), sys.stdout.fileno())
+            os.dup2(log_file.fileno(), sys.stderr.fileno())
+        run_node(directory, template=template)
+        exit_code = 0
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(exit_code)
+
+
+if __name__ == "__main__":
+    main()
