@@ -34,13 +34,14 @@ from msgspec import Struct
 from consentry.model.consent import Attempt, Scope
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason
-from consentry.model.identity import NodeId
+from consentry.model.identity import MemberInfo, NodeId
 from consentry.model.signing import Signed
 
 AUDIT_TOPIC = "audit"
 CONTRACT_TOPIC = "contract"
 COVERAGE_TOPIC = "coverage"
 POLICY_PREFIX = "policy/"
+ROSTER_PREFIX = "roster/"
 VOID_PREFIX = "void/"
 
 
@@ -159,3 +160,9 @@ class EventRecord(Struct, frozen=True):
     kind: str
     user: str
     details: dict[str, Any]
+
+
+class RosterVersion(Struct, frozen=True):
+    version: int
+    members: tuple[MemberInfo, ...]
+    event: EventRecord | None = None  # The change that produced this version

@@ -1,0 +1,195 @@
+"""Answers a requester's proposal: checks the contract, decides it, and pins the run."""
+
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.decisions import (
+    Decisions,
+    check_approved,
+    check_unrevoked,
+    get_guard_keys,
+)
+from consentry.consent.messages import DecisionPreview, PreviewDecision, RequestApproval
+from consentry.consent.refusals import check_expiry, create_revoked_error
+from consentry.consent.resources import Resources
+from consentry.ledger.interface import Record
+from consentry.model.consent import Approval
+from consentry.model.contract import Contract
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    InvalidContractError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+)
+from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_sequence_key
+from consentry.model.signing import Signed
+from consentry.model.storage import TableInfo
+from consentry.model.views import ExpectedDecision
+from consentry.transport.interface import Peer
+
+REVIEW_GROUP = "review"
+_CLOCK_SKEW_SECONDS_MAX = 3600.0
+
+
+def get_review_key(contract_id: str) -> str:
+    return f"review/{contract_id}"
+
+
+def get_slot_key(contract_id: str, slot: int) -> str:
+    return get_sequence_key(f"slot/{contract_id}/", slot)
+
+
+class Approvals:
+    def __init__(self, resources: Resources, contracts: Contracts, decisions: Decisions) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._decisions = decisions
+
+    def start(self) -> None:
+        self._resources.transport.register(RequestApproval, self._handle_proposal)
+        self._resources.transport.register(PreviewDecision, self._handle_preview)
+
+    async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> Signed | None:
+        resources, member = self._resources, self._resources.member
+        entry = await self._accept_contract(peer, request.contract)
+        if request.slot is None and peer.member != member:
+            raise PermissionDeniedError("only the requester's member allocates a run's slot")
+        tables_future = resources.tasks.start(self._list_tables(entry.contract))
+        assessment = await self._decisions.assess_contract(entry)
+        tables = await tables_future
+
+        decision = assessment.decision
+        if decision is not None:
+            check_approved(member, decision)
+            stored = await resources.ledger.read(get_guard_keys(decision))
+            check_unrevoked(member, decision, list(stored))
+            slot, pin = await self._pin_run(entry, request, tables)
+        elif assessment.revoked_scope is not None:
+            raise create_revoked_error(member, assessment.revoked_scope)
+        elif assessment.evaluation.action == "review":
+            self._check_schemas(entry.contract, tables)
+            await self._request_review(entry, assessment.evaluation.message)
+            return None
+        else:
+            decision = await self._decide_by_rule(entry, request, assessment.proposal, tables)
+            check_approved(member, decision)
+            slot, pin = await self._pin_run(entry, request, tables)
+        return resources.signer.sign(
+            Approval(entry.contract_id, request.run_id, slot, pin.snapshots, decision.escrows)
+        )
+
+    async def _handle_preview(self, peer: Peer, request: PreviewDecision) -> DecisionPreview:
+        member = self._resources.member
+        entry = await self._accept_contract(peer, request.contract)
+        assessment = await self._decisions.assess_contract(entry)
+        if assessment.revoked_scope is not None:
+            raise create_revoked_error(member, assessment.revoked_scope)
+        evaluation = assessment.evaluation
+        decision = ExpectedDecision(member, evaluation.action, evaluation.message)
+        if evaluation.action != "approve":
+            return DecisionPreview(decision)
+        pin = self._create_pin(entry.contract, "", await self._list_tables(entry.contract))
+        return DecisionPreview(decision, pin.snapshots)
+
+    async def _accept_contract(self, peer: Peer, signed: Signed) -> SignedContract:
+        resources = self._resources
+        entry = self._contracts.verify_contract(signed, peer.member)
+        contract = entry.contract
+        if resources.member not in contract.approvers:
+            raise PermissionDeniedError(f"{resources.member} is not an approver of the contract")
+        check_expiry(resources.environment, contract.expires_at)
+        if contract.created_at > resources.environment.get_time() + _CLOCK_SKEW_SECONDS_MAX:
+            raise InvalidContractError(
+                f"the contract's created_at is in the future of the clock of {resources.member}"
+            )
+        # The requester's description of the flows is not trusted: each approver derives its own.
+        if await resources.engine.create_plan(contract.computation) != contract.plan:
+            raise InvalidContractError(
+                f"the contract's flows differ from those that {resources.member} derives from its "
+                "SQL; check that both members run the same Consentry version"
+            )
+        return entry
+
+    async def _list_tables(self, contract: Contract) -> dict[str, TableInfo]:
+        if self._resources.member not in contract.owners:
+            return {}
+        return await self._resources.tables.list_tables()
+
+    def _check_schemas(self, contract: Contract, tables: dict[str, TableInfo]) -> None:
+        member = self._resources.member
+        table_names = contract.get_tables(member)
+        for schema in contract.computation.tables:
+            if schema.owner not in (None, member) or schema.table not in table_names:
+                continue
+            columns = tables[schema.table].columns if schema.table in tables else ()
+            types = {column.name.lower(): column.type for column in columns}
+            for column in schema.columns:
+                if types.get(column.name.lower()) != column.type:
+                    raise RefusedError(
+                        RefusalReason.INPUT_UNAVAILABLE,
+                        member,
+                        f"{member}.{schema.table} has no column {column.name!r} of type "
+                        f"{column.type}. Check the catalog and submit a new contract.",
+                    )
+
+    def _create_pin(
+        self, contract: Contract, run_id: str, tables: dict[str, TableInfo]
+    ) -> SlotRecord:
+        self._check_schemas(contract, tables)
+        pinned = [tables[name] for name in contract.get_tables(self._resources.member)]
+        return SlotRecord(
+            run_id,
+            {table.name: table.snapshot_id for table in pinned},
+            {table.name: 1 << table.byte_count.bit_length() for table in pinned},
+        )
+
+    async def _request_review(self, entry: SignedContract, message: str) -> None:
+        resources = self._resources
+        key = get_review_key(entry.contract_id)
+        if resources.ledger.get_local(key) is None:
+            review = ReviewRecord(message, entry.contract.expires_at)
+            await resources.ledger.append(
+                [
+                    self._contracts.create_record(entry),
+                    resources.create_record(key, review, group=REVIEW_GROUP),
+                ]
+            )
+
+    async def _decide_by_rule(
+        self,
+        entry: SignedContract,
+        request: RequestApproval,
+        proposal: DecisionRecord,
+        tables: dict[str, TableInfo],
+    ) -> DecisionRecord:
+        resources = self._resources
+        record, appends = self._decisions.create_records(entry, proposal)
+        appends.append(self._contracts.create_record(entry))
+        proposals = [record]
+        if proposal.is_approved and not request.slot:
+            # Sharing the round with the decision lets `_pin_run` find slot 0 already chosen.
+            pin = self._create_pin(entry.contract, request.run_id, tables)
+            proposals.append(resources.create_record(get_slot_key(entry.contract_id, 0), pin))
+        chosen = await resources.ledger.decide(proposals, appends)
+        return decode(chosen[0].value, DecisionRecord)
+
+    async def _pin_run(
+        self, entry: SignedContract, request: RequestApproval, tables: dict[str, TableInfo]
+    ) -> tuple[int, SlotRecord]:
+        """Return the run's slot and snapshots. Every driver probes slots in the same order."""
+        resources, contract = self._resources, entry.contract
+        slots = range(contract.max_runs)
+        for slot in slots if request.slot is None else slots[request.slot : request.slot + 1]:
+            key = get_slot_key(entry.contract_id, slot)
+            record: Record | None = resources.ledger.get_local(key)
+            if record is None:
+                pin = self._create_pin(contract, request.run_id, tables)
+                (record,) = await resources.ledger.decide([resources.create_record(key, pin)])
+            pin = decode(record.value, SlotRecord)
+            if pin.run_id == request.run_id:
+                return slot, pin
+        raise RefusedError(
+            RefusalReason.RUN_LIMIT_REACHED,
+            resources.member,
+            f"the contract allows {contract.max_runs} run(s), and all are used. "
+            "Submit a new contract, with a higher max_runs if necessary.",
+        )

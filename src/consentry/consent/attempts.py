@@ -1,0 +1,132 @@
+"""The holder's side of permits: the attempts in this node's memory."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from consentry.consent.messages import (
+    FinishedAttempt,
+    PermitGrant,
+    Ping,
+    RequestPermit,
+    ReturnPermits,
+    StopAttempt,
+)
+from consentry.consent.permits import verify_permit_set
+from consentry.consent.resources import Resources
+from consentry.model.consent import Attempt, Permit
+from consentry.model.encoding import decode
+from consentry.model.errors import PermissionDeniedError, UnavailableError
+from consentry.model.records import PermitSet
+from consentry.model.signing import Signed
+from consentry.model.tasks import gather_or_cancel
+from consentry.transport.hedging import call_member
+from consentry.transport.interface import Peer, Request, ResponseT
+
+# A permit request may include counting rows for a precondition.
+_PERMIT_TIMEOUT_SECONDS = 120.0
+_RETURN_DELAY_SECONDS = 0.05
+
+
+class MemberUnavailableError(UnavailableError):
+    """No node of `member` answered."""
+
+    def __init__(self, message: str, member: str = "") -> None:
+        super().__init__(message)
+        self.member = member
+
+
+async def call_approver(
+    resources: Resources, approver: str, request: Request[ResponseT], timeout_seconds: float
+) -> ResponseT:
+    try:
+        return await call_member(
+            resources.transport, approver, request, timeout_seconds=timeout_seconds
+        )
+    except UnavailableError as error:
+        raise MemberUnavailableError(str(error), approver) from None
+
+
+@dataclass(slots=True)
+class HeldAttempt:
+    attempt: Attempt
+    attempt_id: str
+    approvers: Sequence[str]
+    stop: Callable[[], Awaitable[None]]  # Returns once the attempt can move no more bytes
+    grants: dict[str, PermitGrant] = field(default_factory=dict)
+
+    @property
+    def permit_set(self) -> PermitSet:
+        return PermitSet(self.attempt, tuple(self.grants[name].permit for name in self.approvers))
+
+
+class Attempts:
+    """An attempt is registered before its permits exist, so an unknown attempt has ended."""
+
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._attempts: dict[str, HeldAttempt] = {}
+        self._unreturned: dict[str, list[FinishedAttempt]] = {}
+
+    def start(self) -> None:
+        self._resources.transport.register(StopAttempt, self._handle_stop)
+        self._resources.transport.register(Ping, lambda peer, request: None)
+
+    def register_attempt(
+        self, approvers: Sequence[str], stop: Callable[[], Awaitable[None]], **fields: Any
+    ) -> HeldAttempt:
+        """Create an attempt that this node holds, from the remaining `Attempt` fields."""
+        environment = self._resources.environment
+        attempt = Attempt(
+            holder=environment.node,
+            boot_id=environment.boot_id,
+            nonce=environment.create_id(),
+            **fields,
+        )
+        held = HeldAttempt(attempt, attempt.attempt_id, approvers, stop)
+        self._attempts[held.attempt_id] = held
+        return held
+
+    async def acquire_permits(self, held: HeldAttempt) -> dict[str, Permit]:
+        """Ask every approver. The first refusal or unreachable approver ends the wait."""
+        request = RequestPermit(held.attempt)
+
+        async def acquire_permit(approver: str) -> None:
+            held.grants[approver] = await call_approver(
+                self._resources, approver, request, _PERMIT_TIMEOUT_SECONDS
+            )
+
+        await gather_or_cancel(map(acquire_permit, held.approvers))
+        return verify_permit_set(self._resources.signer, held.permit_set, held.approvers)
+
+    def remove_attempt(self, held: HeldAttempt) -> None:
+        """Call this only once the attempt can move no more bytes."""
+        self._attempts.pop(held.attempt_id, None)
+
+    def return_permits(self, held: HeldAttempt, fence_receipt: Signed | None = None) -> None:
+        """Tell the issuers that a removed attempt has ended. They sweep what this misses."""
+        assert held.attempt_id not in self._attempts
+        for issuer, grant in held.grants.items():
+            if issuer not in self._unreturned:
+                self._resources.tasks.start(self._send_returns(issuer))
+            variant = decode(grant.permit.payload, Permit).variant
+            self._unreturned.setdefault(issuer, []).append(
+                FinishedAttempt(held.attempt_id, variant, fence_receipt)
+            )
+
+    async def _send_returns(self, issuer: str) -> None:
+        await asyncio.sleep(_RETURN_DELAY_SECONDS)
+        request = ReturnPermits(tuple(self._unreturned.pop(issuer)))
+        await call_member(self._resources.transport, issuer, request)
+
+    async def _handle_stop(self, peer: Peer, request: StopAttempt) -> bool:
+        held = self._attempts.get(request.attempt_id)
+        if held is None:
+            return True
+        if peer.member not in held.approvers:
+            raise PermissionDeniedError(f"{peer.member} is not an approver of the attempt")
+        if request.is_probe:
+            return False
+        await held.stop()
+        return True

@@ -1,0 +1,71 @@
+"""Verification and lookup of signed contracts."""
+
+from dataclasses import dataclass
+
+from consentry.consent.resources import Resources
+from consentry.ledger.interface import Record
+from consentry.model.cache import LruCache
+from consentry.model.contract import Contract
+from consentry.model.drafts import validate_contract
+from consentry.model.encoding import decode
+from consentry.model.errors import InvalidContractError, NotFoundError, PermissionDeniedError
+from consentry.model.records import CONTRACT_TOPIC
+from consentry.model.signing import Signed
+
+CONTRACT_BYTES_MAX = 2 * 1024 * 1024
+_CACHE_SIZE = 512
+
+
+@dataclass(frozen=True, slots=True)
+class SignedContract:
+    contract_id: str
+    contract: Contract
+    signed: Signed
+
+
+def get_contract_key(contract_id: str) -> str:
+    return f"contract/{contract_id}"
+
+
+class Contracts:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._cache: LruCache[str, SignedContract] = LruCache(_CACHE_SIZE)
+
+    def verify_contract(self, signed: Signed, sender: str) -> SignedContract:
+        """Check the signature, the structure, and that `sender` is the requester."""
+        if len(signed.payload) > CONTRACT_BYTES_MAX:
+            raise InvalidContractError(
+                f"the planned contract has {len(signed.payload)} bytes; "
+                f"the limit is {CONTRACT_BYTES_MAX}"
+            )
+        contract = self._resources.signer.verify(signed, Contract)
+        if not sender == signed.member == contract.requester:
+            raise PermissionDeniedError(
+                f"a contract of {contract.requester} was signed by {signed.member} "
+                f"and sent by {sender}"
+            )
+        validate_contract(contract)
+        return SignedContract(signed.digest, contract, signed)
+
+    def create_record(self, entry: SignedContract) -> Record:
+        return self._resources.create_record(
+            get_contract_key(entry.contract_id), entry.signed, topic=CONTRACT_TOPIC
+        )
+
+    def decode_record(self, record: Record) -> SignedContract:
+        signed = decode(record.value, Signed)
+        return SignedContract(signed.digest, decode(signed.payload, Contract), signed)
+
+    async def get_contract(self, contract_id: str) -> SignedContract:
+        """Return a contract that was proposed to this member."""
+        entry = self._cache.get(contract_id)
+        if entry is None:
+            record = await self._resources.find_record(get_contract_key(contract_id))
+            if record is None:
+                raise NotFoundError(
+                    f"contract {contract_id!r} was not proposed to {self._resources.member}"
+                )
+            entry = self.decode_record(record)
+            self._cache.put(contract_id, entry)
+        return entry

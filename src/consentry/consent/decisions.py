@@ -1,0 +1,202 @@
+"""A member's decision on a contract: evaluation, recording and re-evaluation."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.consent.contracts import SignedContract
+from consentry.consent.policies import Policies
+from consentry.consent.refusals import create_revoked_error
+from consentry.consent.resources import Resources
+from consentry.consent.scopes import get_generation, list_scopes
+from consentry.ledger.interface import Record
+from consentry.model.consent import Scope, get_origin_id
+from consentry.model.contract import Contract
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    COVERAGE_TOPIC,
+    POLICY_PREFIX,
+    VOID_PREFIX,
+    CoverageRecord,
+    DecisionRecord,
+    ScopeGeneration,
+    get_scope_prefix,
+    get_sequence_key,
+    get_sequence_number,
+)
+from consentry.policy.document import Policy
+from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_limits
+
+
+def get_decision_prefix(contract_id: str) -> str:
+    return f"decision/{contract_id}/"
+
+
+def get_origin_key(origin_id: str) -> str:
+    return f"origin/{origin_id}"
+
+
+def get_coverage_end(contract: Contract) -> float:
+    """Return the time after which no execution can depend on an approval of `contract`."""
+    return contract.expires_at + (contract.reuse.retention_seconds if contract.reuse else 0)
+
+
+def get_guard_keys(decision: DecisionRecord) -> list[str]:
+    """Return the keys of the records that would withdraw the approval."""
+    keys = [scope.revocation_key for scope in decision.scopes]
+    keys.append(get_sequence_key(VOID_PREFIX, decision.void_number))
+    return keys
+
+
+def check_approved(member: str, decision: DecisionRecord) -> None:
+    if not decision.is_approved:
+        raise RefusedError(
+            decision.reason or RefusalReason.REJECTED,
+            member,
+            f"{member} refused the contract: {decision.message}",
+        )
+
+
+def check_unrevoked(member: str, decision: DecisionRecord, stored_keys: Sequence[str]) -> None:
+    """Raise `RefusedError` if `stored_keys` includes a guard key of `decision`."""
+    for item in decision.scopes:
+        if item.revocation_key in stored_keys:
+            raise create_revoked_error(member, item.scope)
+    if get_sequence_key(VOID_PREFIX, decision.void_number) in stored_keys:
+        raise create_revoked_error(member, None)
+
+
+@dataclass(frozen=True, slots=True)
+class Assessment:
+    """An evaluation under the policy and scope generations that a majority read returned."""
+
+    evaluation: Evaluation
+    policy: Policy
+    proposal: DecisionRecord  # What to record if the contract is decided as evaluated
+    revoked_scope: Scope | None
+    decision: DecisionRecord | None  # The latest decision, if the read found one
+
+
+class Decisions:
+    def __init__(self, resources: Resources, policies: Policies) -> None:
+        self._resources = resources
+        self._policies = policies
+
+    async def assess_contract(
+        self, entry: SignedContract, *, is_by_officer: bool = False
+    ) -> Assessment:
+        """Evaluate the contract. With `is_by_officer`, only the limits that bind officers apply."""
+        member = self._resources.member
+        evaluate = evaluate_limits if is_by_officer else evaluate_contract
+        decision_prefix = get_decision_prefix(entry.contract_id)
+        while True:
+            # The scopes depend on the evaluation, so the read confirms the policy afterwards.
+            known = self._policies.get_known_policy()
+            evaluation = evaluate(entry.contract, member, known.policy)
+            scopes = list_scopes(entry.contract_id, entry.contract, member, evaluation)
+            prefixes = [get_scope_prefix(scope) for scope in scopes]
+            records = await self._resources.ledger.read_last(
+                [POLICY_PREFIX, VOID_PREFIX, decision_prefix, *prefixes]
+            )
+            if self._policies.get_known_policy(records.get(POLICY_PREFIX)) is known:
+                break
+        states = [
+            get_generation(scope, records.get(prefix))
+            for scope, prefix in zip(scopes, prefixes, strict=True)
+        ]
+        void, decision = records.get(VOID_PREFIX), records.get(decision_prefix)
+        proposal = DecisionRecord(
+            is_approved=evaluation.action == "approve",
+            policy_version=known.version,
+            rule=evaluation.rule,
+            message=evaluation.message,
+            reason=evaluation.reason,
+            conditions=evaluation.conditions,
+            escrows=evaluation.escrows,
+            scopes=tuple(generation for generation, _ in states),
+            void_number=1 + (get_sequence_number(void.key) if void else 0),
+        )
+        return Assessment(
+            evaluation,
+            known.policy,
+            proposal,
+            next((generation.scope for generation, is_revoked in states if is_revoked), None),
+            decode(decision.value, DecisionRecord) if decision else None,
+        )
+
+    def create_records(
+        self, entry: SignedContract, proposal: DecisionRecord, number: int = 0
+    ) -> tuple[Record, list[Record]]:
+        """Return the record to decide, and the index records to append with it."""
+        contract_id, contract = entry.contract_id, entry.contract
+        key = get_sequence_key(get_decision_prefix(contract_id), number)
+        record = self._resources.create_record(
+            key, proposal, topic=AUDIT_TOPIC, subject=contract_id
+        )
+        if not proposal.is_approved:
+            return record, []
+        coverage = CoverageRecord(
+            contract_id, contract.title, contract.requester, proposal.escrows, proposal.scopes
+        )
+        index_records = [
+            Record(
+                get_sequence_key(f"coverage/{contract_id}/", number),
+                encode(coverage),
+                get_coverage_end(contract),
+                topic=COVERAGE_TOPIC,
+                subject=contract_id,
+            )
+        ]
+        if contract.reuse is not None:
+            origin_key = get_origin_key(get_origin_id(contract_id))
+            index_records.append(self._resources.create_record(origin_key, contract_id))
+        return record, index_records
+
+    async def get_approval(self, entry: SignedContract, policy_version: int) -> DecisionRecord:
+        """Return the approval as evaluated under `policy_version` or a later policy.
+
+        The caller must guard on the successor of `policy_version` and on `get_guard_keys`.
+        """
+        ledger, member = self._resources.ledger, self._resources.member
+        prefix = get_decision_prefix(entry.contract_id)
+        record = ledger.get_last_local(prefix) or (await ledger.read_last([prefix])).get(prefix)
+        if record is None:
+            # Retryable, because a decided record is appended in the background.
+            raise UnavailableError(f"{member} has not approved contract {entry.contract_id}")
+        while True:
+            decision = decode(record.value, DecisionRecord)
+            check_approved(member, decision)
+            if decision.policy_version >= policy_version:
+                return decision
+            proposal = await self._reevaluate(entry, decision)
+            number = get_sequence_number(record.key) + 1
+            record, index_records = self.create_records(entry, proposal, number)
+            (record,) = await ledger.decide([record], index_records)
+
+    async def _reevaluate(self, entry: SignedContract, decision: DecisionRecord) -> DecisionRecord:
+        member = self._resources.member
+        assessment = await self.assess_contract(entry, is_by_officer=bool(decision.officers))
+        proposal = assessment.proposal
+        if assessment.revoked_scope is not None:
+            raise create_revoked_error(member, assessment.revoked_scope)
+        if not proposal.is_approved:
+            raise RefusedError(
+                RefusalReason.NO_TRUSTED_ESCROW
+                if proposal.reason is RefusalReason.NO_TRUSTED_ESCROW
+                else RefusalReason.POLICY_VIOLATION,
+                member,
+                f"the policy of {member} has changed and no longer approves the contract: "
+                f"{proposal.message}. Submit a new contract.",
+            )
+        # Scopes and conditions only accumulate, so no earlier revocation is escaped.
+        scopes: dict[ScopeGeneration, None] = dict.fromkeys(decision.scopes + proposal.scopes)
+        return replace(
+            proposal,
+            officers=decision.officers,
+            conditions=decision.conditions.merge(proposal.conditions),
+            scopes=tuple(scopes),
+            void_number=decision.void_number,
+        )

@@ -1,0 +1,118 @@
+"""Peer requests of the consent protocol."""
+
+from typing import ClassVar
+
+from msgspec import Struct
+
+from consentry.model.consent import Attempt
+from consentry.model.signing import Signed
+from consentry.model.storage import Catalog
+from consentry.model.views import ExpectedDecision, Holding
+from consentry.transport.interface import Lane, Request
+
+
+class GetCatalog(Request[Catalog], frozen=True):
+    pass
+
+
+class RequestApproval(Request[Signed | None], frozen=True):
+    """Requester to approver. Returns an `Approval`, or None while an officer has not decided."""
+
+    contract: Signed
+    run_id: str
+    slot: int | None  # None asks the requester's own member to allocate one
+
+
+class DecisionPreview(Struct, frozen=True):
+    decision: ExpectedDecision
+    snapshots: dict[str, str] = {}
+
+
+class PreviewDecision(Request[DecisionPreview], frozen=True):
+    """Requester to approver. Records nothing."""
+
+    contract: Signed
+
+
+class NotifyChange(Request[None], frozen=True):
+    """Approver to requester: a hint that asking again about these contracts may change a run."""
+
+    contract_ids: tuple[str, ...]
+
+
+class PermitGrant(Struct, frozen=True):
+    permit: Signed
+    size_classes: dict[str, int] = {}  # For the escrow's admission control; execution only
+
+
+class RequestPermit(Request[PermitGrant], frozen=True):
+    """Holder to approver."""
+
+    attempt: Attempt
+
+
+class ReleaseRequest(Struct, frozen=True):
+    """Holder to owner, on a data connection."""
+
+    permit_set: bytes  # An encoded `PermitSet`
+    fragment_name: str
+    slice_index: int
+    slice_count: int
+
+
+class FinishedAttempt(Struct, frozen=True):
+    attempt_id: str
+    variant: str
+    fence_receipt: Signed | None = None  # Delivery only: the escrow's `FenceReceipt`
+
+
+class ReturnPermits(Request[None], frozen=True):
+    """Holder to issuer: these attempts have ended for good."""
+
+    attempts: tuple[FinishedAttempt, ...]
+
+
+class StopAttempt(Request[bool], frozen=True):
+    """Issuer to holder (route 1). Returns whether the attempt has ended for good."""
+
+    lane: ClassVar[Lane] = Lane.URGENT
+    attempt_id: str
+    is_probe: bool = False  # Leave a live attempt running
+
+
+class FenceAttempt(Request[Signed], frozen=True):
+    """To an owner or escrow (route 2). Returns a `FenceReceipt`."""
+
+    lane: ClassVar[Lane] = Lane.URGENT
+    attempt_id: str
+    is_received: bool = False  # The caller has every byte that the callee sent to it
+
+
+class StopRelease(Request[None], frozen=True):
+    """To the sender of an open release. Returns once it can send nothing more of it."""
+
+    lane: ClassVar[Lane] = Lane.URGENT
+    is_internal: ClassVar[bool] = True
+    release_key: str
+
+
+class CheckReceipt(Request[bool], frozen=True):
+    """Issuer to the gateway's member: has the client reported the end of this connection?"""
+
+    lane: ClassVar[Lane] = Lane.URGENT
+    recipient: str
+    fetch_id: str
+
+
+class Ping(Request[None], frozen=True):
+    """Succeeds if the node has recovered and serves requests."""
+
+
+class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
+    """Approver to escrow, after a revocation. Returns a `DeletionReceipt` for each contract."""
+
+    contract_ids: tuple[str, ...]
+
+
+class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
+    """Owner to escrow."""

@@ -1,0 +1,133 @@
+"""The release log: records each outgoing stream before its first byte, and fences attempts."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+
+from consentry.consent.messages import FenceAttempt, StopRelease
+from consentry.consent.resources import Resources
+from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
+from consentry.model.consent import FenceReceipt
+from consentry.model.encoding import decode
+from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.records import AUDIT_TOPIC, PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.model.signing import Signed
+from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.transport.interface import Peer
+
+_STOP_TIMEOUT_SECONDS = 0.5
+_ATTEMPT_ID_LENGTH = 64
+
+
+def get_fence_key(attempt_id: str) -> str:
+    return f"fence/{attempt_id}"
+
+
+def _get_release_group(attempt_id: str) -> str:
+    return f"release/{attempt_id}"
+
+
+def _get_permit_set_key(attempt_id: str) -> str:
+    return f"permit_set/{attempt_id}"
+
+
+@dataclass(frozen=True, slots=True)
+class OpenRelease:
+    """A stream that this node may be sending."""
+
+    record: ReleaseRecord
+    # Returns once nothing more can be sent. The argument says that the receiver has every byte.
+    stop: Callable[[bool], Awaitable[ReleaseClosure]]
+
+
+class ReleaseLog:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._open_releases: dict[str, OpenRelease] = {}
+
+    def start(self) -> None:
+        self._resources.transport.register(FenceAttempt, self._handle_fence)
+        self._resources.transport.register(StopRelease, self._handle_stop)
+
+    async def open_release(
+        self, release: OpenRelease, permit_set: PermitSet, guard: Sequence[str]
+    ) -> str:
+        """Durably log the release and return its key. The caller may then send, until stopped."""
+        resources, attempt_id = self._resources, release.record.attempt_id
+        group = _get_release_group(attempt_id)
+        key = f"{group}/{resources.environment.create_id()}"
+        records = [
+            resources.create_record(
+                key,
+                release.record,
+                group=group,
+                topic=AUDIT_TOPIC,
+                subject=release.record.contract_id,
+            ),
+            resources.create_record(_get_permit_set_key(attempt_id), permit_set),
+        ]
+        # Registered first, so that a fence that sees the record always finds the stream.
+        self._open_releases[key] = release
+        try:
+            await resources.ledger.append(records, [get_fence_key(attempt_id), *guard])
+        except (GuardError, UnavailableError) as error:
+            await self.close_release(key)
+            # Retryable: the permits of the next attempt give the authoritative refusal.
+            raise UnavailableError(f"{resources.member} did not start the release") from error
+        if key not in self._open_releases:
+            raise UnavailableError(f"{resources.member} stopped the release")
+        return key
+
+    async def close_release(self, key: str, *, is_received: bool = False) -> None:
+        """Stop the stream, then record its size. An unknown stream belongs to an earlier boot."""
+        release = self._open_releases.get(key)
+        if release is None:
+            return
+        closure = await release.stop(is_received)
+        if self._open_releases.pop(key, None) is not None:
+            resources = self._resources
+            record = resources.create_closure(key, closure)
+            resources.tasks.start(
+                retry_while_unavailable(
+                    resources.environment.random,
+                    lambda: resources.ledger.append([record], is_urgent=False),
+                )
+            )
+
+    async def _handle_stop(self, peer: Peer, request: StopRelease) -> None:
+        await self.close_release(request.release_key)
+
+    async def _handle_fence(self, peer: Peer, request: FenceAttempt) -> Signed:
+        """Fence an attempt. Only its participants know its id, and a fence only forces a retry."""
+        resources, attempt_id = self._resources, request.attempt_id
+        if len(attempt_id) != _ATTEMPT_ID_LENGTH:
+            raise InvalidRequestError(f"attempt_id must have {_ATTEMPT_ID_LENGTH} characters")
+        # Either a release's append sees the fence, or the fence sees that release.
+        records = await resources.ledger.revoke(
+            resources.create_record(get_fence_key(attempt_id), None), _get_release_group(attempt_id)
+        )
+        senders = await gather_or_cancel(
+            self._stop_sender(record, peer, request) for record in records
+        )
+        # A release that is already closed is no longer in the group, but its permit set remains.
+        is_released = bool(records or await resources.find_record(_get_permit_set_key(attempt_id)))
+        open_senders = tuple(dict.fromkeys(sender for sender in senders if sender is not None))
+        return resources.signer.sign(FenceReceipt(attempt_id, is_released, open_senders))
+
+    async def _stop_sender(
+        self, record: Record, peer: Peer, request: FenceAttempt
+    ) -> NodeId | None:
+        """Return the sender if it does not confirm that it has stopped."""
+        resources = self._resources
+        release = decode(record.value, ReleaseRecord)
+        if release.sender == resources.environment.node:
+            is_received = request.is_received and peer.node == release.destination
+            await self.close_release(record.key, is_received=is_received)
+        elif resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+            try:
+                await resources.transport.call(
+                    release.sender, StopRelease(record.key), _STOP_TIMEOUT_SECONDS
+                )
+            except UnavailableError:
+                return release.sender
+        return None

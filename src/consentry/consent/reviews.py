@@ -1,0 +1,267 @@
+"""Officers' review of contracts."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec.structs import replace
+
+from consentry.consent.approvals import REVIEW_GROUP, get_review_key
+from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
+from consentry.consent.decisions import (
+    Decisions,
+    check_approved,
+    check_unrevoked,
+    get_decision_prefix,
+    get_guard_keys,
+)
+from consentry.consent.notifications import notify_requester
+from consentry.consent.refusals import check_expiry, create_revoked_error
+from consentry.consent.resources import Resources
+from consentry.consent.scopes import get_generation
+from consentry.ledger.interface import Record
+from consentry.model.consent import Scope
+from consentry.model.contract import Conditions, Contract, is_recipient
+from consentry.model.description import describe_flows, summarize_contract
+from consentry.model.encoding import decode
+from consentry.model.errors import ConflictError, PermissionDeniedError, RefusalReason
+from consentry.model.hashes import get_function_hash, get_template_hash
+from consentry.model.identity import User
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    CONTRACT_TOPIC,
+    DecisionRecord,
+    EndorsementRecord,
+    ReviewRecord,
+    get_scope_prefix,
+)
+from consentry.model.tasks import gather_or_cancel
+from consentry.model.views import ContractInfo
+from consentry.policy.preconditions import check_preconditions
+
+_SWEEP_INTERVAL_SECONDS = 600.0
+
+Cursor = tuple[float, str]
+
+
+async def check_conditions(resources: Resources, contract: Contract, added: Conditions) -> None:
+    """Raise `InvalidContractError` unless the expressions in `added` are valid for `contract`."""
+    check_preconditions(added.pre, [schema.table for schema in contract.computation.tables])
+    if added.post:
+        columns = None if contract.function else contract.plan.queries[0].columns
+        await resources.engine.check_postconditions(added.post, columns)
+
+
+class Reviews:
+    def __init__(self, resources: Resources, contracts: Contracts, decisions: Decisions) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._decisions = decisions
+
+    def start(self) -> None:
+        self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._close_expired_reviews)
+
+    async def list_pending(
+        self, user: User, cursor: Cursor | None = None, limit: int = 100
+    ) -> list[ContractInfo]:
+        """Return the contracts that wait for an officer, oldest first."""
+        user.require_role("officer", "auditor")
+        ledger = self._resources.ledger
+        positions = sorted(
+            (record.time, record.key.partition("/")[2])
+            for record in await ledger.list_open(REVIEW_GROUP)
+        )
+        positions = [position for position in positions if cursor is None or position > cursor]
+        pending: list[ContractInfo] = []
+        for start in range(0, len(positions), limit):
+            page = positions[start : start + limit]
+            infos = await gather_or_cancel(self._describe(contract_id) for _, contract_id in page)
+            pending += [
+                replace(info, received_at=time)
+                for (time, _), info in zip(page, infos, strict=True)
+                if info.state == "pending"
+            ]
+            if len(pending) >= limit:
+                break
+        return pending[:limit]
+
+    async def list_contracts(
+        self, user: User, cursor: Cursor | None = None, limit: int = 100
+    ) -> list[ContractInfo]:
+        """Return the contracts that were proposed to this member, newest first."""
+        user.require_role("officer", "auditor")
+        records = await self._resources.ledger.list_records(
+            CONTRACT_TOPIC,
+            cursor=cursor and (cursor[0], get_contract_key(cursor[1])),
+            limit=limit,
+            is_descending=True,
+        )
+        return await gather_or_cancel(
+            self._describe_entry(self._contracts.decode_record(record), record.time)
+            for record in records
+        )
+
+    async def get_contract(self, user: User, contract_id: str) -> ContractInfo:
+        info = await self._describe(contract_id)
+        name = f"{self._resources.member}/{user.name}"
+        if name != info.requester and not is_recipient(name, info.contract.recipients):
+            user.require_role("officer", "auditor")
+        return info
+
+    async def approve(
+        self, user: User, contract_id: str, conditions: Conditions | None = None
+    ) -> ContractInfo:
+        user.require_role("officer")
+        resources, member = self._resources, self._resources.member
+        conditions = conditions or Conditions()
+        entry = await self._contracts.get_contract(contract_id)
+        contract = entry.contract
+        if (contract.requester, contract.requester_user) == (member, user.name):
+            raise PermissionDeniedError("nobody approves their own proposal; ask another officer")
+        check_expiry(resources.environment, contract.expires_at)
+        await check_conditions(resources, contract, conditions)
+
+        assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
+        decision = assessment.decision
+        if decision is None:
+            if assessment.revoked_scope is not None:
+                raise create_revoked_error(member, assessment.revoked_scope)
+            proposal = assessment.proposal
+            check_approved(member, proposal)
+            endorsements = await self._endorse(contract_id, user, conditions)
+            if len(endorsements) < assessment.policy.required_officers:
+                return await self._describe(contract_id)
+            for endorsement in endorsements:
+                proposal = replace(
+                    proposal, conditions=proposal.conditions.merge(endorsement.conditions)
+                )
+            officers = tuple(dict.fromkeys(item.user for item in endorsements))
+            decision = await self._decide(entry, replace(proposal, officers=officers, message=""))
+
+        if not decision.is_approved:
+            raise ConflictError(f"contract {contract_id} is already rejected: {decision.message}")
+        check_unrevoked(
+            member, decision, list(await resources.ledger.read(get_guard_keys(decision)))
+        )
+        if decision.conditions.merge(conditions) != decision.conditions:
+            raise ConflictError(
+                f"contract {contract_id} is already approved without these conditions; "
+                "revoke it to withdraw that approval"
+            )
+        return await self._describe(contract_id)
+
+    async def reject(self, user: User, contract_id: str, reason: str) -> ContractInfo:
+        user.require_role("officer")
+        entry = await self._contracts.get_contract(contract_id)
+        assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
+        rejection = DecisionRecord(
+            is_approved=False,
+            policy_version=assessment.proposal.policy_version,
+            officers=(user.name,),
+            message=reason or "an officer rejected it",
+            reason=RefusalReason.REJECTED,
+        )
+        if (await self._decide(entry, rejection)).is_approved:
+            raise ConflictError(
+                f"contract {contract_id} is already approved; revoke it to withdraw the approval"
+            )
+        return await self._describe(contract_id)
+
+    async def _endorse(
+        self, contract_id: str, user: User, conditions: Conditions
+    ) -> list[EndorsementRecord]:
+        """Record the officer's endorsement, and return one endorsement for each officer."""
+        resources = self._resources
+        proposal = resources.create_record(
+            f"endorsement/{contract_id}/{user.name}",
+            EndorsementRecord(user.name, conditions),
+            topic=AUDIT_TOPIC,
+            subject=contract_id,
+        )
+        chosen = await resources.ledger.decide([proposal])
+        await resources.ledger.append(chosen)
+        recorded = decode(chosen[0].value, EndorsementRecord).conditions
+        if recorded.merge(conditions) != recorded:
+            raise ConflictError(
+                f"{user.name} has already approved contract {contract_id} without these conditions"
+            )
+        return await self._list_endorsements(contract_id)
+
+    async def _list_endorsements(self, contract_id: str) -> list[EndorsementRecord]:
+        records = await self._resources.ledger.list_records(AUDIT_TOPIC, subject=contract_id)
+        return [
+            decode(record.value, EndorsementRecord)
+            for record in records
+            if record.key.startswith("endorsement/")
+        ]
+
+    async def _decide(self, entry: SignedContract, proposal: DecisionRecord) -> DecisionRecord:
+        resources = self._resources
+        record, index_records = self._decisions.create_records(entry, proposal)
+        (chosen,) = await resources.ledger.decide([record], index_records)
+        closure = resources.create_closure(get_review_key(entry.contract_id))
+        await resources.ledger.append([chosen, closure])
+        notify_requester(resources, entry.contract.requester, [entry.contract_id])
+        return decode(chosen.value, DecisionRecord)
+
+    async def _describe(self, contract_id: str) -> ContractInfo:
+        entry = await self._contracts.get_contract(contract_id)
+        record = await self._resources.find_record(get_contract_key(contract_id))
+        assert record is not None
+        return await self._describe_entry(entry, record.time)
+
+    async def _describe_entry(self, entry: SignedContract, received_at: float) -> ContractInfo:
+        contract_id, contract = entry.contract_id, entry.contract
+        ledger = self._resources.ledger
+        scope = Scope("contract", contract_id)
+        prefixes = [
+            get_decision_prefix(contract_id),
+            get_review_key(contract_id),
+            get_scope_prefix(scope),
+        ]
+        found = await ledger.read_last(prefixes)
+        decision_record, review, scope_record = (found.get(prefix) for prefix in prefixes)
+        state: Literal["pending", "approved", "rejected", "revoked", "expired"]
+        decided_by: Sequence[str]
+        if decision_record is None:
+            state = "revoked" if get_generation(scope, scope_record)[1] else "pending"
+            decided_by = [item.user for item in await self._list_endorsements(contract_id)]
+            message = decode(review.value, ReviewRecord).message if review else ""
+            conditions = Conditions()
+        else:
+            decision = decode(decision_record.value, DecisionRecord)
+            if not decision.is_approved:
+                state = "rejected"
+            else:
+                state = "revoked" if await ledger.read(get_guard_keys(decision)) else "approved"
+            decided_by = decision.officers or [
+                f"rule:{decision.rule}" if decision.rule else "policy"
+            ]
+            message, conditions = decision.message, decision.conditions
+        is_expired = self._resources.environment.get_time() >= contract.expires_at
+        return ContractInfo(
+            contract_id=contract_id,
+            title=contract.title,
+            purpose=contract.purpose,
+            requester=f"{contract.requester}/{contract.requester_user}",
+            received_at=received_at,
+            state="expired" if is_expired and state in ("pending", "approved") else state,
+            decided_by=tuple(decided_by),
+            message=message,
+            conditions=conditions,
+            flows=describe_flows(contract),
+            summary=summarize_contract(contract),
+            template_hash=get_template_hash(contract),
+            function_hash=get_function_hash(contract),
+            contract=contract,
+        )
+
+    async def _close_expired_reviews(self) -> None:
+        resources = self._resources
+        now = resources.environment.get_time()
+        closures: list[Record] = [
+            resources.create_closure(record.key)
+            for record in resources.ledger.list_open_local(REVIEW_GROUP)
+            if decode(record.value, ReviewRecord).expires_at <= now
+        ]
+        if closures:
+            await resources.ledger.append(closures, is_urgent=False)

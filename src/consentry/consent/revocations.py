@@ -1,0 +1,239 @@
+"""Revocation: records it, closes every permit that it covers, then acknowledges it."""
+
+import asyncio
+import re
+from dataclasses import dataclass, field
+
+from consentry.consent.closing import PermitCloser
+from consentry.consent.contracts import Contracts
+from consentry.consent.holdings import Holdings, list_covered_contracts
+from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.resources import Resources
+from consentry.consent.scopes import SCOPE_PREFIX, get_generation, is_covered
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.model.consent import Scope
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    RevocationPendingError,
+)
+from consentry.model.identity import User
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    PermitRecord,
+    ScopeGeneration,
+    ScopeRecord,
+    get_scope_prefix,
+)
+from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.model.views import RevocationPreview, RevocationStatus
+
+REVOCATION_GROUP = "revocation"
+_SCOPE_TOPIC = "scope"
+_RESUME_DELAY_SECONDS = 1.0
+_PREVIEW_CONTRACT_COUNT = 100
+_LIST_LIMIT = 1000
+
+
+@dataclass(slots=True)
+class _Progress:
+    task: asyncio.Task[None] = field(init=False)
+    is_recorded: bool = False
+    closers: dict[str, PermitCloser] = field(default_factory=dict)
+
+    @property
+    def waiting_for(self) -> tuple[str, ...]:
+        steps = [step for closer in self.closers.values() for step in closer.waiting_for.values()]
+        return tuple(sorted({name for step in steps for name in step}))
+
+
+class Revocations:
+    def __init__(self, resources: Resources, contracts: Contracts, holdings: Holdings) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._holdings = holdings
+        self._progress: dict[str, _Progress] = {}
+
+    def start(self) -> None:
+        ledger = self._resources.ledger
+        ledger.add_listener(SCOPE_PREFIX, self._schedule_resumption)
+        for record in ledger.list_open_local(REVOCATION_GROUP):
+            self._schedule_resumption(record)
+
+    async def revoke(
+        self, user: User, scope: Scope, reason: str = "", timeout_seconds: float = 30.0
+    ) -> RevocationStatus:
+        """Return once acknowledged. On a timeout the revocation continues in the background."""
+        user.require_role("officer")
+        scope = _normalize_scope(scope)
+        resources = self._resources
+        started: list[_Progress] = []
+
+        async def record_and_wait() -> RevocationStatus:
+            await self._check_scope(scope)
+            target, last_record = await self._read_scope(scope)
+            if last_record is None or last_record.key != target.revocation_key:
+                last_record = self._create_record(
+                    target.revocation_key, ScopeRecord(target, user.name, reason), REVOCATION_GROUP
+                )
+            started.append(self._resume(last_record))
+            await asyncio.shield(started[-1].task)
+            return await self._describe(last_record)
+
+        task = resources.tasks.start(
+            retry_while_unavailable(resources.environment.random, record_and_wait)
+        )
+        await asyncio.wait([task], timeout=timeout_seconds)
+        if task.done():
+            return task.result()
+        progress = started[-1] if started else _Progress()
+        raise RevocationPendingError(progress.is_recorded, progress.waiting_for)
+
+    async def reinstate(
+        self, user: User, scope: Scope, generation: int | None = None
+    ) -> RevocationStatus:
+        """Start a new generation, unless the revoked one differs from `generation`."""
+        user.require_role("officer")
+        scope = _normalize_scope(scope)
+        current, record = await self._read_scope(scope)
+        if record is None:
+            raise ConflictError(f"{scope} is not revoked")
+        if record.key == current.revocation_key and generation in (None, current.generation):
+            target = ScopeGeneration(scope, current.generation + 1)
+            record = self._create_record(target.reinstatement_key, ScopeRecord(target, user.name))
+            await self._resources.ledger.append([record])
+        return await self._describe(record)
+
+    async def get_status(self, user: User, scope: Scope) -> RevocationStatus:
+        user.require_role("officer", "auditor")
+        _, record = await self._read_scope(_normalize_scope(scope))
+        if record is None:
+            raise NotFoundError(f"{scope} has never been revoked")
+        return await self._describe(record)
+
+    async def list_revocations(self, user: User) -> list[RevocationStatus]:
+        """Return the state of each unacknowledged or recently changed scope, newest first."""
+        user.require_role("officer", "auditor")
+        ledger = self._resources.ledger
+        records = await ledger.list_records(_SCOPE_TOPIC, limit=_LIST_LIMIT, is_descending=True)
+        records += await ledger.list_open(REVOCATION_GROUP)
+        scopes = dict.fromkeys(decode(record.value, ScopeRecord).target.scope for record in records)
+        return await gather_or_cancel(self.get_status(user, scope) for scope in scopes)
+
+    async def preview(self, user: User, scope: Scope) -> RevocationPreview:
+        user.require_role("officer", "auditor")
+        target, _ = await self._read_scope(_normalize_scope(scope))
+        covered = await list_covered_contracts(self._resources, target)
+        permits = await self._resources.ledger.list_open(PERMIT_GROUP)
+        return RevocationPreview(
+            len(covered),
+            tuple((item.contract_id, item.title) for item in covered[:_PREVIEW_CONTRACT_COUNT]),
+            len(_select_covered(permits, target)),
+        )
+
+    async def _check_scope(self, scope: Scope) -> None:
+        """Refuse a misspelled member or table, whose revocation would succeed and stop nothing."""
+        resources = self._resources
+        if scope.kind in ("counterparty", "escrow"):
+            is_known = scope.name in resources.environment.roster
+        else:
+            is_known = scope.kind != "table" or scope.name in await resources.tables.list_tables()
+        if scope == Scope("counterparty", resources.member):
+            raise InvalidRequestError(f"{resources.member} is not a counterparty of itself")
+        if not is_known:
+            target, _ = await self._read_scope(scope)
+            if not await list_covered_contracts(resources, target):
+                raise NotFoundError(f"{resources.member} knows no {scope}; nothing was revoked")
+
+    async def _read_scope(self, scope: Scope) -> tuple[ScopeGeneration, Record | None]:
+        prefix = get_scope_prefix(scope)
+        record = (await self._resources.ledger.read_last([prefix])).get(prefix)
+        return get_generation(scope, record)[0], record
+
+    def _create_record(self, key: str, value: ScopeRecord, group: str = "") -> Record:
+        scope = value.target.scope
+        subject = scope.name if scope.kind == "contract" else ""
+        return self._resources.create_record(
+            key, value, group=group, topic=AUDIT_TOPIC, subject=subject
+        )
+
+    async def _describe(self, record: Record) -> RevocationStatus:
+        value = decode(record.value, ScopeRecord)
+        is_revocation = record.key == value.target.revocation_key
+        closure = (
+            await self._resources.find_record(CLOSED_PREFIX + record.key) if is_revocation else None
+        )
+        progress = self._resume(record) if is_revocation and closure is None else _Progress()
+        return RevocationStatus(
+            scope=value.target.scope,
+            generation=value.target.generation,
+            state="acknowledged" if closure else "recorded" if is_revocation else "reinstated",
+            user=value.user,
+            reason=value.reason,
+            recorded_at=record.time,
+            acknowledged_at=closure.time if closure else None,
+            open_permit_count=len(progress.closers),
+            waiting_for=progress.waiting_for,
+        )
+
+    def _schedule_resumption(self, record: Record) -> None:
+        async def resume_if_open() -> None:
+            index = self._resources.environment.node.index
+            await asyncio.sleep(_RESUME_DELAY_SECONDS * (1 + index))
+            if self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+                self._resume(record)
+
+        if record.group == REVOCATION_GROUP:
+            self._resources.tasks.start(resume_if_open())
+
+    def _resume(self, record: Record) -> _Progress:
+        progress = self._progress.get(record.key)
+        if progress is None:
+            progress = self._progress[record.key] = _Progress()
+            progress.task = self._resources.tasks.start(self._acknowledge(record, progress))
+            progress.task.add_done_callback(lambda _: self._progress.pop(record.key))
+        return progress
+
+    async def _acknowledge(self, record: Record, progress: _Progress) -> None:
+        resources = self._resources
+        ledger, random = resources.ledger, resources.environment.random
+        value = decode(record.value, ScopeRecord)
+        # Always `revoke`: an `append` followed by a `read` could miss a permit.
+        permits = await retry_while_unavailable(random, lambda: ledger.revoke(record, PERMIT_GROUP))
+        progress.is_recorded = True
+        progress.closers = {
+            permit.key: PermitCloser(resources, self._contracts, permit)
+            for permit in _select_covered(permits, value.target)
+        }
+
+        async def close_permit(key: str) -> Record:
+            closure = await progress.closers[key].close_permit()
+            del progress.closers[key]
+            return closure
+
+        index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
+        records = await gather_or_cancel(map(close_permit, list(progress.closers)))
+        records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
+        await retry_while_unavailable(random, lambda: ledger.append(records))
+        resources.tasks.start(self._holdings.request_deletions(value.target))
+
+
+def _select_covered(permits: list[Record], target: ScopeGeneration) -> list[Record]:
+    return [
+        permit
+        for permit in permits
+        if is_covered(decode(permit.value, PermitRecord).scopes, target)
+    ]
+
+
+def _normalize_scope(scope: Scope) -> Scope:
+    name = scope.name.strip()
+    if scope.kind not in ("purpose", "rule"):
+        name = name.lower()
+    if scope.kind == "contract" and not re.fullmatch(r"[0-9a-f]{64}", name):
+        raise InvalidRequestError(f"contract_id must be 64 hexadecimal digits, got {name[:80]!r}")
+    if not 0 < len(name) <= 100:
+        raise InvalidRequestError(f"the {scope.kind} name must have 1 to 100 characters")
+    return Scope(scope.kind, name)

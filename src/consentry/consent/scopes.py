@@ -1,0 +1,41 @@
+"""The revocation scopes of an approval, and their generations."""
+
+from collections.abc import Iterable
+
+from consentry.ledger.interface import Record
+from consentry.model.consent import Scope
+from consentry.model.contract import Contract
+from consentry.model.encoding import decode
+from consentry.model.records import ScopeGeneration, ScopeRecord
+from consentry.policy.evaluation import Evaluation
+
+SCOPE_PREFIX = "scope/"
+
+
+def list_scopes(
+    contract_id: str, contract: Contract, member: str, evaluation: Evaluation
+) -> list[Scope]:
+    """Return every scope whose revocation withdraws the approval of `member`."""
+    parties = {*contract.approvers, *contract.recipient_members, *evaluation.escrows} - {member}
+    scopes = [Scope("contract", contract_id), Scope("purpose", contract.purpose)]
+    scopes += [Scope("table", table) for table in contract.get_tables(member)]
+    scopes += [Scope("counterparty", party) for party in sorted(parties)]
+    scopes += [Scope("escrow", escrow) for escrow in evaluation.escrows]
+    if evaluation.action == "approve" and evaluation.rule is not None:
+        scopes.append(Scope("rule", evaluation.rule))
+    return scopes
+
+
+def get_generation(scope: Scope, last_record: Record | None) -> tuple[ScopeGeneration, bool]:
+    """Return the current generation and whether it is revoked, given the scope's last record."""
+    if last_record is None:
+        return ScopeGeneration(scope, 0), False
+    current = decode(last_record.value, ScopeRecord).target
+    return current, last_record.key == current.revocation_key
+
+
+def is_covered(scopes: Iterable[ScopeGeneration], revoked: ScopeGeneration) -> bool:
+    # Earlier generations count, because their own revocation may still be unacknowledged.
+    return any(
+        item.scope == revoked.scope and item.generation <= revoked.generation for item in scopes
+    )

@@ -1,0 +1,112 @@
+"""Admission of jobs by memory, fair between members and sizes."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from consentry.model.errors import OverloadedError
+
+_QUEUE_SIZE_PER_MEMBER = 256
+_JOB_MEMORY_BYTES_MIN = 1 << 30
+
+
+@dataclass(frozen=True)
+class EscrowLimits:
+    memory_bytes: int
+    job_count: int
+    intermediate_bytes: int
+
+
+@dataclass(slots=True, eq=False)
+class _Waiter:
+    weight: int
+    admitted: asyncio.Future[None]
+
+
+class FairQueue:
+    """A weighted semaphore whose bounded queues, one for each member, take turns."""
+
+    def __init__(self, capacity: int) -> None:
+        self._available = capacity
+        self._queues: dict[str, deque[_Waiter]] = {}
+
+    async def acquire(self, member: str, weight: int, *, may_queue: bool = True) -> None:
+        if not self._queues and weight <= self._available:
+            self._available -= weight
+            return
+        if not may_queue or len(self._queues.get(member, ())) >= _QUEUE_SIZE_PER_MEMBER:
+            raise OverloadedError("the escrow node is at capacity")
+        waiter = _Waiter(weight, asyncio.get_running_loop().create_future())
+        self._queues.setdefault(member, deque()).append(waiter)
+        try:
+            await waiter.admitted
+        except asyncio.CancelledError:
+            self.release(0 if waiter.admitted.cancelled() else weight)
+            raise
+
+    def release(self, weight: int) -> None:
+        self._available += weight
+        while self._queues:
+            member, queue = next(iter(self._queues.items()))
+            waiter = queue[0]
+            if not waiter.admitted.cancelled():
+                if waiter.weight > self._available:
+                    return
+                self._available -= waiter.weight
+                waiter.admitted.set_result(None)
+            queue.popleft()
+            del self._queues[member]
+            if queue:
+                self._queues[member] = queue
+
+
+class Reservation:
+    """One job's share of the node. A job holds a job slot until it turns out to be large."""
+
+    def __init__(self, admission: "Admission", member: str) -> None:
+        self._admission = admission
+        self._member = member
+        self._held: tuple[FairQueue, int] | None = None
+
+    async def acquire_slot(self, *, may_queue: bool) -> None:
+        await self._acquire(self._admission.slots, 1, may_queue)
+
+    async def reserve_memory(self, estimated_bytes: int) -> int:
+        """Return the job's memory limit. A large job gives its slot to small ones, and queues."""
+        admission = self._admission
+        if estimated_bytes > admission.slot_bytes:
+            self.release()
+            estimated_bytes = min(estimated_bytes, admission.large_bytes)
+            await self._acquire(admission.large_jobs, estimated_bytes, True)
+        # The estimate knows nothing of join fan-out, so small jobs get room to exceed it.
+        return max(estimated_bytes, min(_JOB_MEMORY_BYTES_MIN, admission.large_bytes))
+
+    def release(self) -> None:
+        if self._held is not None:
+            queue, weight = self._held
+            self._held = None
+            queue.release(weight)
+
+    async def _acquire(self, queue: FairQueue, weight: int, may_queue: bool) -> None:
+        await queue.acquire(self._member, weight, may_queue=may_queue)
+        self._held = queue, weight
+
+
+class Admission:
+    """Gives a quarter of the memory to the job slots, and the rest to large jobs."""
+
+    def __init__(self, limits: EscrowLimits) -> None:
+        self.slot_bytes = limits.memory_bytes // 4 // limits.job_count
+        self.large_bytes = limits.memory_bytes * 3 // 4
+        self.slots = FairQueue(limits.job_count)
+        self.large_jobs = FairQueue(self.large_bytes)
+
+    @contextmanager
+    def create_reservation(self, member: str) -> Iterator[Reservation]:
+        reservation = Reservation(self, member)
+        try:
+            yield reservation
+        finally:
+            reservation.release()

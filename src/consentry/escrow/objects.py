@@ -1,0 +1,64 @@
+"""Ledger records of what an escrow stores, with their lineage."""
+
+from msgspec import Struct
+
+from consentry.model.consent import Snapshots, get_origin_id
+from consentry.model.contract import Conditions, ReuseTerms
+from consentry.model.identity import NodeId
+from consentry.model.plan import Parameter, Step
+from consentry.model.storage import Blob
+
+RESULT_GROUP = "result"
+INTERMEDIATE_GROUP = "intermediate"
+
+
+def get_result_key(result_id: str) -> str:
+    return f"{RESULT_GROUP}/{result_id}"
+
+
+def get_intermediate_key(blob_id: str) -> str:
+    return f"{INTERMEDIATE_GROUP}/{blob_id}"
+
+
+class Origin(Struct, frozen=True):
+    """A contract whose releases are behind an intermediate, directly or transitively."""
+
+    contract_id: str
+    approvers: tuple[str, ...]
+    terms: ReuseTerms
+    conditions: Conditions  # The contract's own; approvers check those that they added
+
+    @property
+    def origin_id(self) -> str:
+        return get_origin_id(self.contract_id)
+
+
+class StoredObject(Struct, frozen=True, kw_only=True):
+    blob: Blob
+    label: str
+    contract_id: str
+    approvers: tuple[str, ...]
+    snapshots: Snapshots
+    origins: tuple[Origin, ...]
+    expires_at: float
+
+    def list_contracts(self, approver: str) -> list[str]:
+        """Return the contracts behind the object that `approver` had to approve."""
+        sources: list[StoredObject | Origin] = [self, *self.origins]
+        return list(dict.fromkeys(s.contract_id for s in sources if approver in s.approvers))
+
+
+class StoredResult(StoredObject, frozen=True, kw_only=True):
+    run_id: str
+    conditions: Conditions  # Those that the result was checked against
+    row_count: int
+
+
+class Intermediate(StoredObject, frozen=True, kw_only=True):
+    """A saved step. `origins` includes its own contract."""
+
+    node: NodeId
+    boot_id: str
+    owners: tuple[str, ...]
+    step: Step
+    parameters: tuple[Parameter, ...]

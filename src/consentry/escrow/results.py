@@ -1,0 +1,158 @@
+"""Sends a stored result to the gateway that holds a complete set of delivery permits."""
+
+import asyncio
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.consent.permits import check_holder, verify_permit_set
+from consentry.consent.refusals import check_expiry, create_revoked_error
+from consentry.consent.releases import OpenRelease, ReleaseLog, get_fence_key
+from consentry.consent.resources import Resources
+from consentry.escrow.intermediates import are_origins_permitted
+from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
+from consentry.escrow.objects import StoredResult, get_result_key
+from consentry.ledger.interface import CLOSED_PREFIX
+from consentry.model.consent import Permit
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConsentryError,
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.model.storage import Blob
+from consentry.transport.interface import Peer
+
+
+@dataclass(slots=True)
+class _Stream:
+    peer: Peer
+    attempt_id: str
+    blob: Blob
+    key: str = ""
+    byte_count: int = 0
+    is_complete: bool = False
+
+
+class ResultSender:
+    def __init__(self, resources: Resources, releases: ReleaseLog) -> None:
+        self._resources = resources
+        self._releases = releases
+        self._streams: dict[str, _Stream] = {}
+
+    def start(self) -> None:
+        self._resources.transport.register(OpenDelivery, self._handle_open)
+        self._resources.transport.register(ReadDelivery, self._handle_read)
+
+    async def _handle_open(self, peer: Peer, request: OpenDelivery) -> ResultChunk:
+        resources, attempt = self._resources, request.permit_set.attempt
+        check_holder(peer.node, attempt)
+        result = await self._verify_delivery(request.permit_set)
+        stream = _Stream(peer, attempt.attempt_id, result.blob)
+
+        async def stop_stream(is_received: bool) -> ReleaseClosure:
+            self._streams.pop(stream.key, None)
+            if stream.byte_count and not is_received:
+                resources.transport.reset_deliveries(peer.node)
+            return ReleaseClosure(stream.byte_count, stream.is_complete)
+
+        record = ReleaseRecord(
+            kind="delivery",
+            contract_id=attempt.contract_id,
+            run_id=attempt.run_id,
+            attempt_id=stream.attempt_id,
+            sender=resources.environment.node,
+            destination=peer.node,
+            recipient=attempt.recipient,
+        )
+        preparation = resources.tasks.start(self._prepare_chunk(result, request.chunk_index))
+        stream.key = await self._releases.open_release(
+            OpenRelease(record, stop_stream), request.permit_set, ()
+        )
+        self._streams[stream.key] = stream
+        try:
+            return self._send_chunk(stream, await preparation)
+        except ConsentryError:
+            await self._releases.close_release(stream.key)
+            raise
+
+    async def _handle_read(self, peer: Peer, request: ReadDelivery) -> ResultChunk:
+        stream = self._streams.get(request.stream_key)
+        if stream is None or stream.peer != peer:
+            raise UnavailableError("the delivery is not open on this connection")
+        # A fence may not have reached this node, and the gateway's reset is only its own word.
+        chunk, fences = await asyncio.gather(
+            self._read_chunk(stream.blob, request.chunk_index),
+            self._resources.ledger.read([get_fence_key(stream.attempt_id)]),
+        )
+        if fences:
+            await self._releases.close_release(stream.key)
+        return self._send_chunk(stream, chunk)
+
+    def _send_chunk(self, stream: _Stream, chunk: tuple[bytes, bool]) -> ResultChunk:
+        if stream.key not in self._streams:
+            raise UnavailableError("the delivery was stopped")
+        data, is_last = chunk
+        stream.byte_count += len(data)
+        stream.is_complete |= is_last
+        return ResultChunk(stream.key, data, is_last)
+
+    async def _read_chunk(self, blob: Blob, chunk_index: int) -> tuple[bytes, bool]:
+        if chunk_index < 0:
+            raise InvalidRequestError(f"invalid chunk_index {chunk_index}")
+        try:
+            await self._resources.blobs.ensure_local(blob)
+        except NotFoundError as error:
+            # Deleted or expired meanwhile: the next attempt gets the refusal with its reason.
+            raise UnavailableError(str(error)) from None
+        return await self._resources.engine.read_result(blob, chunk_index)
+
+    async def _prepare_chunk(self, result: StoredResult, chunk_index: int) -> tuple[bytes, bool]:
+        """Read the first chunk, and make this the only result that the escrow delivers."""
+        resources, result_id = self._resources, result.blob.blob_id
+        key = f"delivered/{result.contract_id}/{result.run_id}"
+        chunk, (chosen,) = await asyncio.gather(
+            self._read_chunk(result.blob, chunk_index),
+            resources.ledger.decide([resources.create_record(key, result_id)]),
+        )
+        if decode(chosen.value, str) != result_id:
+            raise PermissionDeniedError(f"another result of run {result.run_id} was delivered")
+        return chunk
+
+    async def _verify_delivery(self, permit_set: PermitSet) -> StoredResult:
+        resources, attempt = self._resources, permit_set.attempt
+        if attempt.kind != "delivery" or attempt.escrow != resources.member:
+            raise PermissionDeniedError(f"the attempt is not a delivery from {resources.member}")
+        key = get_result_key(attempt.result_id or "")
+        record = await resources.find_record(key)
+        result = decode(record.value, StoredResult) if record else None
+        if result is None or (result.contract_id, result.run_id) != (
+            attempt.contract_id,
+            attempt.run_id,
+        ):
+            raise PermissionDeniedError(f"{resources.member} stores no such result of the run")
+        permits = verify_permit_set(resources.signer, permit_set, result.approvers)
+        if not are_origins_permitted(result.origins, permits):
+            raise PermissionDeniedError("the permits do not name every origin of the result")
+        check_expiry(resources.environment, result.expires_at)
+        if resources.ledger.get_local(CLOSED_PREFIX + key) is not None:
+            raise create_revoked_error(resources.member, None)
+        for issuer, permit in permits.items():
+            _check_conditions(result, issuer, permit)
+        return result
+
+
+def _check_conditions(result: StoredResult, issuer: str, permit: Permit) -> None:
+    met = replace(result.conditions, max_result_rows=result.row_count)
+    if not met.implies(permit.conditions):
+        raise RefusedError(
+            RefusalReason.POLICY_VIOLATION,
+            issuer,
+            f"{issuer} has tightened its conditions since the result was computed. "
+            "Submit a new contract.",
+        )

@@ -1,0 +1,124 @@
+"""Lists and deletes the results and intermediates that an escrow stores."""
+
+import asyncio
+from collections.abc import Sequence
+
+from consentry.consent.messages import DeleteDerivedData, ListHoldings
+from consentry.consent.resources import Resources
+from consentry.escrow.intermediates import Intermediates
+from consentry.escrow.objects import (
+    INTERMEDIATE_GROUP,
+    RESULT_GROUP,
+    Intermediate,
+    StoredObject,
+    StoredResult,
+    get_intermediate_key,
+    get_result_key,
+)
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.model.consent import DeletionReceipt
+from consentry.model.encoding import decode
+from consentry.model.signing import Signed
+from consentry.model.tasks import gather_or_cancel
+from consentry.model.views import Holding
+from consentry.transport.interface import Peer
+
+_SWEEP_INTERVAL_SECONDS = 60.0
+
+
+class Retention:
+    def __init__(self, resources: Resources, intermediates: Intermediates) -> None:
+        self._resources = resources
+        self._intermediates = intermediates
+
+    def start(self) -> None:
+        resources = self._resources
+        resources.transport.register(ListHoldings, self._handle_listing)
+        resources.transport.register(DeleteDerivedData, self._handle_deletion)
+        resources.ledger.add_listener(f"{CLOSED_PREFIX}{INTERMEDIATE_GROUP}/", self._remove_file)
+        resources.tasks.start(self.evict_intermediates())
+        resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
+
+    async def evict_intermediates(self) -> None:
+        await self._delete_objects(self._intermediates.select_evictions())
+
+    async def _delete_expired_objects(self) -> None:
+        await self.evict_intermediates()
+        now = self._resources.environment.get_time()
+        # A result record's time is its expiry, and its blob expires by itself.
+        closures = [
+            self._resources.create_closure(record.key)
+            for record in self._resources.ledger.list_open_local(RESULT_GROUP)
+            if record.time <= now
+        ]
+        if closures:
+            await self._resources.ledger.append(closures, is_urgent=False)
+
+    async def _list_objects(self) -> list[StoredObject]:
+        ledger = self._resources.ledger
+        results, intermediates = await asyncio.gather(
+            ledger.list_open(RESULT_GROUP), ledger.list_open(INTERMEDIATE_GROUP)
+        )
+        return [
+            *(decode(record.value, StoredResult) for record in results),
+            *(decode(record.value, Intermediate) for record in intermediates),
+        ]
+
+    async def _delete_objects(self, objects: Sequence[StoredObject]) -> None:
+        if not objects:
+            return
+        resources = self._resources
+        closures = [
+            resources.create_closure(
+                get_result_key(item.blob.blob_id)
+                if isinstance(item, StoredResult)
+                else get_intermediate_key(item.blob.blob_id)
+            )
+            for item in objects
+        ]
+        await resources.ledger.append(closures)
+        await gather_or_cancel(
+            resources.blobs.delete(item.blob) for item in objects if isinstance(item, StoredResult)
+        )
+
+    def _remove_file(self, closure: Record) -> None:
+        resources = self._resources
+        record = resources.ledger.get_local(closure.key.removeprefix(CLOSED_PREFIX))
+        if record is not None:
+            blob = decode(record.value, Intermediate).blob
+            if resources.engine.has_intermediate(blob):
+                resources.tasks.start(resources.engine.delete_intermediate(blob))
+
+    async def _handle_listing(self, peer: Peer, request: ListHoldings) -> tuple[Holding, ...]:
+        now = self._resources.environment.get_time()
+        return tuple(
+            Holding(
+                self._resources.member,
+                item.blob.blob_id,
+                "result" if isinstance(item, StoredResult) else "intermediate",
+                item.label,
+                item.contract_id,
+                tuple(item.snapshots[peer.member]),
+                item.expires_at,
+            )
+            for item in await self._list_objects()
+            if item.snapshots.get(peer.member) and item.expires_at > now
+        )
+
+    async def _handle_deletion(self, peer: Peer, request: DeleteDerivedData) -> tuple[Signed, ...]:
+        resources = self._resources
+        derived: dict[str, list[StoredObject]] = {key: [] for key in request.contract_ids}
+        for item in await self._list_objects():
+            for contract_id in item.list_contracts(peer.member):
+                if contract_id in derived:
+                    derived[contract_id].append(item)
+        objects = {item.blob.blob_id: item for items in derived.values() for item in items}
+        await self._delete_objects(list(objects.values()))
+        now = resources.environment.get_time()
+        return tuple(
+            resources.signer.sign(
+                DeletionReceipt(contract_id, tuple(item.blob.blob_id for item in items), now)
+            )
+            for contract_id, items in derived.items()
+            if items
+        )

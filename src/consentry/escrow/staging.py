@@ -1,0 +1,84 @@
+"""Pulls an attempt's fragments from their owners."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import NoReturn
+
+from consentry.consent.attempts import HeldAttempt, MemberUnavailableError, call_approver
+from consentry.consent.messages import Ping, ReleaseRequest
+from consentry.consent.resources import Resources
+from consentry.engine.interface import StagedInput, Workspace
+from consentry.model.contract import Contract
+from consentry.model.encoding import encode
+from consentry.model.errors import UnavailableError
+from consentry.model.plan import Fragment, Plan
+from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.transport.hedging import hedge
+
+_SLICE_BYTES = 64 << 20
+_SLICES_PER_FRAGMENT_MAX = 10
+# Arrow bytes and operator state for each stored byte of a table that is read whole
+_MEMORY_FACTOR = 3
+_HEARTBEAT_INTERVAL_SECONDS = 1.0
+_HEARTBEAT_TIMEOUT_SECONDS = 10.0
+
+
+def _list_flows(contract: Contract, plan: Plan) -> list[tuple[Fragment, str]]:
+    return [
+        (fragment, owner) for owner in contract.owners for fragment in plan.get_fragments(owner)
+    ]
+
+
+def _get_size_class(held: HeldAttempt, fragment: Fragment, owner: str) -> int:
+    return max(0, held.grants[owner].size_classes.get(fragment.table, 0))
+
+
+def estimate_memory(contract: Contract, plan: Plan, held: HeldAttempt) -> int:
+    column_counts = {
+        (schema.owner, schema.table): len(schema.columns) for schema in contract.computation.tables
+    }
+    return _MEMORY_FACTOR * sum(
+        _get_size_class(held, fragment, owner)
+        * len(fragment.columns)
+        // column_counts[fragment.owner, fragment.table]
+        for fragment, owner in _list_flows(contract, plan)
+    )
+
+
+async def stage_inputs(
+    resources: Resources, workspace: Workspace, contract: Contract, plan: Plan, held: HeldAttempt
+) -> Sequence[StagedInput]:
+    """Return every slice of every fragment of `plan`, or raise: there is no partial input."""
+    transport = resources.transport
+    permit_set = encode(held.permit_set)
+
+    async def pull_slice(fragment: Fragment, owner: str, index: int, count: int) -> StagedInput:
+        request = encode(ReleaseRequest(permit_set, fragment.name, index, count))
+        nodes = transport.rank_nodes(owner)
+        start = index % len(nodes)  # Slices are read from different replicas
+        try:
+            part = await hedge(
+                transport, nodes[start:] + nodes[:start], lambda node: workspace.pull(node, request)
+            )
+        except UnavailableError as error:
+            raise MemberUnavailableError(str(error), owner) from None
+        return StagedInput(fragment.name, owner, part)
+
+    async def pull_slices() -> list[StagedInput]:
+        pulls = []
+        for fragment, owner in _list_flows(contract, plan):
+            count = _get_size_class(held, fragment, owner) // _SLICE_BYTES
+            count = min(max(count, 1), _SLICES_PER_FRAGMENT_MAX)
+            pulls += [pull_slice(fragment, owner, index, count) for index in range(count)]
+        return await gather_or_cancel(pulls)
+
+    async def watch_approvers() -> NoReturn:
+        """Raise once an approver is unreachable, since it may be trying to revoke."""
+        while True:
+            await asyncio.sleep(_HEARTBEAT_INTERVAL_SECONDS)
+            await gather_or_cancel(
+                call_approver(resources, approver, Ping(), _HEARTBEAT_TIMEOUT_SECONDS)
+                for approver in held.approvers
+            )
+
+    return await wait_for_first([pull_slices(), watch_approvers()])

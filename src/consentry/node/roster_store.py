@@ -1,0 +1,198 @@
+"""The member's roster: a sequence of versions in its ledger.
+
+Version 0 is the file in the node's directory. `roster/<n>` holds the whole of version n.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+
+from consentry.ledger.database import NODE_COUNTS
+from consentry.ledger.interface import Ledger, Record
+from consentry.model.encoding import decode, encode
+from consentry.model.environment import Environment
+from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError
+from consentry.model.files import read_versioned_file, write_versioned_file
+from consentry.model.identity import MemberInfo, User
+from consentry.model.membership import (
+    RosterChange,
+    RosterEntry,
+    RosterView,
+    compute_member_fingerprint,
+)
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    ROSTER_PREFIX,
+    EventRecord,
+    RosterVersion,
+    get_sequence_key,
+)
+from consentry.model.validation import MEMBER, NAME_COUNT_MAX, check_count
+from consentry.node.config import ROSTER_FILE_NAME
+from consentry.transport.addresses import split_address
+from consentry.transport.interface import Peer, Request, Transport
+
+_RESERVED_NAME = "alliance"  # In SQL, the union of all owners' tables
+_VERIFY_KEY_BYTES = 32
+_NOTIFICATION_TIMEOUT_SECONDS = 2.0
+
+
+class RefreshRoster(Request[None], frozen=True):
+    """Tells a node of the same member to read the current roster."""
+
+    is_internal = True
+
+
+def write_bootstrap_roster(directory: Path, members: Sequence[MemberInfo]) -> None:
+    write_versioned_file(directory / ROSTER_FILE_NAME, RosterVersion(0, tuple(members)))
+
+
+def read_bootstrap_roster(directory: Path) -> tuple[MemberInfo, ...]:
+    return read_versioned_file(directory / ROSTER_FILE_NAME, RosterVersion).members
+
+
+def check_member(member: MemberInfo) -> None:
+    """Check every field of `member` except its certificate."""
+    MEMBER.check_name("member", member.name)
+    if member.name == _RESERVED_NAME:
+        raise InvalidRequestError(f"the member name {_RESERVED_NAME!r} is reserved")
+    if len(member.nodes) not in NODE_COUNTS:
+        raise InvalidRequestError(f"a member has 1, 3 or 5 nodes, not {len(member.nodes)}")
+    if len(member.verify_key) != _VERIFY_KEY_BYTES:
+        raise InvalidRequestError(f"verify_key must have {_VERIFY_KEY_BYTES} bytes")
+    for node in member.nodes:
+        split_address(node.peer_address)
+        split_address(node.data_address)
+
+
+class RosterStore:
+    """Keeps `environment.roster`, which starts as version 0, at the latest known version."""
+
+    def __init__(self, environment: Environment, transport: Transport, ledger: Ledger) -> None:
+        self._environment = environment
+        self._transport = transport
+        self._ledger = ledger
+        self._bootstrap = self._current = RosterVersion(0, tuple(environment.roster))
+        ledger.add_listener(ROSTER_PREFIX, self._apply_record)
+        transport.register(RefreshRoster, self._handle_refresh)
+
+    def load_local(self) -> None:
+        """Apply the local replica's latest version, which is current just after recovery."""
+        self._apply_record(self._ledger.get_last_local(ROSTER_PREFIX))
+
+    async def get_roster(self) -> RosterView:
+        """Return a version that is no older than any acknowledged change."""
+        await self._refresh()
+        return _create_view(self._current)
+
+    async def apply_change(self, user: User, change: RosterChange) -> RosterView:
+        """Record the next version, and return once every reachable node has applied it."""
+        user.require_role("admin")
+        base = await self._read_version(change.expected_version)
+        proposal = self._create_version(base, user, change)
+        if proposal.members == base.members:
+            return _create_view(base)
+        key = get_sequence_key(ROSTER_PREFIX, proposal.version)
+        now = self._environment.get_time()
+        (record,) = await self._ledger.decide([Record(key, encode(proposal), now)])
+        chosen = decode(record.value, RosterVersion)
+        event_key = get_sequence_key("event/roster.", chosen.version)
+        event = Record(event_key, encode(chosen.event), record.time, topic=AUDIT_TOPIC)
+        await self._ledger.append([record, event])
+        await self._notify_nodes()
+        if chosen.members != proposal.members:
+            raise ConflictError(
+                f"the roster was changed concurrently to version {chosen.version}; "
+                "review it and repeat the change"
+            )
+        return _create_view(chosen)
+
+    async def _read_version(self, version: int) -> RosterVersion:
+        if version == 0:
+            return self._bootstrap
+        key = get_sequence_key(ROSTER_PREFIX, version)
+        record = (await self._ledger.read([key])).get(key)
+        if record is None:
+            raise ConflictError(f"expected_version={version} is not a version of the roster")
+        return decode(record.value, RosterVersion)
+
+    def _create_version(
+        self, base: RosterVersion, user: User, change: RosterChange
+    ) -> RosterVersion:
+        members = {member.name: member for member in base.members}
+        check_count("add", change.add, NAME_COUNT_MAX)
+        for name in change.remove:
+            if name == self._environment.member:
+                raise InvalidRequestError(f"{name} cannot remove itself from its roster")
+            if members.pop(name, None) is None:
+                raise NotFoundError(f"member {name!r} is not in the roster")
+        for entry in change.add:
+            _check_entry(entry)
+            _check_conflicts(entry.member, members)
+            members[entry.member.name] = entry.member
+        check_count("roster", members, NAME_COUNT_MAX)
+        details = {
+            "version": base.version + 1,
+            "added": {entry.member.name: entry.fingerprint for entry in change.add},
+            "removed": change.remove,
+        }
+        event = EventRecord("roster_change", user.name, details)
+        return RosterVersion(base.version + 1, tuple(members.values()), event)
+
+    async def _notify_nodes(self) -> None:
+        """A node that misses this learns of the version from the ledger's anti-entropy."""
+        calls = [
+            self._transport.call(node, RefreshRoster(), _NOTIFICATION_TIMEOUT_SECONDS)
+            for node in self._transport.rank_nodes(self._environment.member)
+        ]
+        await asyncio.gather(*calls, return_exceptions=True)
+
+    async def _handle_refresh(self, peer: Peer, request: RefreshRoster) -> None:
+        await self._refresh()
+
+    async def _refresh(self) -> None:
+        self._apply_record((await self._ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX))
+
+    def _apply_record(self, record: Record | None) -> None:
+        if record is None:
+            return
+        version = decode(record.value, RosterVersion)
+        if version.version > self._current.version:
+            self._current = version
+            self._environment.roster.replace_members(version.members)
+
+
+def _create_view(version: RosterVersion) -> RosterView:
+    members = sorted(version.members, key=lambda member: member.name)
+    entries = (RosterEntry(member, compute_member_fingerprint(member)) for member in members)
+    return RosterView(version.version, tuple(entries))
+
+
+def _check_entry(entry: RosterEntry) -> None:
+    # Imported on demand: `cryptography` would add several megabytes to every idle node.
+    from consentry.node.certificates import check_authority
+
+    check_member(entry.member)
+    if entry.fingerprint != compute_member_fingerprint(entry.member):
+        raise InvalidRequestError(
+            f"the member file of {entry.member.name} does not match the given fingerprint; "
+            "ask that member to confirm both"
+        )
+    check_authority(entry.member.ca_certificate)
+
+
+def _check_conflicts(member: MemberInfo, members: dict[str, MemberInfo]) -> None:
+    """Allow a new member with keys of its own, or new addresses for an existing one."""
+    for other in members.values():
+        has_same_keys = (
+            other.ca_certificate == member.ca_certificate,
+            other.verify_key == member.verify_key,
+        )
+        if other.name != member.name:
+            if any(has_same_keys):
+                raise ConflictError(f"{member.name} has the authority or key of {other.name}")
+        elif not all(has_same_keys) or len(other.nodes) != len(member.nodes):
+            raise ConflictError(
+                f"{member.name} is in the roster with other keys or another node count; "
+                "remove it first"
+            )

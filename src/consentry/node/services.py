@@ -1,0 +1,93 @@
+"""Wires the protocol services of one node. Production and the simulator both start here."""
+
+from consentry.consent.approvals import Approvals
+from consentry.consent.attempts import Attempts
+from consentry.consent.catalog import CatalogPublisher
+from consentry.consent.closing import IssuedPermits
+from consentry.consent.contracts import Contracts
+from consentry.consent.decisions import Decisions
+from consentry.consent.holdings import Holdings
+from consentry.consent.permits import Permits
+from consentry.consent.policies import Policies
+from consentry.consent.releases import ReleaseLog
+from consentry.consent.resources import Resources
+from consentry.consent.reviews import Reviews
+from consentry.consent.revocations import Revocations
+from consentry.engine.interface import Engine
+from consentry.escrow.admission import Admission, EscrowLimits
+from consentry.escrow.executions import Executions
+from consentry.escrow.intermediates import Intermediates
+from consentry.escrow.results import ResultSender
+from consentry.escrow.retention import Retention
+from consentry.ledger.interface import Ledger
+from consentry.model.environment import Environment
+from consentry.model.signing import Signer
+from consentry.owner.fragments import FragmentSender
+from consentry.runs.coordination import Coordinator
+from consentry.runs.delivery import Deliveries
+from consentry.runs.gateway import Gateway
+from consentry.tables.interface import BlobStore, Tables
+from consentry.transport.interface import Transport
+
+
+class Services:
+    def __init__(
+        self,
+        environment: Environment,
+        transport: Transport,
+        ledger: Ledger,
+        signer: Signer,
+        engine: Engine,
+        blobs: BlobStore,
+        tables: Tables,
+        limits: EscrowLimits,
+    ) -> None:
+        resources = Resources(environment, transport, ledger, signer, engine, blobs, tables)
+        self._resources = resources
+        contracts = Contracts(resources)
+        self.policies = Policies(resources)
+        decisions = Decisions(resources, self.policies)
+        attempts = Attempts(resources)
+        releases = ReleaseLog(resources)
+        issued_permits = IssuedPermits(resources, contracts)
+        intermediates = Intermediates(resources, limits.intermediate_bytes)
+        retention = Retention(resources, intermediates)
+        coordinator = Coordinator(resources, contracts, issued_permits)
+
+        self.reviews = Reviews(resources, contracts, decisions)
+        self.holdings = Holdings(resources)
+        self.revocations = Revocations(resources, contracts, self.holdings)
+        self.gateway = Gateway(resources, contracts, coordinator)
+        self.deliveries = Deliveries(resources, attempts, coordinator)
+        self._start_functions = [
+            CatalogPublisher(resources, self.policies).start,
+            Approvals(resources, contracts, decisions).start,
+            Permits(resources, contracts, self.policies, decisions).start,
+            FragmentSender(resources, contracts, releases).start,
+            Executions(
+                resources,
+                contracts,
+                self.policies,
+                attempts,
+                Admission(limits),
+                intermediates,
+                retention,
+            ).start,
+            ResultSender(resources, releases).start,
+            attempts.start,
+            releases.start,
+            issued_permits.start,
+            retention.start,
+            coordinator.start,
+            self.reviews.start,
+            self.revocations.start,
+            self.deliveries.start,
+        ]
+
+    def start(self) -> None:
+        """Serve peers. Call this once the ledger is active and earlier boots' workers are gone."""
+        for start_service in self._start_functions:
+            start_service()
+
+    async def stop(self) -> None:
+        await self._resources.tasks.stop()

@@ -1,0 +1,118 @@
+"""Releases a fragment to the holder of a complete permit set."""
+
+from dataclasses import dataclass
+
+from consentry.consent.contracts import Contracts
+from consentry.consent.messages import ReleaseRequest
+from consentry.consent.permits import check_holder, get_permit_key, verify_permit_set
+from consentry.consent.preconditions import create_scan
+from consentry.consent.refusals import check_expiry
+from consentry.consent.releases import OpenRelease, ReleaseLog
+from consentry.consent.resources import Resources
+from consentry.engine.interface import OutgoingStream
+from consentry.model.cache import LruCache
+from consentry.model.contract import Contract
+from consentry.model.encoding import decode
+from consentry.model.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from consentry.model.records import PermitRecord, PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.transport.dispatch import DECODE_ERRORS
+
+SLICE_COUNT_MAX = 256
+_CACHE_SIZE = 256
+
+
+@dataclass(frozen=True, slots=True)
+class _VerifiedSet:
+    """The result of the signature checks. It authorizes nothing without the guarded append."""
+
+    attempt_id: str
+    permit_set: PermitSet
+    contract: Contract
+    guard: tuple[str, ...]
+
+
+class FragmentSender:
+    def __init__(self, resources: Resources, contracts: Contracts, releases: ReleaseLog) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._releases = releases
+        self._verified_sets: LruCache[bytes, _VerifiedSet] = LruCache(_CACHE_SIZE)
+
+    def start(self) -> None:
+        self._resources.engine.serve_streams(self._handle_stream)
+
+    async def _handle_stream(self, stream: OutgoingStream, payload: bytes) -> None:
+        resources, member = self._resources, self._resources.member
+        try:
+            request = decode(payload, ReleaseRequest)
+            # 1. Every approver has signed a permit for this one attempt.
+            verified = await self._verify_permits(request.permit_set)
+        except DECODE_ERRORS as error:
+            raise InvalidRequestError(f"malformed release request: {error}") from None
+        attempt, contract = verified.permit_set.attempt, verified.contract
+        # 2. The peer is the holder of those permits.
+        check_holder(stream.peer, attempt)
+        # 3. The contract is in force and has this flow.
+        check_expiry(resources.environment, contract.expires_at)
+        fragments = {fragment.name: fragment for fragment in contract.get_fragments(member)}
+        fragment = fragments.get(request.fragment_name)
+        if fragment is None:
+            raise PermissionDeniedError(
+                f"the contract has no flow {request.fragment_name!r} from {member}"
+            )
+        if not 0 <= request.slice_index < request.slice_count <= SLICE_COUNT_MAX:
+            raise InvalidRequestError(
+                f"invalid slice {request.slice_index} of {request.slice_count}"
+            )
+        # This member compared the attempt's snapshots with its pin before it signed.
+        snapshot_id = attempt.snapshots[member][fragment.table]
+        scan = await create_scan(
+            resources, contract, fragment, snapshot_id, request.slice_index, request.slice_count
+        )
+        is_complete = False
+
+        async def stop_stream(is_received: bool) -> ReleaseClosure:
+            if not is_complete:
+                await stream.abort()
+            return ReleaseClosure(stream.byte_count, is_complete)
+
+        record = ReleaseRecord(
+            kind="release",
+            contract_id=attempt.contract_id,
+            run_id=attempt.run_id,
+            attempt_id=verified.attempt_id,
+            sender=resources.environment.node,
+            destination=stream.peer,
+            table=fragment.table,
+            columns=fragment.source_columns,
+            row_filter=fragment.row_filter,
+            snapshot_id=snapshot_id,
+        )
+        # 4. The release is on a majority that holds neither a revocation nor a fence.
+        key = await self._releases.open_release(
+            OpenRelease(record, stop_stream), verified.permit_set, verified.guard
+        )
+        try:
+            await stream.send(scan)
+            is_complete = True
+        finally:
+            await self._releases.close_release(key)
+
+    async def _verify_permits(self, encoded_set: bytes) -> _VerifiedSet:
+        verified = self._verified_sets.get(encoded_set)
+        if verified is not None:
+            return verified
+        resources = self._resources
+        permit_set = decode(encoded_set, PermitSet)
+        attempt = permit_set.attempt
+        if attempt.kind != "execution":
+            raise PermissionDeniedError("a fragment is released only for an execution attempt")
+        contract = (await self._contracts.get_contract(attempt.contract_id)).contract
+        own = verify_permit_set(resources.signer, permit_set, contract.approvers)[resources.member]
+        record = await resources.find_record(get_permit_key(own.attempt_id, own.variant))
+        if record is None:
+            raise UnavailableError(f"{resources.member} has no record of its permit")
+        guard = tuple(item.revocation_key for item in decode(record.value, PermitRecord).scopes)
+        verified = _VerifiedSet(own.attempt_id, permit_set, contract, guard)
+        self._verified_sets.put(encoded_set, verified)
+        return verified

@@ -1,0 +1,231 @@
+"""Assigns the member's runs to drivers, takes over from silent nodes, and answers waits."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from consentry.consent.closing import IssuedPermits
+from consentry.consent.contracts import Contracts
+from consentry.consent.messages import NotifyChange, Ping
+from consentry.consent.resources import Resources
+from consentry.ledger.interface import Record
+from consentry.model.cache import LruCache
+from consentry.model.contract import is_recipient
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    NotFoundError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.identity import NodeId
+from consentry.model.runs import (
+    Outcome,
+    ResultReference,
+    RunRecord,
+    get_outcome_key,
+    get_requester,
+    get_run_key,
+)
+from consentry.model.views import RunStatus
+from consentry.runs.driver import Driver
+from consentry.runs.status import create_status
+from consentry.transport.hedging import call_member, hedge
+from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
+
+RUN_GROUP = "run"
+WAIT_SECONDS_MAX = 60.0
+_TAKEOVER_INTERVAL_SECONDS = 1.0
+_CACHE_SIZE = 1024
+
+_logger = logging.getLogger(__name__)
+
+
+class RunReport(Struct, frozen=True):
+    status: RunStatus
+    recipients: tuple[str, ...]
+    result: ResultReference | None
+
+
+class WaitForRun(Request[RunReport], frozen=True):
+    """From a recipient's gateway to the requester's member, or to the run's driver."""
+
+    run_id: str
+    user: str
+    wait_seconds: float
+
+
+def create_not_recipient_error(member: str, recipient: str) -> RefusedError:
+    return RefusedError(
+        RefusalReason.NOT_RECIPIENT,
+        member,
+        f"{recipient} is not a recipient of this run. "
+        "Ask the requester for a contract that lists you under recipients.",
+    )
+
+
+def create_report(run: RunRecord, outcome: Outcome) -> RunReport:
+    return RunReport(create_status(run, outcome), run.recipients, outcome.result)
+
+
+@dataclass(frozen=True, slots=True)
+class _ActiveRun:
+    driver: Driver
+    task: asyncio.Task[None]
+
+
+class Coordinator:
+    def __init__(self, resources: Resources, contracts: Contracts, permits: IssuedPermits) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._permits = permits
+        self._active: dict[str, _ActiveRun] = {}
+        self._finished: LruCache[str, RunReport] = LruCache(_CACHE_SIZE)
+        self._has_open_runs = asyncio.Event()
+
+    def start(self) -> None:
+        resources = self._resources
+        resources.transport.register(WaitForRun, self._handle_wait)
+        resources.transport.register(NotifyChange, self._handle_change)
+        resources.ledger.add_listener(get_run_key(""), lambda _: self._has_open_runs.set())
+        resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
+        resources.tasks.start(self._monitor_drivers())
+
+    def drive_run(self, run: RunRecord) -> None:
+        if run.run_id not in self._active and self._find_report(run) is None:
+            driver = Driver(self._resources, self._contracts, run)
+
+            async def drive_to_outcome() -> None:
+                self.finish_run(run, await driver.drive_run())
+
+            task = self._resources.tasks.start(drive_to_outcome())
+            self._active[run.run_id] = _ActiveRun(driver, task)
+            task.add_done_callback(lambda _: self._active.pop(run.run_id))
+
+    def finish_run(self, run: RunRecord, outcome: Outcome) -> RunReport:
+        report = create_report(run, outcome)
+        if self._finished.get(run.run_id) is None:
+            self._finished.put(run.run_id, report)
+            if (active := self._active.get(run.run_id)) is not None:
+                if active.driver.get_status().state == "running" and outcome.result is None:
+                    self._resources.tasks.start(self._permits.stop_executions(run.run_id))
+                active.task.cancel()
+                status = report.status
+                _logger.info("run %s", status.reason or status.state, extra={"run_id": run.run_id})
+        return report
+
+    async def get_run(self, run_id: str) -> RunRecord:
+        if (active := self._active.get(run_id)) is not None:
+            return active.driver.run
+        record = await self._resources.find_record(get_run_key(run_id))
+        if record is None:
+            raise NotFoundError(f"run {run_id!r} does not exist")
+        return decode(record.value, RunRecord)
+
+    async def wait_for_run(self, run_id: str, user: str, wait_seconds: float) -> RunReport:
+        """Report on a run of any member, once it has finished or after `wait_seconds`."""
+        resources = self._resources
+        if (report := self._finished.get(run_id)) is not None:
+            return report
+        wait_seconds = min(wait_seconds, WAIT_SECONDS_MAX)
+        request = WaitForRun(run_id, user, wait_seconds)
+        timeout_seconds = wait_seconds + DEFAULT_TIMEOUT_SECONDS
+        requester = get_requester(run_id)
+        if requester not in resources.environment.roster:
+            raise NotFoundError(f"run {run_id!r} does not exist")
+        if requester != resources.member:
+            return await call_member(
+                resources.transport, requester, request, timeout_seconds=timeout_seconds
+            )
+        run = await self.get_run(run_id)
+        if run_id in self._active or self._find_report(run) is not None:
+            return await self._wait_as_driver(run, wait_seconds)
+
+        async def wait_at_node(node: NodeId) -> RunReport:
+            if node == resources.environment.node:
+                return await self._wait_as_driver(run, wait_seconds)
+            return await resources.transport.call(node, request, timeout_seconds)
+
+        return await hedge(resources.transport, self._rank_drivers(run), wait_at_node)
+
+    def _find_report(self, run: RunRecord) -> RunReport | None:
+        report = self._finished.get(run.run_id)
+        if report is None:
+            record = self._resources.ledger.get_local(get_outcome_key(run.run_id))
+            report = create_report(run, decode(record.value, Outcome)) if record else None
+        return report
+
+    def _rank_drivers(self, run: RunRecord) -> list[NodeId]:
+        """Return the takeover order, up to and including this node."""
+        environment = self._resources.environment
+        nodes = environment.roster.get_member(environment.member).node_ids
+        nodes = nodes[run.gateway_index :] + nodes[: run.gateway_index]
+        return nodes[: nodes.index(environment.node) + 1]
+
+    async def _wait_as_driver(self, run: RunRecord, wait_seconds: float) -> RunReport:
+        self.drive_run(run)
+        active = self._active.get(run.run_id)
+        if active is not None and wait_seconds > 0:
+            await asyncio.wait([active.task], timeout=min(wait_seconds, WAIT_SECONDS_MAX))
+        if (report := self._find_report(run)) is not None:
+            return report
+        if active is None or active.task.done():
+            raise UnavailableError(f"the driver of run {run.run_id} has stopped")
+        return RunReport(active.driver.get_status(), run.recipients, None)
+
+    async def _handle_wait(self, peer: Peer, request: WaitForRun) -> RunReport:
+        run = await self.get_run(request.run_id)
+        member = self._resources.member
+        if peer.member == member:
+            return await self._wait_as_driver(run, request.wait_seconds)
+        recipient = f"{peer.member}/{request.user}"
+        if not is_recipient(recipient, run.recipients):
+            raise create_not_recipient_error(member, recipient)
+        return await self.wait_for_run(request.run_id, request.user, request.wait_seconds)
+
+    def _handle_change(self, peer: Peer, request: NotifyChange) -> None:
+        contract_ids = set(request.contract_ids)
+        for active in self._active.values():
+            if active.driver.run.contract_id in contract_ids:
+                active.driver.notify_change()
+
+    def _observe_outcome(self, record: Record) -> None:
+        active = self._active.get(record.key.removeprefix(get_outcome_key("")))
+        if active is not None:
+            self.finish_run(active.driver.run, decode(record.value, Outcome))
+
+    async def _monitor_drivers(self) -> None:
+        """Drive each open run for which every earlier node in its takeover order is silent."""
+        resources = self._resources
+        known_runs: dict[str, RunRecord] = {}
+        while True:
+            await asyncio.sleep(_TAKEOVER_INTERVAL_SECONDS)
+            self._has_open_runs.clear()
+            earlier_runs = known_runs
+            known_runs = {
+                record.key: earlier_runs.get(record.key) or decode(record.value, RunRecord)
+                for record in resources.ledger.list_open_local(RUN_GROUP)
+            }
+            if not known_runs:
+                await self._has_open_runs.wait()
+            # A run that was not open at the last check will probably finish by itself.
+            orders = [
+                (run, self._rank_drivers(run)[:-1])
+                for key, run in known_runs.items()
+                if key in earlier_runs and run.run_id not in self._active
+            ]
+            nodes = sorted({node for _, predecessors in orders for node in predecessors})
+            answers = await asyncio.gather(*map(self._is_serving, nodes))
+            serving = {node for node, answer in zip(nodes, answers, strict=True) if answer}
+            for run, predecessors in orders:
+                if serving.isdisjoint(predecessors):
+                    self.drive_run(run)
+
+    async def _is_serving(self, node: NodeId) -> bool:
+        with suppress(UnavailableError):
+            await self._resources.transport.call(node, Ping(), _TAKEOVER_INTERVAL_SECONDS)
+            return True
+        return False

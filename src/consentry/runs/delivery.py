@@ -1,0 +1,275 @@
+"""The gateway's side of a fetch: fresh permits, then a relay that keeps no copy."""
+
+import asyncio
+import re
+from collections import Counter
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from consentry.consent.attempts import Attempts, HeldAttempt
+from consentry.consent.messages import CheckReceipt, FenceAttempt
+from consentry.consent.resources import Resources
+from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
+from consentry.ledger.interface import Record
+from consentry.model.contract import is_recipient
+from consentry.model.errors import (
+    ConflictError,
+    InvalidRequestError,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.identity import NodeId, User
+from consentry.model.runs import ResultReference
+from consentry.model.tasks import Backoff, wait_for_first
+from consentry.model.views import RunStatus
+from consentry.runs.coordination import Coordinator, create_not_recipient_error
+from consentry.transport.hedging import hedge
+from consentry.transport.interface import Peer, Request
+
+_RECEIPT_PREFIX = "receipt/"
+_ATTEMPTS_PER_CHUNK = 4
+_CHUNK_TIMEOUT_SECONDS = 60.0
+
+
+def _get_receipt_key(recipient: str, fetch_id: str) -> str:
+    if not re.fullmatch(r"[0-9a-f]{32}", fetch_id):
+        raise InvalidRequestError("fetch_id must be 32 hexadecimal digits in lower case")
+    return f"{_RECEIPT_PREFIX}{fetch_id}/{recipient}"
+
+
+@dataclass(slots=True)
+class _Delivery:
+    """One attempt of a fetch."""
+
+    held: HeldAttempt
+    sender: NodeId | None = None
+    stream_key: str = ""
+    unanswered: Counter[NodeId] = field(default_factory=Counter)  # Chunk requests in flight
+
+
+class Fetch:
+    """One client connection. Each of its attempts stays open until that connection has ended."""
+
+    def __init__(
+        self,
+        resources: Resources,
+        attempts: Attempts,
+        status: RunStatus,
+        result: ResultReference,
+        recipient: str,
+        fetch_id: str,
+        reset_client: Callable[[], None],
+        on_close: Callable[[], object],
+    ) -> None:
+        self._resources = resources
+        self._attempts = attempts
+        self._status = status
+        self._result = result
+        self._recipient = recipient
+        self._fetch_id = fetch_id
+        self._reset_client = reset_client
+        self._on_close = on_close
+        self._deliveries: list[_Delivery] = []
+        self._buffered: ResultChunk | None = None
+        self._chunk_index = 0
+        self._has_relayed = False
+        self._has_relayed_all = False
+        self._closed = asyncio.Event()
+
+    async def prefetch_chunk(self) -> None:
+        """Obtain the next chunk, with a new attempt if the current one fails."""
+        if self._buffered is None:
+            chunk = await wait_for_first([self._raise_when_closed(), self._obtain_chunk()])
+            self._check_open()
+            self._buffered = chunk
+
+    async def read_chunk(self) -> bytes:
+        """Return the next bytes of the Arrow IPC stream, or b"" after the last."""
+        if self._has_relayed_all:
+            return b""
+        await self.prefetch_chunk()
+        chunk, self._buffered = self._buffered, None
+        assert chunk is not None
+        self._chunk_index += 1
+        self._has_relayed = True
+        self._has_relayed_all = chunk.is_last
+        return chunk.data
+
+    def accept_receipt(self) -> None:
+        """End the fetch, because the client has read everything or has closed the connection."""
+        if self._has_relayed_all:
+            self.close()
+        else:
+            self.abort()
+
+    def abort(self) -> None:
+        if self._has_relayed and not self._closed.is_set():
+            self._reset_client()
+        self.close()
+
+    def close(self) -> None:
+        """End the fetch. Nothing written so far can still reach the client."""
+        if self._closed.is_set():
+            return
+        self._closed.set()
+        self._buffered = None
+        self._on_close()
+        for delivery in self._deliveries:
+            self._end_delivery(delivery)
+
+    def _check_open(self) -> None:
+        if self._closed.is_set():
+            # Retryable: the permits of the next fetch give the authoritative refusal.
+            raise UnavailableError("the fetch was stopped")
+
+    async def _raise_when_closed(self) -> ResultChunk:
+        while True:
+            await self._closed.wait()
+            self._check_open()
+
+    async def _obtain_chunk(self) -> ResultChunk:
+        if self._deliveries and (current := self._deliveries[-1]).sender is not None:
+            with suppress(UnavailableError):
+                return await wait_for_first(
+                    [self._continue_delivery(current), self._raise_when_silent(current.sender)]
+                )
+        backoff = Backoff(self._resources.environment.random, initial_seconds=0.01)
+        for _ in range(_ATTEMPTS_PER_CHUNK - 1):
+            with suppress(UnavailableError):
+                return await self._start_delivery()
+            await backoff.sleep()
+        return await self._start_delivery()
+
+    async def _raise_when_silent(self, node: NodeId) -> ResultChunk:
+        await asyncio.sleep(1.0)
+        await self._resources.transport.wait_until_silent(node)
+        raise UnavailableError(f"{node} is silent")
+
+    async def _continue_delivery(self, delivery: _Delivery) -> ResultChunk:
+        assert delivery.sender is not None
+        request = ReadDelivery(delivery.stream_key, self._chunk_index)
+        return await self._request_chunk(delivery, delivery.sender, request)
+
+    async def _start_delivery(self) -> ResultChunk:
+        self._check_open()
+        result, transport = self._result, self._resources.transport
+
+        async def stop_attempt() -> None:
+            self.abort()
+
+        held = self._attempts.register_attempt(
+            result.approvers,
+            stop_attempt,
+            kind="delivery",
+            contract_id=self._status.contract_id,
+            run_id=self._status.run_id,
+            slot=result.slot,
+            escrow=result.escrow,
+            origin_ids=result.origin_ids,
+            result_id=result.result_id,
+            fetch_id=self._fetch_id,
+            recipient=self._recipient,
+        )
+        delivery = _Delivery(held)
+        self._deliveries.append(delivery)
+        await self._attempts.acquire_permits(held)
+        request = OpenDelivery(held.permit_set, self._chunk_index)
+
+        async def open_at_node(node: NodeId) -> tuple[NodeId, ResultChunk]:
+            return node, await self._request_chunk(delivery, node, request)
+
+        nodes = transport.rank_nodes(result.escrow)
+        if len(self._deliveries) == 1:
+            nodes.sort(key=lambda node: node.index != result.node_index)
+        delivery.sender, chunk = await hedge(transport, nodes, open_at_node)
+        delivery.stream_key = chunk.stream_key
+        return chunk
+
+    async def _request_chunk(
+        self, delivery: _Delivery, node: NodeId, request: Request[ResultChunk]
+    ) -> ResultChunk:
+        self._check_open()
+        delivery.unanswered[node] += 1
+        chunk = await self._resources.transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
+        delivery.unanswered[node] -= 1
+        return chunk
+
+    def _end_delivery(self, delivery: _Delivery) -> None:
+        # A sender that answers later then has nothing to write to.
+        for node in +delivery.unanswered:
+            self._resources.transport.reset_deliveries(node)
+        self._attempts.remove_attempt(delivery.held)
+        if delivery.held.grants:
+            self._resources.tasks.start(self._return_permits(delivery))
+
+    async def _return_permits(self, delivery: _Delivery) -> None:
+        """Obtain the escrow's word that the attempt can release nothing more, for the issuers."""
+        transport = self._resources.transport
+        nodes = transport.rank_nodes(self._result.escrow)
+        nodes.sort(key=lambda node: node != delivery.sender)
+        request = FenceAttempt(delivery.held.attempt_id, is_received=True)
+        receipt = await hedge(transport, nodes, lambda node: transport.call(node, request))
+        self._attempts.return_permits(delivery.held, receipt)
+
+
+class Deliveries:
+    def __init__(self, resources: Resources, attempts: Attempts, coordinator: Coordinator) -> None:
+        self._resources = resources
+        self._attempts = attempts
+        self._coordinator = coordinator
+        self._fetches: dict[str, Fetch] = {}  # By receipt key
+
+    def start(self) -> None:
+        self._resources.transport.register(CheckReceipt, self._handle_receipt_check)
+        self._resources.ledger.add_listener(_RECEIPT_PREFIX, self._observe_receipt)
+
+    async def open_fetch(
+        self, user: User, run_id: str, fetch_id: str, reset_client: Callable[[], None]
+    ) -> Fetch:
+        """Return once the first chunk has arrived, so that a refusal precedes any response."""
+        resources = self._resources
+        recipient = f"{resources.member}/{user.name}"
+        key = _get_receipt_key(recipient, fetch_id)
+        report = await self._coordinator.wait_for_run(run_id, user.name, 0.0)
+        status = report.status
+        if "analyst" not in user.roles or not is_recipient(recipient, report.recipients):
+            raise create_not_recipient_error(resources.member, recipient)
+        if status.reason is not None:
+            raise RefusedError(status.reason, status.member, status.message or "")
+        if report.result is None:
+            raise ConflictError(f"run {run_id} has no result yet; its state is {status.state}")
+        if key in self._fetches or resources.ledger.get_local(key) is not None:
+            raise InvalidRequestError(f"fetch_id {fetch_id} was already used")
+        fetch = self._fetches[key] = Fetch(
+            resources,
+            self._attempts,
+            status,
+            report.result,
+            recipient,
+            fetch_id,
+            reset_client,
+            lambda: self._fetches.pop(key),
+        )
+        try:
+            await fetch.prefetch_chunk()
+        except BaseException:
+            fetch.close()
+            raise
+        return fetch
+
+    async def confirm_receipt(self, user: User, fetch_id: str) -> None:
+        """Record that the connection has ended, so that no issuer has to wait for its gateway."""
+        resources = self._resources
+        key = _get_receipt_key(f"{resources.member}/{user.name}", fetch_id)
+        record = resources.create_record(key, None)
+        self._observe_receipt(record)
+        await resources.ledger.append([record])
+
+    def _observe_receipt(self, record: Record) -> None:
+        if (fetch := self._fetches.get(record.key)) is not None:
+            fetch.accept_receipt()
+
+    async def _handle_receipt_check(self, peer: Peer, request: CheckReceipt) -> bool:
+        key = _get_receipt_key(request.recipient, request.fetch_id)
+        return await self._resources.find_record(key) is not None

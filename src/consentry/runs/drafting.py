@@ -1,0 +1,207 @@
+"""Turns an analyst's draft into a signed contract, using the owners' catalogs."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.messages import GetCatalog
+from consentry.consent.resources import Resources
+from consentry.consent.reviews import check_conditions
+from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
+from consentry.model.conversion import suggest_name
+from consentry.model.durations import parse_duration
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import InvalidContractError, UnavailableError
+from consentry.model.identity import User
+from consentry.model.parameters import create_parameters
+from consentry.model.plan import RESULT_QUERY, PlanRequest, TableSchema
+from consentry.model.storage import Catalog, PublishedTable
+from consentry.policy.document import matches_member
+from consentry.transport.hedging import call_member
+
+_DEFAULT_ESCROW_COUNT = 2
+_STALE_CATALOG_DELAY_SECONDS = 1.0
+
+
+class Drafter:
+    def __init__(self, resources: Resources, contracts: Contracts) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._catalogs: dict[str, Catalog] = {}
+
+    async def get_catalogs(self, members: Iterable[str]) -> dict[str, Catalog]:
+        """Return the current catalogs, or the last known one of a member that does not answer.
+
+        A stale catalog is safe, because each owner compares the contract with its own tables.
+        Omits a member that does not answer and whose catalog is unknown.
+        """
+        resources = self._resources
+
+        async def refresh_catalog(member: str) -> None:
+            self._catalogs[member] = await call_member(resources.transport, member, GetCatalog())
+
+        requests = {member: resources.tasks.start(refresh_catalog(member)) for member in members}
+        await asyncio.wait(requests.values(), timeout=_STALE_CATALOG_DELAY_SECONDS)
+        if unknown := [task for member, task in requests.items() if member not in self._catalogs]:
+            await asyncio.wait(unknown)
+        return {member: self._catalogs[member] for member in requests if member in self._catalogs}
+
+    async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
+        resources, member = self._resources, self._resources.member
+        self._check_members(draft)
+        queries = (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
+        table_names = await resources.engine.find_tables(queries)
+        recipients = draft.recipients or (f"{member}/{user.name}",)
+        candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
+        catalogs = await self.get_catalogs(
+            dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
+        )
+        if missing := [owner for owner in draft.owners if owner not in catalogs]:
+            raise UnavailableError(f"the catalog of {', '.join(missing)} is not available")
+
+        parameters = create_parameters(draft.parameters)
+        computation = PlanRequest(
+            queries,
+            tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
+            tuple((parameter.name, parameter.type) for parameter in parameters),
+            draft.reuse.save if draft.reuse else (),
+        )
+        plan = await resources.engine.create_plan(computation)
+        escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
+        now = resources.environment.get_time()
+        contract = Contract(
+            format_version=CONTRACT_FORMAT_VERSION,
+            title=draft.title,
+            purpose=draft.purpose,
+            case_reference=draft.case_reference,
+            legal_basis=draft.legal_basis,
+            requester=member,
+            requester_user=user.name,
+            owners=draft.owners,
+            approvers=tuple(dict.fromkeys([member, *draft.owners, *draft.approvers])),
+            recipients=recipients,
+            escrows=escrows,
+            computation=computation,
+            function=draft.function,
+            parameters=parameters,
+            plan=plan,
+            conditions=draft.conditions,
+            reuse=_create_reuse_terms(draft, recipients),
+            max_runs=draft.max_runs,
+            created_at=now,
+            expires_at=now + parse_duration(draft.valid_for),
+            nonce=resources.environment.create_id(),
+        )
+        await check_conditions(resources, contract, draft.conditions)
+        return self._contracts.verify_contract(resources.signer.sign(contract), member)
+
+    def _check_members(self, draft: ContractDraft) -> None:
+        roster = self._resources.environment.roster
+        fields = {
+            "owners": draft.owners,
+            "recipients": draft.recipients,
+            "escrows": draft.escrows,
+            "approvers": draft.approvers,
+            "reuse.recipients": draft.reuse.recipients if draft.reuse else (),
+        }
+        for field, names in fields.items():
+            for member in (name.partition("/")[0] for name in names):
+                if member not in roster:
+                    hint = suggest_name(member, [item.name for item in roster])
+                    raise InvalidContractError(f"{field}: {member!r} is not in the roster; {hint}")
+
+    def _rank_escrows(self, draft: ContractDraft, recipients: Sequence[str]) -> list[str]:
+        """Order the members by preference as a default escrow.
+
+        An escrow's operator can read the fragments, so those who get the result come last. The
+        rest depends only on the owners, so that contracts that could share a step meet.
+        """
+        interested = {self._resources.member, *(name.partition("/")[0] for name in recipients)}
+        owners = compute_digest(sorted(draft.owners))
+        return sorted(
+            (member.name for member in self._resources.environment.roster),
+            key=lambda name: (name in interested, compute_digest((owners, name))),
+        )
+
+    async def _choose_escrows(
+        self, draft: ContractDraft, candidates: list[str], catalogs: dict[str, Catalog]
+    ) -> tuple[str, ...]:
+        requester = self._resources.member
+        interested = {requester, *(name.partition("/")[0] for name in draft.recipients)}
+        trusted = (
+            candidate
+            for candidate in candidates
+            if all(
+                matches_member(catalogs[owner].trusted_escrows, candidate)
+                and candidate not in catalogs[owner].revoked_members
+                for owner in draft.owners
+            )
+        )
+        escrows: list[str] = []
+        unreachable: list[str] = []
+        for candidate in trusted:
+            if len(escrows) == _DEFAULT_ESCROW_COUNT or (escrows and candidate in interested):
+                break
+            catalog = catalogs.get(candidate) or (await self.get_catalogs([candidate])).get(
+                candidate
+            )
+            if catalog is None:
+                unreachable.append(candidate)
+            elif matches_member(catalog.host_for, requester):
+                escrows.append(candidate)
+        # With no usable escrow, the owners or the escrow refuse the run and state the reason.
+        return tuple(escrows or unreachable[:_DEFAULT_ESCROW_COUNT] or candidates[:1])
+
+
+def _create_reuse_terms(draft: ContractDraft, recipients: tuple[str, ...]) -> ReuseTerms | None:
+    if draft.reuse is None:
+        return None
+    return ReuseTerms(
+        parse_duration(draft.reuse.retention or draft.valid_for),
+        draft.reuse.purposes or (draft.purpose,),
+        draft.reuse.recipients or recipients,
+    )
+
+
+def _find_table(catalog: Catalog, name: str) -> PublishedTable:
+    for table in catalog.tables:
+        if table.name == name:
+            return table
+    names = [table.name for table in catalog.tables]
+    hint = suggest_name(name, names) if names else "it has loaded no table"
+    raise InvalidContractError(f"{catalog.member} has no table {name!r}; {hint}")
+
+
+def _create_schema(
+    name: tuple[str | None, str], owners: Sequence[str], catalogs: dict[str, Catalog]
+) -> TableSchema:
+    """Return an owner's table, or for `alliance.<table>` the columns that all owners have."""
+    owner, table_name = name
+    if owner is not None and owner not in owners:
+        raise InvalidContractError(
+            f"the SQL reads {owner}.{table_name}, but {owner!r} is not among the owners"
+        )
+    members = owners if owner is None else [owner]
+    first, *others = (_find_table(catalogs[member], table_name) for member in members)
+    columns, subject = first.columns, first.subject
+    for member, table in zip(members[1:], others, strict=True):
+        if table.subject is not None and subject not in (None, table.subject):
+            raise InvalidContractError(
+                f"the owners of {table_name} name different subject columns: {subject!r} and, at "
+                f"{member}, {table.subject!r}. Read each owner's table by name instead."
+            )
+        subject = subject or table.subject
+        if table.columns == first.columns:
+            continue
+        types = {column.name.lower(): column.type for column in table.columns}
+        columns = tuple(column for column in columns if column.name.lower() in types)
+        for column in columns:
+            if types[column.name.lower()] != column.type:
+                raise InvalidContractError(
+                    f"column {table_name}.{column.name} is {column.type} at {members[0]} but "
+                    f"{types[column.name.lower()]} at {member}. Reload one table with a schema, "
+                    "or read each owner's table by name and cast the column."
+                )
+    if not columns:
+        raise InvalidContractError(f"the owners' {table_name} tables have no column in common")
+    return TableSchema(owner, table_name, columns, subject)

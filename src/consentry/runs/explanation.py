@@ -1,0 +1,74 @@
+"""Explains a contract without proposing it."""
+
+from contextlib import suppress
+
+from consentry.consent.contracts import SignedContract
+from consentry.consent.messages import DecisionPreview, PreviewDecision
+from consentry.consent.resources import Resources
+from consentry.escrow.messages import PreviewReuse
+from consentry.model.description import describe_flows, summarize_contract
+from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.hashes import get_function_hash, get_template_hash
+from consentry.model.tasks import gather_or_cancel
+from consentry.model.views import ExpectedDecision, Explanation
+from consentry.transport.hedging import call_member
+
+_PREVIEW_TIMEOUT_SECONDS = 3.0
+
+
+async def explain_contract(resources: Resources, entry: SignedContract) -> Explanation:
+    contract, member = entry.contract, resources.member
+    own = await _preview_decision(resources, entry, member)
+
+    async def preview_approver(approver: str) -> DecisionPreview:
+        if approver == member:
+            return own
+        # Parameters can name suspects, so only a contract that this member allows may leave it.
+        if own.decision.action != "approve":
+            message = f"not asked until {member} approves the contract"
+            return DecisionPreview(ExpectedDecision(approver, "unknown", message))
+        return await _preview_decision(resources, entry, approver)
+
+    previews = await gather_or_cancel(map(preview_approver, contract.approvers))
+    reused: tuple[str, ...] = ()
+    if all(preview.decision.action == "approve" for preview in previews):
+        snapshots = {
+            approver: preview.snapshots
+            for approver, preview in zip(contract.approvers, previews, strict=True)
+        }
+        with suppress(ConsentryError):
+            reused = await call_member(
+                resources.transport,
+                contract.escrows[0],
+                PreviewReuse(entry.signed, snapshots),
+                timeout_seconds=_PREVIEW_TIMEOUT_SECONDS,
+            )
+    return Explanation(
+        title=contract.title,
+        flows=describe_flows(contract),
+        approvers=contract.approvers,
+        recipients=contract.recipients,
+        escrows=contract.escrows,
+        expected_decisions=tuple(preview.decision for preview in previews),
+        result_columns=() if contract.function else contract.plan.queries[0].columns,
+        summary=summarize_contract(contract),
+        template_hash=get_template_hash(contract),
+        function_hash=get_function_hash(contract),
+        reused_intermediates=reused,
+    )
+
+
+async def _preview_decision(
+    resources: Resources, entry: SignedContract, approver: str
+) -> DecisionPreview:
+    try:
+        return await call_member(
+            resources.transport,
+            approver,
+            PreviewDecision(entry.signed),
+            timeout_seconds=_PREVIEW_TIMEOUT_SECONDS,
+        )
+    except UnavailableError:
+        return DecisionPreview(ExpectedDecision(approver, "unknown", f"{approver} did not answer"))
+    except ConsentryError as error:
+        return DecisionPreview(ExpectedDecision(approver, "reject", str(error)))

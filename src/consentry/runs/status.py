@@ -1,0 +1,34 @@
+"""Builds the user's view of a run."""
+
+from collections.abc import Sequence
+
+from consentry.model.runs import Outcome, RunRecord, get_requester
+from consentry.model.views import RunEvent, RunState, RunStatus
+
+
+def create_status(
+    run: RunRecord,
+    outcome: Outcome | None,
+    state: RunState = "pending_approval",
+    waiting_for: Sequence[str] = (),
+    events: Sequence[RunEvent] = (),
+) -> RunStatus:
+    """Describe a run by its outcome or, without one, by the driver's progress."""
+    result, refusal = (outcome.result, outcome.refusal) if outcome else (None, None)
+    if outcome is not None:
+        state, waiting_for, events = "ready" if result else "refused", (), outcome.events
+    return RunStatus(
+        run_id=run.run_id,
+        contract_id=run.contract_id,
+        title=run.title,
+        requester=f"{get_requester(run.run_id)}/{run.user}",
+        submitted_at=run.submitted_at,
+        state=state,
+        waiting_for=tuple(waiting_for),
+        reason=refusal.reason if refusal else None,
+        member=refusal.member if refusal else None,
+        message=refusal.message if refusal else None,
+        escrow=result.escrow if result else None,
+        reused_intermediates=result.reused_labels if result else (),
+        events=(RunEvent(run.submitted_at, "submitted"), *events),
+    )
