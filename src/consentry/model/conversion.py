@@ -6,6 +6,7 @@ import re
 from collections.abc import Collection, Mapping
 from decimal import Decimal
 from functools import cache
+from itertools import islice
 from typing import Any, TypeVar, cast
 
 from msgspec import Struct, inspect
@@ -15,6 +16,7 @@ from consentry.model.errors import InvalidRequestError
 
 StructT = TypeVar("StructT", bound=Struct)
 
+_LISTED_NAME_COUNT_MAX = 30
 _NULLS = frozenset(("", "~", "null", "Null", "NULL"))
 _BOOLEANS = {"true": True, "false": False}
 # A leading zero or plus sign marks an identifier, such as an account or telephone number.
@@ -35,7 +37,10 @@ def suggest_name(name: str, candidates: Collection[str]) -> str:
     """Return the end of an error message about `name`, which is not one of `candidates`."""
     if matches := difflib.get_close_matches(name[:80].lower(), candidates, n=1):
         return f"did you mean {matches[0]!r}?"
-    return f"expected one of: {', '.join(candidates)}"
+    if not candidates:
+        return "there are none"
+    ellipsis = ", ..." if len(candidates) > _LISTED_NAME_COUNT_MAX else ""
+    return f"expected one of: {', '.join(islice(candidates, _LISTED_NAME_COUNT_MAX))}{ellipsis}"
 
 
 def describe_value(value: object) -> str:

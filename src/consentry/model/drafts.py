@@ -134,8 +134,8 @@ def _load_function(reference: str, base_directory: Path | None) -> dict[str, str
         raise InvalidContractError(f"{file_name} is not valid Python: {error}") from None
     names = [node.name for node in module.body if isinstance(node, ast.FunctionDef)]
     if name not in names:
-        suggestion = f"; {suggest_name(name, names)}" if names else ""
-        raise InvalidContractError(f"{file_name} defines no function {name!r}{suggestion}")
+        suggestion = suggest_name(name, names)
+        raise InvalidContractError(f"{file_name} defines no function {name!r}; {suggestion}")
     return {"name": name, "source": source}
 
 
