@@ -8,6 +8,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from consentry.model.identity import NodeId
+from consentry.model.records import VOID_PREFIX, get_sequence_key, get_sequence_number
+
 CLOSED_PREFIX = "closed/"
 
 
@@ -25,6 +28,26 @@ class Record(Struct, frozen=True, array_like=True):
     # `list_records` finds the record by `topic`, and optionally by `subject`.
     topic: str = ""
     subject: str = ""
+
+
+class VoidEvent(Struct, frozen=True):
+    """The value of a `void/` record: `user` ended a recovery wait without `missing_nodes`."""
+
+    user: str
+    reason: str
+    node: NodeId
+    missing_nodes: tuple[NodeId, ...]
+
+
+class LedgerStatus(Struct, frozen=True):
+    is_active: bool
+    waiting_for: tuple[NodeId, ...]  # The peers that recovery has not reached
+    storage_error: str | None  # Why the last write failed, until a later one succeeds
+
+
+def get_next_void_key(last: Record | None) -> str:
+    """Return the key that the next forced recovery appends, given the last `void/` record."""
+    return get_sequence_key(VOID_PREFIX, 1 if last is None else get_sequence_number(last.key) + 1)
 
 
 class GuardError(Exception):
@@ -47,8 +70,9 @@ class Ledger(Protocol):
     ) -> None:
         """Store `records` atomically on a majority of replicas that hold no key of `guard`.
 
-        Raises `GuardError` unless such a majority answered and if some replica refused. Without
-        `is_urgent`, the write may wait up to 50 ms in order to share a sync with other writes.
+        Raises `GuardError` unless such a majority answered and if some replica refused. The
+        refusing records are then on a majority. Without `is_urgent`, the write may wait up to 50 ms
+        in order to share a sync with other writes.
         """
 
     async def revoke(self, record: Record, group: str) -> list[Record]:
@@ -77,6 +101,7 @@ class Ledger(Protocol):
         topic: str,
         *,
         subject: str | None = None,
+        key_prefix: str = "",
         cursor: tuple[float, str] | None = None,
         limit: int = 1000,
         is_descending: bool = False,

@@ -1,0 +1,86 @@
+"""Background repair: after the local log has grown, every peer is asked to pull it."""
+
+import asyncio
+import contextlib
+
+from consentry.ledger.interface import Record
+from consentry.ledger.log import LogClient
+from consentry.ledger.messages import CALL_TIMEOUT_SECONDS, LedgerNotify
+from consentry.ledger.replica import Replica
+from consentry.model.errors import ConsentryError
+from consentry.model.identity import NodeId
+from consentry.transport.interface import Peer, Transport
+
+# Coordinators send every record to every replica, so this delay matters only after a fault.
+NOTIFY_DELAY_SECONDS = 2.0
+RETRY_SECONDS_MAX = 8.0
+
+
+class AntiEntropy:
+    """Has no task or timer while every peer has pulled the whole local log."""
+
+    def __init__(self, transport: Transport, replica: Replica, clients: list[LogClient]) -> None:
+        self._transport = transport
+        self._replica = replica
+        self._store = replica.store
+        self._clients = {client.node: client for client in clients}
+        self._notifiers: dict[NodeId, asyncio.Task[None]] = {}
+        self._pulls: dict[NodeId, asyncio.Task[None]] = {}
+
+    def start(self) -> None:
+        self._store.listeners.append(self._handle_record)
+        self._start_notifiers()
+        for node in self._clients:  # Recovery may have finished without some of them.
+            self._start_pull(node)
+
+    def get_tasks(self) -> list["asyncio.Task[None]"]:
+        return [*self._notifiers.values(), *self._pulls.values()]
+
+    def compare_boot_hash(self, node: NodeId, boot_hash: int) -> None:
+        """Merge the boot ids of `node` into the local set, if the sets differ."""
+        if boot_hash != self._store.boot_hash:
+            self._start_pull(node)
+
+    async def handle_notify(self, peer: Peer, request: LedgerNotify) -> None:
+        self._replica.verify_active()
+        rollback_count = self._store.commits.rollback_count
+        await self._clients[peer.node].pull()
+        # The caller stops notifying after this reply, so a full disk must fail it.
+        await self._store.commits.wait_until_synced(rollback_count)
+
+    def _handle_record(self, record: Record, is_new_key: bool) -> None:
+        if len(self._notifiers) < len(self._clients):
+            self._start_notifiers()
+
+    def _start_notifiers(self) -> None:
+        for node in self._clients:
+            if node not in self._notifiers and self._replica.is_active:
+                self._notifiers[node] = asyncio.create_task(self._notify(node))
+
+    def _start_pull(self, node: NodeId) -> None:
+        if node not in self._pulls and self._replica.is_active:
+            self._pulls[node] = asyncio.create_task(self._pull(node))
+
+    async def _pull(self, node: NodeId) -> None:
+        try:
+            with contextlib.suppress(ConsentryError):
+                await self._clients[node].pull()
+        finally:
+            del self._pulls[node]
+
+    async def _notify(self, node: NodeId) -> None:
+        commits = self._store.commits
+        pulled_sequence = -1
+        delay = NOTIFY_DELAY_SECONDS
+        try:
+            while pulled_sequence != commits.last_sequence:
+                await asyncio.sleep(delay)
+                sequence = commits.last_sequence
+                try:
+                    await self._transport.call(node, LedgerNotify(), CALL_TIMEOUT_SECONDS)
+                except ConsentryError:
+                    delay = min(2 * delay, RETRY_SECONDS_MAX)
+                else:
+                    pulled_sequence, delay = sequence, NOTIFY_DELAY_SECONDS
+        finally:
+            del self._notifiers[node]

@@ -1,0 +1,104 @@
+"""The queue of operations towards one peer, sent in batches."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from consentry.ledger.interface import Record
+from consentry.ledger.messages import (
+    CALL_TIMEOUT_SECONDS,
+    MESSAGE_BYTES_MAX,
+    BatchReply,
+    LedgerBatch,
+)
+from consentry.ledger.rounds import Round
+from consentry.ledger.store import Store
+from consentry.model.identity import NodeId
+from consentry.transport.interface import Transport
+
+IN_FLIGHT_BATCHES_MAX = 2
+# A peer whose oldest unanswered batch is older than this is avoided.
+LATE_SECONDS = 0.04
+_RECORD_OVERHEAD_BYTES = 256
+
+
+def _estimate_bytes(records: Sequence[Record]) -> int:
+    return sum([len(record.value) + _RECORD_OVERHEAD_BYTES for record in records])
+
+
+class Channel:
+    def __init__(
+        self,
+        node: NodeId,
+        transport: Transport,
+        store: Store,
+        on_boot_hash: Callable[[NodeId, int], None],
+    ) -> None:
+        self._node = node
+        self._transport = transport
+        self._store = store
+        self._on_boot_hash = on_boot_hash
+        self.rounds: list[Round] = []
+        self._copies: list[Record] = []
+        self._copy_bytes = 0
+        self._send_times: list[float] = []
+        self._is_usable = True  # Whether the last batch succeeded with the local boot hash
+
+    def get_penalty(self, now: float) -> float:
+        """Return 0 for a peer that is expected to answer promptly, and more for a worse one."""
+        if not self._is_usable:
+            return 2 * CALL_TIMEOUT_SECONDS
+        age = now - self._send_times[0] if self._send_times else 0.0
+        return age if age > LATE_SECONDS else 0.0
+
+    def add_copies(self, records: Sequence[Record]) -> None:
+        """Queue records that need no acknowledgment. Anti-entropy repairs what is dropped."""
+        if records and self._copy_bytes < MESSAGE_BYTES_MAX:
+            self._copies += records
+            self._copy_bytes += _estimate_bytes(records)
+
+    def remove_finished_rounds(self) -> None:
+        waiting = []
+        for round_ in self.rounds:
+            if round_.future.done():
+                self.add_copies(round_.get_stored_records())
+            else:
+                waiting.append(round_)
+        self.rounds = waiting
+
+    def send_batch(self) -> None:
+        """Send what is queued, unless too many batches are in flight."""
+        if len(self._send_times) >= IN_FLIGHT_BATCHES_MAX:
+            return
+        self.remove_finished_rounds()
+        if not self.rounds and not self._copies:
+            return
+        byte_count = round_count = 0
+        while round_count < len(self.rounds) and byte_count < MESSAGE_BYTES_MAX:
+            byte_count += _estimate_bytes(self.rounds[round_count].get_payload()) + 2048
+            round_count += 1
+        rounds, self.rounds = self.rounds[:round_count], self.rounds[round_count:]
+        operations = [round_.operation for round_ in rounds]
+        batch = LedgerBatch(self._store.boot_hash, operations, self._copies)
+        self._copies, self._copy_bytes = [], 0
+        now = asyncio.get_running_loop().time()
+        self._send_times.append(now)
+        call = asyncio.ensure_future(self._transport.call(self._node, batch, CALL_TIMEOUT_SECONDS))
+        call.add_done_callback(partial(self._receive_reply, rounds, now))
+
+    def _receive_reply(
+        self, rounds: list[Round], send_time: float, call: "asyncio.Future[BatchReply]"
+    ) -> None:
+        self._send_times.remove(send_time)
+        if call.cancelled() or call.exception() is not None:
+            self._is_usable = False
+            for round_ in rounds:
+                round_.add_failure()
+        else:
+            reply = call.result()
+            self._is_usable = reply.boot_hash == self._store.boot_hash
+            self._on_boot_hash(self._node, reply.boot_hash)
+            for round_, outcome in zip(rounds, reply.outcomes, strict=True):
+                round_.add_reply(reply.boot_hash, outcome)
+        if self.rounds:
+            self.send_batch()

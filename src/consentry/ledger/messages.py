@@ -1,0 +1,150 @@
+"""The operations that a replica executes, and the requests between the nodes of one member."""
+
+from typing import ClassVar
+
+from msgspec import Struct
+
+from consentry.ledger.interface import Record
+from consentry.transport.interface import Lane, Request, ResponseT
+
+# Senders split their messages at this many bytes of record values.
+MESSAGE_BYTES_MAX = 4 << 20
+CALL_TIMEOUT_SECONDS = 5.0
+
+Ballot = tuple[int, str, int]  # (round, boot id, counter)
+# The lowest ballot. Every proposer may use it without a prepare phase, but needs all replicas.
+FAST_BALLOT: Ballot = (0, "", 0)
+
+
+class Register(Struct, frozen=True, array_like=True):
+    """The Paxos acceptor state of a key for which the replica holds no record yet."""
+
+    promised: Ballot = FAST_BALLOT
+    accepted: Ballot = FAST_BALLOT  # The ballot at which `proposal` was accepted
+    proposal: Record | None = None
+
+
+class Append(Struct, array_like=True, tag=0):
+    records: list[Record]
+    guard: list[str] = []
+
+
+class Prepare(Struct, array_like=True, tag=1):
+    key: str
+    ballot: Ballot
+
+
+class Accept(Struct, array_like=True, tag=2):
+    proposal: Record
+    ballot: Ballot
+
+
+class _Query(Struct, array_like=True):
+    # The coordinator's own matches, as checksums by key. A replica reports only its differences.
+    known: dict[str, int]
+
+
+class ReadKeys(_Query, tag=3):
+    keys: list[str]
+
+
+class ReadLast(_Query, tag=4):
+    prefixes: list[str]
+
+
+class ListOpen(_Query, tag=5):
+    group: str
+    revocation: Record | None = None  # Stored in the same atomic step
+
+
+class ListTopic(_Query, tag=6):
+    topic: str
+    subject: str | None
+    key_prefix: str
+    cursor: tuple[float, str] | None
+    limit: int
+    is_descending: bool
+
+
+Query = ReadKeys | ReadLast | ListOpen | ListTopic
+Operation = Append | Prepare | Accept | Query
+
+
+class Difference(Struct, array_like=True, tag=0):
+    """How a replica's matches for a query differ from `known`."""
+
+    records: list[Record]
+    missing_keys: list[str]
+
+
+class Promise(Struct, array_like=True, tag=1):
+    register: Register
+
+
+class Rejection(Struct, array_like=True, tag=2):
+    """The replica holds `records` of the guard or of the decided key, or promised a ballot."""
+
+    records: list[Record]
+    promised: Ballot = FAST_BALLOT
+
+
+Outcome = Difference | Promise | Rejection | None
+
+
+class _LedgerRequest(Request[ResponseT], frozen=True):
+    lane: ClassVar[Lane] = Lane.URGENT
+    is_internal: ClassVar[bool] = True
+
+
+class BatchReply(Struct, array_like=True):
+    boot_hash: int
+    outcomes: list[Outcome]
+
+
+class LedgerBatch(_LedgerRequest[BatchReply], frozen=True):
+    """Execute `operations` in order. `copies` are stored too, but the reply does not cover them."""
+
+    boot_hash: int
+    operations: list[Operation]
+    copies: list[Record]
+
+
+class Cursor(Struct, frozen=True, array_like=True):
+    """A position in a replica's log, as it was during the boot `boot_id` of that replica."""
+
+    boot_id: str = ""
+    sequence: int = 0
+
+
+class ReplicaState(Struct, frozen=True):
+    """What recovery needs from a peer besides its records."""
+
+    boot_hash: int
+    is_active: bool
+    is_initialized: bool
+    registers: dict[str, Register]
+
+
+class LogPage(Struct, frozen=True):
+    checksums: dict[str, int]  # By key, in log order
+    cursor: Cursor
+    is_last: bool
+    state: ReplicaState | None  # Present on the last page for a recovering caller
+
+
+class LedgerListLog(_LedgerRequest[LogPage], frozen=True):
+    """List the log after `cursor`. A recovering caller sends its `boot` record to be stored."""
+
+    cursor: Cursor
+    boot: Record | None
+
+
+class LedgerFetch(_LedgerRequest[list[Record]], frozen=True):
+    """Return the records of a non-empty prefix of `keys`, which the boot `boot_id` listed."""
+
+    boot_id: str
+    keys: list[str]
+
+
+class LedgerNotify(_LedgerRequest[None], frozen=True):
+    """Copy the caller's new records, then reply."""

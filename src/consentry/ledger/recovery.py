@@ -1,0 +1,159 @@
+"""Recovery at every boot: a node cannot tell from its own disk that the disk is old."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+
+from consentry.ledger.interface import Record, VoidEvent, get_next_void_key
+from consentry.ledger.log import LogClient, LogServer
+from consentry.ledger.messages import ReplicaState
+from consentry.ledger.paxos import merge_registers
+from consentry.ledger.store import BOOT_PREFIX, Store
+from consentry.model.encoding import encode
+from consentry.model.environment import Environment
+from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.records import AUDIT_TOPIC, VOID_PREFIX
+
+# `waiver/<boot id>` lets that boot recover from any majority. It follows a `void/` record.
+WAIVER_PREFIX = "waiver/"
+_FIRST_RETRY_SECONDS = 0.02
+_RETRY_SECONDS_MAX = 1.0
+
+
+@dataclass(frozen=True)
+class _Report:
+    """A peer's state at a time when the local store had all of its records."""
+
+    boot_id: str
+    state: ReplicaState
+    rollback_count: int  # Of the local store; a later rollback may have dropped those records
+
+
+class Recovery:
+    def __init__(
+        self, environment: Environment, store: Store, server: LogServer, clients: list[LogClient]
+    ) -> None:
+        self._environment = environment
+        self._store = store
+        self._server = server
+        self._clients = clients
+        self._majority = (len(clients) + 1) // 2 + 1
+        self._boot = Record(
+            BOOT_PREFIX + environment.boot_id, encode(environment.node), environment.get_time()
+        )
+        self._reports: dict[NodeId, _Report] = {}
+        self._has_news = asyncio.Event()
+        self._wakeups = {client.node: asyncio.Event() for client in clients}
+
+    def get_unreached_nodes(self) -> tuple[NodeId, ...]:
+        return tuple(client.node for client in self._clients if client.node not in self._reports)
+
+    async def run(self) -> None:
+        """Return once the local store holds everything that this node may have acknowledged."""
+        while True:
+            try:
+                await self._server.record_boot(self._boot)
+                break
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS_MAX)
+        self._store.listeners.append(self._handle_record)
+        tasks = [asyncio.create_task(self._poll(client)) for client in self._clients]
+        try:
+            while not await self._try_finish():
+                await self._has_news.wait()
+                self._has_news.clear()
+        finally:
+            self._store.listeners.remove(self._handle_record)
+            for task in tasks:
+                task.cancel()
+
+    async def waive_missing_nodes(self, user: str, reason: str) -> Record:
+        """Let the reachable majority finish recovery, and return the `void/` record."""
+        self._server.verify_boot_recorded()
+        await asyncio.gather(*[self._refresh_report(client) for client in self._clients])
+        missing_nodes = self.get_unreached_nodes()
+        if len(self._reports) + 1 < self._majority:
+            raise UnavailableError(
+                f"ending the recovery wait needs {self._majority} reachable nodes; "
+                f"unreachable: {', '.join(map(str, missing_nodes))}"
+            )
+        environment = self._environment
+        now = environment.get_time()
+        void = Record(
+            get_next_void_key(self._store.get_last_record(VOID_PREFIX)),
+            encode(VoidEvent(user, reason, environment.node, missing_nodes)),
+            now,
+            topic=AUDIT_TOPIC,
+        )
+        boot_ids = [environment.boot_id, *(report.boot_id for report in self._reports.values())]
+        waivers = [Record(WAIVER_PREFIX + boot_id, b"", now) for boot_id in boot_ids]
+        self._store.store_records([void, *waivers])
+        await self._store.commits.resolve_when_synced()
+        return void
+
+    def _handle_record(self, record: Record, is_new_key: bool) -> None:
+        if record.key.startswith((BOOT_PREFIX, WAIVER_PREFIX)):
+            self._has_news.set()
+            for wakeup in self._wakeups.values():
+                wakeup.set()
+
+    async def _poll(self, client: LogClient) -> None:
+        wakeup = self._wakeups[client.node]
+        delay = _FIRST_RETRY_SECONDS
+        while True:
+            wakeup.clear()
+            await self._refresh_report(client)
+            timer = asyncio.get_running_loop().call_later(delay, wakeup.set)
+            await wakeup.wait()
+            timer.cancel()
+            delay = min(2 * delay, _RETRY_SECONDS_MAX)
+            if self._store.commits.error is not None:
+                await asyncio.sleep(delay)  # Each rolled-back boot record would wake this loop.
+
+    async def _refresh_report(self, client: LogClient) -> None:
+        rollback_count = self._store.commits.rollback_count
+        try:
+            page = await client.pull(self._boot)
+        except ConsentryError:
+            self._reports.pop(client.node, None)
+            return
+        assert page.state is not None
+        self._reports[client.node] = _Report(page.cursor.boot_id, page.state, rollback_count)
+        self._has_news.set()
+
+    async def _try_finish(self) -> bool:
+        store = self._store
+        with contextlib.suppress(UnavailableError):
+            states = self._find_quorum()
+            if states is None:
+                return False
+            sources = [dict(store.registers), *(state.registers for state in states)]
+            for key in dict.fromkeys(key for source in sources for key in source):
+                merged = merge_registers(source[key] for source in sources if key in source)
+                if merged != store.registers.get(key) and not store.find_entries((key,)):
+                    store.store_register(key, merged)
+            store.mark_initialized()
+            await store.commits.resolve_when_synced()
+            return True
+        await asyncio.sleep(_RETRY_SECONDS_MAX)
+        self._has_news.set()
+        return False
+
+    def _find_quorum(self) -> list[ReplicaState] | None:
+        """Return the states of a set of peers with equal boot hashes that suffices, if any."""
+        states_by_hash: dict[int, list[ReplicaState]] = {}
+        for report in self._reports.values():
+            if report.rollback_count == self._store.commits.rollback_count:
+                states_by_hash.setdefault(report.state.boot_hash, []).append(report.state)
+        candidates = list(states_by_hash.values()) or [[]]
+        return next((states for states in candidates if self._is_sufficient(states)), None)
+
+    def _is_sufficient(self, states: list[ReplicaState]) -> bool:
+        if sum(state.is_active for state in states) >= self._majority:
+            return True
+        if self._store.find_entries((WAIVER_PREFIX + self._environment.boot_id,)):
+            return len(states) + 1 >= self._majority
+        # A majority of blank disks may have lost every copy of a record, or be a mistaken restore.
+        initialized_count = self._store.is_initialized + sum(s.is_initialized for s in states)
+        return len(states) == len(self._clients) and initialized_count >= self._majority

@@ -1,0 +1,98 @@
+"""The atomic steps of a replica: guarded append, queries, and the Paxos acceptor."""
+
+from consentry.ledger.messages import (
+    FAST_BALLOT,
+    Accept,
+    Append,
+    Difference,
+    ListOpen,
+    Operation,
+    Outcome,
+    Prepare,
+    Promise,
+    Query,
+    ReadKeys,
+    ReadLast,
+    Register,
+    Rejection,
+)
+from consentry.ledger.store import Entry, Store
+from consentry.model.errors import UnavailableError
+
+
+class Replica:
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.is_active = False
+
+    def verify_active(self) -> None:
+        if not self.is_active:
+            raise UnavailableError("the ledger replica is recovering or stopped")
+
+    def execute(self, operation: Operation) -> tuple[Outcome, bool]:
+        """Return the outcome, and whether it must not be reported before the next sync."""
+        if isinstance(operation, Append):
+            return self._append(operation), True
+        if isinstance(operation, Prepare):
+            return self._prepare(operation), True
+        if isinstance(operation, Accept):
+            return self._accept(operation), True
+        entries, needs_sync = self.select_entries(operation)
+        return self._compare(entries, operation.known), needs_sync
+
+    def select_entries(self, query: Query) -> tuple[list[Entry], bool]:
+        """Return the matches of `query`, and whether they depend on an unsynced write."""
+        store = self.store
+        if isinstance(query, ListOpen):
+            if query.revocation is not None:
+                store.store_records((query.revocation,))
+            return store.find_open_entries(query.group), True
+        if isinstance(query, ReadKeys):
+            entries = store.find_entries(query.keys)
+        elif isinstance(query, ReadLast):
+            entries = store.find_last_entries(query.prefixes)
+        else:
+            entries = store.find_topic_entries(query)
+        synced_sequence = store.commits.synced_sequence
+        return entries, any(entry.sequence > synced_sequence for entry in entries)
+
+    def _compare(self, entries: list[Entry], known: dict[str, int]) -> Difference | None:
+        checksums = {entry.key: entry.checksum for entry in entries}
+        if checksums == known:
+            return None
+        return Difference(
+            [
+                self.store.load_record(item)
+                for item in entries
+                if known.get(item.key) != item.checksum
+            ],
+            [key for key in known if key not in checksums],
+        )
+
+    def _append(self, operation: Append) -> Rejection | None:
+        # The guard comes before the duplicate check: anti-entropy copies records past the guard.
+        if operation.guard and (entries := self.store.find_entries(operation.guard)):
+            return Rejection([self.store.load_record(entry) for entry in entries])
+        self.store.store_records(operation.records)
+        return None
+
+    def _prepare(self, operation: Prepare) -> Promise | Rejection:
+        if (chosen := self.store.get_record(operation.key)) is not None:
+            return Rejection([chosen])
+        register = self.store.registers.get(operation.key, Register())
+        if operation.ballot < register.promised:
+            return Rejection([], register.promised)
+        register = Register(operation.ballot, register.accepted, register.proposal)
+        self.store.store_register(operation.key, register)
+        return Promise(register)
+
+    def _accept(self, operation: Accept) -> Rejection | None:
+        proposal, ballot = operation.proposal, operation.ballot
+        if (chosen := self.store.get_record(proposal.key)) is not None:
+            return Rejection([chosen])
+        register = self.store.registers.get(proposal.key, Register())
+        is_second_fast_vote = ballot == FAST_BALLOT and register.proposal not in (None, proposal)
+        if ballot < register.promised or is_second_fast_vote:
+            return Rejection([], register.promised)
+        self.store.store_register(proposal.key, Register(ballot, ballot, proposal))
+        return None

@@ -1,0 +1,289 @@
+"""The leaderless ledger of one node: a replica, and a coordinator of quorum operations."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+
+from msgspec.structs import replace
+
+from consentry.ledger.anti_entropy import AntiEntropy
+from consentry.ledger.backoff import wait_before_retry
+from consentry.ledger.channel import Channel
+from consentry.ledger.database import Database
+from consentry.ledger.interface import CLOSED_PREFIX, GuardError, LedgerStatus, Record
+from consentry.ledger.log import LogClient, LogServer
+from consentry.ledger.messages import (
+    CALL_TIMEOUT_SECONDS,
+    MESSAGE_BYTES_MAX,
+    Append,
+    BatchReply,
+    Difference,
+    LedgerBatch,
+    LedgerFetch,
+    LedgerListLog,
+    LedgerNotify,
+    ListOpen,
+    ListTopic,
+    Query,
+    ReadKeys,
+    ReadLast,
+    Rejection,
+)
+from consentry.ledger.paxos import Proposer
+from consentry.ledger.quorum import Quorum
+from consentry.ledger.recovery import Recovery
+from consentry.ledger.replica import Replica
+from consentry.ledger.rounds import Failure, Round, create_unavailable_error
+from consentry.ledger.store import Store, get_precedence
+from consentry.model.environment import Environment
+from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
+from consentry.transport.interface import Peer, Transport
+
+
+class ReplicatedLedger:
+    """Implements `Ledger`, which documents the operations."""
+
+    def __init__(self, environment: Environment, transport: Transport, database: Database) -> None:
+        self._environment = environment
+        self._transport = transport
+        self._store = store = Store(database)
+        self._replica = replica = Replica(store)
+        nodes = environment.roster.get_member(environment.member).node_ids
+        peers = [node for node in nodes if node != environment.node]
+        clients = [LogClient(node, transport, store) for node in peers]
+        self._log_server = LogServer(environment.boot_id, replica)
+        self._recovery = Recovery(environment, store, self._log_server, clients)
+        self._anti_entropy = AntiEntropy(transport, replica, clients)
+        compare_boot_hash = self._anti_entropy.compare_boot_hash
+        channels = [Channel(node, transport, store, compare_boot_hash) for node in peers]
+        self._quorum = Quorum(replica, channels)
+        self._proposer = Proposer(environment, self._quorum)
+        self._activated = asyncio.Event()
+        self._recovery_task: asyncio.Task[None] | None = None
+        self._listeners: list[tuple[str, Callable[[Record], None]]] = []
+        self._listened_prefixes: tuple[str, ...] = ()
+
+    def start(self) -> None:
+        """Serve the peers and start recovery."""
+        self._transport.register(LedgerBatch, self._execute_batch)
+        self._transport.register(LedgerListLog, self._log_server.list_log)
+        self._transport.register(LedgerFetch, self._log_server.fetch_records)
+        self._transport.register(LedgerNotify, self._anti_entropy.handle_notify)
+        self._recovery_task = asyncio.create_task(self._recover())
+
+    async def stop(self) -> None:
+        self._replica.is_active = False
+        self._quorum.stop()
+        tasks = self._anti_entropy.get_tasks()
+        if self._recovery_task is not None:
+            tasks.append(self._recovery_task)
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._store.commits.close()
+
+    @property
+    def is_active(self) -> bool:
+        return self._replica.is_active
+
+    async def wait_until_active(self) -> None:
+        await self._activated.wait()
+
+    def get_status(self) -> LedgerStatus:
+        waiting_for = () if self.is_active else self._recovery.get_unreached_nodes()
+        return LedgerStatus(self.is_active, waiting_for, self._store.commits.error)
+
+    async def end_recovery_wait(self, user: str, reason: str) -> Record:
+        """Finish recovery without the unreachable nodes, and void the member's approvals."""
+        if self.is_active:
+            raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
+        void = await self._recovery.waive_missing_nodes(user, reason)
+        deadline = asyncio.get_running_loop().time() + 2 * CALL_TIMEOUT_SECONDS
+        while True:  # The peers become active once they have pulled their waivers.
+            try:
+                await self.append([void])
+                return void
+            except UnavailableError:
+                if asyncio.get_running_loop().time() > deadline:
+                    raise
+                await asyncio.sleep(0.1)
+
+    async def append(
+        self, records: Sequence[Record], guard: Sequence[str] = (), *, is_urgent: bool = True
+    ) -> None:
+        if records or guard:
+            await self._finish_append(self._start_append(records, guard, is_urgent))
+
+    async def revoke(self, record: Record, group: str) -> list[Record]:
+        records, _ = await self._run_query(ListOpen({}, group, record))
+        return list(records.values())
+
+    async def read(self, keys: Sequence[str]) -> dict[str, Record]:
+        if not keys:
+            return {}
+        records, disputed_keys = await self._run_query(ReadKeys({}, list(keys)))
+        if disputed_keys:
+            await self._write_back(list(records.values()), disputed_keys)
+        return records
+
+    async def read_last(self, prefixes: Sequence[str]) -> dict[str, Record]:
+        if not prefixes:
+            return {}
+        records, disputed_keys = await self._run_query(ReadLast({}, list(prefixes)))
+        result = {
+            prefix: records[key]
+            for key in sorted(records)
+            for prefix in filter(key.startswith, prefixes)
+        }
+        if disputed_keys:
+            await self._write_back(list(result.values()), disputed_keys)
+        return result
+
+    async def decide(
+        self, records: Sequence[Record], appends: Sequence[Record] = ()
+    ) -> list[Record]:
+        self._replica.verify_active()
+        _verify_size(records)
+        append_round = self._start_append(appends, (), is_urgent=True) if appends else None
+        chosen = [self._store.get_record(record.key) for record in records]
+        fast_rounds = {}
+        if self._quorum.are_all_peers_responsive():
+            fast_rounds = {
+                index: self._proposer.start_fast_round(record)
+                for index, record in enumerate(records)
+                if chosen[index] is None
+            }
+        if append_round is not None:
+            await self._finish_append(append_round)
+        for index, round_ in fast_rounds.items():
+            chosen[index] = self._proposer.learn_result(records[index], await round_.future)
+        undecided = [record for record, found in zip(records, chosen, strict=True) if not found]
+        late = iter(await asyncio.gather(*map(self._proposer.run_classic_rounds, undecided)))
+        return [record or next(late) for record in chosen]
+
+    async def list_open(self, group: str) -> list[Record]:
+        records, disputed_keys = await self._run_query(ListOpen({}, group))
+        # A replica that does not list a record either lacks it or has closed it.
+        closed = await self.read([CLOSED_PREFIX + key for key in sorted(disputed_keys)])
+        result = [record for key, record in records.items() if CLOSED_PREFIX + key not in closed]
+        await self._write_back(result, disputed_keys)
+        return result
+
+    async def list_records(
+        self,
+        topic: str,
+        *,
+        subject: str | None = None,
+        key_prefix: str = "",
+        cursor: tuple[float, str] | None = None,
+        limit: int = 1000,
+        is_descending: bool = False,
+    ) -> list[Record]:
+        query = ListTopic({}, topic, subject, key_prefix, cursor, limit, is_descending)
+        records, disputed_keys = await self._run_query(query)
+        result = sorted(
+            records.values(), key=lambda record: (record.time, record.key), reverse=is_descending
+        )[:limit]
+        await self._write_back(result, disputed_keys)
+        return result
+
+    def get_local(self, key: str) -> Record | None:
+        return self._store.get_record(key)
+
+    def get_last_local(self, prefix: str) -> Record | None:
+        return self._store.get_last_record(prefix)
+
+    def list_open_local(self, group: str) -> list[Record]:
+        return [self._store.load_record(entry) for entry in self._store.find_open_entries(group)]
+
+    def add_listener(self, prefix: str, listener: Callable[[Record], None]) -> None:
+        self._listeners.append((prefix, listener))
+        self._listened_prefixes += (prefix,)
+
+    async def _recover(self) -> None:
+        await self._recovery.run()
+        self._replica.is_active = True
+        self._store.listeners.append(self._call_listeners)
+        self._anti_entropy.start()
+        self._activated.set()
+
+    def _call_listeners(self, record: Record, is_new_key: bool) -> None:
+        if is_new_key and record.key.startswith(self._listened_prefixes):
+            for prefix, listener in self._listeners:
+                if record.key.startswith(prefix):
+                    asyncio.get_running_loop().call_soon(listener, record)
+
+    def _execute_batch(self, peer: Peer, batch: LedgerBatch) -> BatchReply | Awaitable[BatchReply]:
+        self._replica.verify_active()
+        self._anti_entropy.compare_boot_hash(peer.node, batch.boot_hash)
+        if batch.copies:
+            self._store.store_records(batch.copies)
+        results = [self._replica.execute(operation) for operation in batch.operations]
+        reply = BatchReply(self._store.boot_hash, [outcome for outcome, _ in results])
+        if any(needs_sync for _, needs_sync in results):
+            return self._store.commits.resolve_when_synced(reply)
+        return reply
+
+    def _start_append(
+        self, records: Sequence[Record], guard: Sequence[str], is_urgent: bool
+    ) -> Round:
+        _verify_size(records)
+        return self._quorum.start_write(Append(list(records), list(guard)), is_urgent=is_urgent)
+
+    async def _finish_append(self, round_: Round) -> None:
+        retry_count = 0
+        while isinstance(result := await round_.future, Failure):
+            await self._wait_after_failure(result, retry_count)
+            retry_count += 1
+            assert isinstance(round_.operation, Append)
+            round_ = self._quorum.start_write(round_.operation)
+        if isinstance(result, Rejection):
+            # The write-back makes the cause of the refusal visible to every later read.
+            await self.append(result.records)
+            raise GuardError([record.key for record in result.records])
+
+    async def _run_query(self, query: Query) -> tuple[dict[str, Record], set[str]]:
+        """Return the union of a majority's matches, and the keys on which they disagree."""
+        retry_count = 0
+        while True:
+            round_, local_records = self._quorum.start_query(replace(query))
+            result = await round_.future
+            if isinstance(result, list):
+                break
+            assert isinstance(result, Failure)
+            await self._wait_after_failure(result, retry_count)
+            retry_count += 1
+        records = {record.key: record for record in local_records}
+        disputed_keys: set[str] = set()
+        for outcome in result:
+            if isinstance(outcome, Difference):
+                disputed_keys.update(outcome.missing_keys)
+                for record in outcome.records:
+                    disputed_keys.add(record.key)
+                    other = records.get(record.key, record)
+                    records[record.key] = min(record, other, key=get_precedence)
+        return records, disputed_keys
+
+    async def _write_back(self, records: list[Record], disputed_keys: set[str]) -> None:
+        chunk: list[Record] = []
+        byte_count = 0
+        for record in records:
+            if record.key in disputed_keys:
+                byte_count += len(record.value)
+                if byte_count > MESSAGE_BYTES_MAX:
+                    await self.append(chunk)
+                    chunk, byte_count = [], len(record.value)
+                chunk.append(record)
+        await self.append(chunk)
+
+    async def _wait_after_failure(self, failure: Failure, retry_count: int) -> None:
+        if failure is Failure.UNAVAILABLE:
+            raise create_unavailable_error()
+        await wait_before_retry(self._environment, retry_count, "the replicas' boot ids differ")
+
+
+def _verify_size(records: Sequence[Record]) -> None:
+    byte_count = sum([len(record.value) for record in records])
+    if byte_count > MESSAGE_BYTES_MAX:
+        raise InvalidRequestError(
+            f"a ledger write of {byte_count} bytes exceeds the limit of {MESSAGE_BYTES_MAX} bytes"
+        )

@@ -1,0 +1,106 @@
+"""One operation's collection of replies."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from enum import Enum, auto
+
+from consentry.ledger.interface import Record
+from consentry.ledger.messages import Accept, Append, ListOpen, Operation, Outcome, Rejection
+from consentry.model.errors import UnavailableError
+
+# How long a round waits for the remaining replicas after a majority has answered inconclusively.
+GRACE_SECONDS = 0.04
+
+
+class Failure(Enum):
+    UNAVAILABLE = auto()  # Too many replicas failed
+    INCONCLUSIVE = auto()  # A majority answered, but not a quorum with equal boot hashes
+
+
+RoundResult = list[Outcome] | Rejection | Failure
+
+
+def create_unavailable_error() -> UnavailableError:
+    return UnavailableError("no majority of the member's ledger replicas is available")
+
+
+class Round:
+    """Resolves `future` with the outcomes of a quorum, the first rejection, or a failure."""
+
+    __slots__ = (
+        "_failure_count",
+        "_grace_timer",
+        "_node_count",
+        "_on_setback",
+        "_outcomes_by_hash",
+        "_reply_count",
+        "future",
+        "operation",
+        "quorum_size",
+    )
+
+    def __init__(
+        self,
+        operation: Operation,
+        node_count: int,
+        quorum_size: int,
+        on_setback: Callable[["Round"], None],
+    ) -> None:
+        """`on_setback` is called when the replicas asked so far may not suffice."""
+        self.operation = operation
+        self.quorum_size = quorum_size
+        self.future: asyncio.Future[RoundResult] = asyncio.get_running_loop().create_future()
+        self._node_count = node_count
+        self._on_setback = on_setback
+        self._outcomes_by_hash: dict[int, list[Outcome]] = {}
+        self._reply_count = 0
+        self._failure_count = 0
+        self._grace_timer: asyncio.TimerHandle | None = None
+
+    def get_payload(self) -> Sequence[Record]:
+        """Return the records that the operation carries."""
+        operation = self.operation
+        if isinstance(operation, Append):
+            return operation.records
+        if isinstance(operation, Accept):
+            return (operation.proposal,)
+        if isinstance(operation, ListOpen) and operation.revocation is not None:
+            return (operation.revocation,)
+        return ()
+
+    def get_stored_records(self) -> Sequence[Record]:
+        """Return the records that this finished round has stored on a quorum."""
+        if isinstance(self.operation, Accept) or self.future.cancelled():
+            return ()
+        return self.get_payload() if isinstance(self.future.result(), list) else ()
+
+    def add_reply(self, boot_hash: int, outcome: Outcome) -> None:
+        if self.future.done():
+            return
+        if isinstance(outcome, Rejection):
+            self.finish(outcome)
+            return
+        # Only replies with equal hashes count together: a replica that has rebooted since it
+        # replied may have lost the write, and any peer that helped it recover has another hash.
+        outcomes = self._outcomes_by_hash.setdefault(boot_hash, [])
+        outcomes.append(outcome)
+        self._reply_count += 1
+        if len(outcomes) == self.quorum_size:
+            self.finish(outcomes)
+        elif self._reply_count == self._node_count // 2 + 1:
+            loop = self.future.get_loop()
+            self._grace_timer = loop.call_later(GRACE_SECONDS, self.finish, Failure.INCONCLUSIVE)
+            self._on_setback(self)
+
+    def add_failure(self) -> None:
+        self._failure_count += 1
+        if self._failure_count > self._node_count - self.quorum_size:
+            self.finish(Failure.UNAVAILABLE)
+        else:
+            self._on_setback(self)
+
+    def finish(self, result: RoundResult) -> None:
+        if self._grace_timer is not None:
+            self._grace_timer.cancel()
+        if not self.future.done():
+            self.future.set_result(result)
