@@ -13,6 +13,8 @@ if TYPE_CHECKING:
     from consentry.client.blocking import Run as Run
     from consentry.client.blocking import connect as connect
     from consentry.client.documents import Contract as Contract
+    from consentry.client.loading.options import CsvOptions as CsvOptions
+    from consentry.client.loading.options import PostgresSource as PostgresSource
     from consentry.client.notebook import Explanation as Explanation
     from consentry.client.notebook import RunStatus as RunStatus
     from consentry.client.profile import Profile as Profile
@@ -26,6 +28,7 @@ _EXPORTS = {
     "client.asynchronous": ("AsyncClient", "connect_async"),
     "client.blocking": ("Client", "Run", "connect"),
     "client.documents": ("Contract",),
+    "client.loading.options": ("CsvOptions", "PostgresSource"),
     "client.notebook": ("Explanation", "RunStatus"),
     "client.profile": ("Profile",),
     "client.runs": ("AsyncRun",),

@@ -8,6 +8,7 @@ from consentry.client.administration import AdministrationMethods
 from consentry.client.audit import AuditMethods
 from consentry.client.consent import ConsentMethods
 from consentry.client.loading.methods import TableMethods
+from consentry.client.membership import MembershipMethods
 from consentry.client.profile import Profile, load_profile
 from consentry.client.runs import RunMethods
 from consentry.client.session import DEFAULT_TIMEOUT_SECONDS, Session
@@ -15,7 +16,9 @@ from consentry.client.session import DEFAULT_TIMEOUT_SECONDS, Session
 ProfileSource = Profile | str | os.PathLike[str] | None
 
 
-class AsyncClient(RunMethods, ConsentMethods, AuditMethods, TableMethods, AdministrationMethods):
+class AsyncClient(
+    RunMethods, ConsentMethods, AuditMethods, TableMethods, AdministrationMethods, MembershipMethods
+):
     """One user's connection to the nodes of their member, for use in one event loop."""
 
     def __init__(self, profile: Profile, timeout_seconds: float) -> None:

@@ -121,6 +121,10 @@ class Client(BlockingWrapper):
     list_tokens = wrap_coroutine(AsyncClient.list_tokens)
     revoke_token = wrap_coroutine(AsyncClient.revoke_token)
     get_health = wrap_coroutine(AsyncClient.get_health)
+    get_roster = wrap_coroutine(AsyncClient.get_roster)
+    add_members = wrap_coroutine(AsyncClient.add_members)
+    remove_member = wrap_coroutine(AsyncClient.remove_member)
+    end_recovery_wait = wrap_coroutine(AsyncClient.end_recovery_wait)
 
 
 def connect(

@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from consentry.model.errors import InvalidRequestError
+from consentry.model.files import check_format_version, write_file
 
 PROFILE_FORMAT_VERSION = 1
 PROFILE_VARIABLE = "CONSENTRY_PROFILE"
@@ -33,21 +34,16 @@ def load_profile(path: str | os.PathLike[str] | None = None) -> Profile:
         raise InvalidRequestError(f"no profile: pass its path or set {PROFILE_VARIABLE}")
     try:
         profile = msgspec.toml.decode(Path(path).expanduser().read_bytes(), type=Profile)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        check_format_version(profile.format_version, PROFILE_FORMAT_VERSION)
+    except (ValueError, InvalidRequestError) as error:
         raise InvalidRequestError(f"invalid profile {path}: {error}") from None
-    if profile.format_version != PROFILE_FORMAT_VERSION:
-        raise InvalidRequestError(
-            f"profile {path} has format_version={profile.format_version}; "
-            f"this release reads version {PROFILE_FORMAT_VERSION}"
-        )
     return profile
 
 
 def write_profile(path: Path, profile: Profile) -> None:
     """Write `profile` to a file that only its owner can read."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    path.touch(mode=0o600)
-    path.chmod(0o600)
     # JSON integers, strings and arrays of strings are valid TOML values.
     fields = msgspec.structs.asdict(profile)
-    path.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in fields.items()))
+    text = "".join(f"{name} = {json.dumps(value)}\n" for name, value in fields.items())
+    write_file(path, text.encode())

@@ -16,10 +16,10 @@ from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
 from consentry.model.errors import (
     AuthenticationError,
-    ConsentryError,
     NotFoundError,
     UnavailableError,
 )
+from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import Role, User
 from consentry.model.records import AUDIT_TOPIC, EventRecord
 from consentry.node.rate_limit import RateLimiter
@@ -27,7 +27,6 @@ from consentry.node.rate_limit import RateLimiter
 TOKEN_PREFIX = "cst_"
 TOKEN_VALID_SECONDS_MAX = 366 * 86400.0
 BOOTSTRAP_FILE_NAME = "bootstrap_tokens.json"
-BOOTSTRAP_FORMAT_VERSION = 1
 
 # A node trusts a majority read of a token for this long, and `revoke_token` waits as long.
 LEASE_SECONDS = 2.0
@@ -39,7 +38,6 @@ _TOKEN_ID_LENGTH = 32
 
 
 class _BootstrapFile(msgspec.Struct, frozen=True):
-    format_version: int
     tokens: list[TokenInfo]
 
 
@@ -73,23 +71,13 @@ def create_bootstrap_tokens(
     ]
     for directory in node_directories:
         tokens = _read_bootstrap_tokens(directory) + [issued.info for issued in issued_tokens]
-        path = directory / BOOTSTRAP_FILE_NAME
-        path.touch(mode=0o600)
-        path.write_bytes(msgspec.json.encode(_BootstrapFile(BOOTSTRAP_FORMAT_VERSION, tokens)))
+        write_versioned_file(directory / BOOTSTRAP_FILE_NAME, _BootstrapFile(tokens))
     return {issued.info.user: issued.token for issued in issued_tokens}
 
 
 def _read_bootstrap_tokens(directory: Path) -> list[TokenInfo]:
     path = directory / BOOTSTRAP_FILE_NAME
-    if not path.exists():
-        return []
-    try:
-        content = msgspec.json.decode(path.read_bytes(), type=_BootstrapFile)
-    except msgspec.DecodeError as error:
-        raise ConsentryError(f"invalid {path}: {error}") from None
-    if content.format_version != BOOTSTRAP_FORMAT_VERSION:
-        raise ConsentryError(f"{path} has unsupported format_version={content.format_version}")
-    return content.tokens
+    return read_versioned_file(path, _BootstrapFile).tokens if path.exists() else []
 
 
 def _get_keys(token_id: str) -> tuple[str, str]:

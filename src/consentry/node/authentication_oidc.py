@@ -5,7 +5,7 @@ import base64
 import hashlib
 import ssl
 import time
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 import jwt
@@ -15,9 +15,7 @@ from yarl import URL
 from consentry.model.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.validation import USER
-
-if TYPE_CHECKING:
-    from consentry.node.config import OidcConfig
+from consentry.node.authentication_config import HttpsUrl, OidcConfig
 
 ResponseT = TypeVar("ResponseT")
 
@@ -26,8 +24,6 @@ CLOCK_SKEW_SECONDS = 30
 KEYS_AGE_SECONDS_MAX = 600.0  # A key that the provider withdraws is accepted for at most this long
 KEYS_AGE_SECONDS_MIN = 5.0  # An unknown key id triggers at most one download in this time
 PROVIDER_TIMEOUT_SECONDS = 10.0
-
-HttpsUrl = Annotated[str, msgspec.Meta(pattern="^https://")]
 
 
 class _Discovery(msgspec.Struct, frozen=True):
@@ -42,7 +38,7 @@ class _TokenResponse(msgspec.Struct, frozen=True):
 
 
 class OidcProvider:
-    def __init__(self, config: "OidcConfig") -> None:
+    def __init__(self, config: OidcConfig) -> None:
         self._config = config
         self._ssl_context = ssl.create_default_context(cafile=config.ca_path)
         self._lock = asyncio.Lock()

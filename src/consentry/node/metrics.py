@@ -7,6 +7,7 @@ import prometheus_client
 
 from consentry.consent.approvals import REVIEW_GROUP
 from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.revocations import REVOCATION_GROUP
 from consentry.node.context import NodeContext
 
 # Not the library's latest format: every Prometheus version reads this one.
@@ -48,7 +49,7 @@ class Metrics:
             ),
             "open_revocations": (
                 "Revocations that are recorded but not acknowledged.",
-                lambda: len(ledger.list_open_local("revocation")),
+                lambda: len(ledger.list_open_local(REVOCATION_GROUP)),
             ),
             "pending_reviews": (
                 "Contracts that wait for an officer.",

@@ -5,12 +5,11 @@ import ctypes
 import socket
 import struct
 import weakref
-from typing import TYPE_CHECKING, cast
+from typing import cast
 
 from aiohttp import web
 
-if TYPE_CHECKING:
-    from consentry.runs.delivery import Fetch
+from consentry.runs.delivery import Fetch
 
 _LIBC = ctypes.CDLL(None)
 _UNSPECIFIED_ADDRESS = struct.pack("H14x", socket.AF_UNSPEC)
@@ -37,7 +36,7 @@ class ClientConnection(web.RequestHandler):
     def is_open(self) -> bool:
         return self._open_transport is not None
 
-    def add_fetch(self, fetch: "Fetch") -> None:
+    def add_fetch(self, fetch: Fetch) -> None:
         self._fetches.add(fetch)
         if not self.is_open:
             fetch.close()

@@ -1,6 +1,6 @@
 """Routes that deliver results."""
 
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import msgspec
 from aiohttp import HttpVersion11, web
@@ -9,9 +9,7 @@ from consentry.model.api import ARROW_STREAM_MEDIA_TYPE, FETCH_ID_HEADER, WaitSe
 from consentry.model.errors import ConflictError, ConsentryError, InvalidRequestError
 from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import Call, Router
-
-if TYPE_CHECKING:
-    from consentry.runs.delivery import Fetch
+from consentry.runs.delivery import Fetch
 
 router = Router()
 
@@ -65,7 +63,7 @@ async def fetch_result(
 
 async def _open_fetch(
     call: Call, connection: ClientConnection, run_id: str, fetch_id: str, wait_seconds: float
-) -> "Fetch":
+) -> Fetch:
     services = call.context.services
     try:
         return await services.deliveries.open_fetch(call.user, run_id, fetch_id, connection.reset)

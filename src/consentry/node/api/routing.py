@@ -109,8 +109,8 @@ def parse_cursor(cursor: str | None) -> tuple[float, str] | None:
         return None
     time, _, key = cursor.partition("_")
     try:
-        return float(time), key
-    except ValueError:
+        return msgspec.json.decode(time, type=float), key
+    except (msgspec.DecodeError, UnicodeError):
         raise InvalidRequestError(f"cursor={cursor!r} is not a next_cursor value") from None
 
 

@@ -26,6 +26,7 @@ ROUTE_MODULES = (
     "policy",
     "tables",
     "audit",
+    "roster",
     "tokens",
     "sign_in",
     "health",
