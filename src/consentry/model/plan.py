@@ -49,6 +49,7 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
     sql: str  # SELECT over the relation `source`; may use contract parameters and `$_owner`
     columns: tuple[Column, ...]  # Output of `sql`
     source_columns: tuple[str, ...]  # Table columns whose values or aggregates leave the owner
+    count_sql: str = ""  # Counts the rows of `source` that pass the row filter
     row_filter: str | None = None  # Readable form of the WHERE clause of `sql`
     # Readable partial aggregates. If present, `sql` may run on any split of the table's rows.
     aggregates: tuple[str, ...] = ()

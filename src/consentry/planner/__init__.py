@@ -1,1 +1,1 @@
-"""Translation of SQL into flows and lineage."""
+"""Derives exact flows and column lineage from SQL. The entry points are in `planner.api`."""

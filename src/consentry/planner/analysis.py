@@ -1,0 +1,99 @@
+"""Validates a `PlanRequest`, binds its queries and pushes their filters down."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import get_args
+
+from consentry.model.errors import InvalidContractError
+from consentry.model.plan import Column, ColumnUsage, ColumnUse, PlanRequest, TableSchema
+from consentry.planner.binding import BoundStatement, bind_statement, report_sql_errors
+from consentry.planner.database import RESERVED_PREFIX, normalize_type
+from consentry.planner.lineage import demand_columns, trace_columns
+from consentry.planner.pushdown import push_down_filters
+from consentry.planner.relations import OWNER_COLUMN, Relation, Saved, list_relations, list_scans
+from consentry.planner.statements import Statement, TableKey, create_statement
+from consentry.planner.validation import parse_select
+
+QUERY_COUNT_MAX = 64
+
+
+@dataclass(frozen=True)
+class AnalyzedQuery:
+    name: str
+    statement: Statement
+    bound: BoundStatement
+    root: Relation  # `bound.root` with filters on its scans
+    removed_conjuncts: set[int]  # Indexes into `statement.conjuncts`; the owners evaluate these
+
+
+def check_query_count(queries: Sequence[tuple[str, str]]) -> None:
+    if len(queries) > QUERY_COUNT_MAX:
+        raise InvalidContractError(f"{len(queries)} queries exceed the limit of {QUERY_COUNT_MAX}")
+
+
+def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
+    """Raises `InvalidContractError`."""
+    check_query_count(request.queries)
+    with report_sql_errors("tables", ""):
+        schemas = {(table.owner, table.table): _normalize_schema(table) for table in request.tables}
+    with report_sql_errors("parameters", ""):
+        parameter_types = {name.lower(): normalize_type(t) for name, t in request.parameter_types}
+    saved_labels = {label.lower() for label in request.saved_steps}
+    queries = []
+    for name, sql in request.queries:
+        with report_sql_errors(name, sql):
+            statement = create_statement(parse_select(sql), parameter_types)
+            bound = bind_statement(statement, sql, schemas, saved_labels)
+        root, removed_conjuncts = push_down_filters(bound.root, bound.conjunct_counts)
+        queries.append(AnalyzedQuery(name, statement, bound, root, removed_conjuncts))
+    _check_parameters_are_used(request, queries)
+    _check_steps_exist(request, queries)
+    return queries
+
+
+def find_column_usage(queries: Sequence[AnalyzedQuery]) -> tuple[ColumnUsage, ...]:
+    uses: dict[tuple[TableKey, str], set[ColumnUse]] = defaultdict(set)
+    for query in queries:
+        root = query.bound.root
+        demands = trace_columns({root: demand_columns(range(len(root.types)))})
+        for scan in list_scans(root):
+            for index, column_uses in sorted(demands[scan].items()):
+                if index < len(scan.table.columns):
+                    uses[(scan.table.owner, scan.table.table), scan.names[index]] |= column_uses
+    return tuple(
+        ColumnUsage(*key, column, tuple(use for use in get_args(ColumnUse) if use in column_uses))
+        for (key, column), column_uses in uses.items()
+    )
+
+
+def _normalize_schema(table: TableSchema) -> TableSchema:
+    names = {column.name.lower(): column.name for column in table.columns}
+    for name in names:
+        if name == OWNER_COLUMN.name or RESERVED_PREFIX in name:
+            raise InvalidContractError(f"table {table.table}: the column name {name!r} is reserved")
+    if table.subject is not None and table.subject.lower() not in names:
+        raise InvalidContractError(f"table {table.table} has no subject column {table.subject!r}")
+    return TableSchema(
+        table.owner,
+        table.table,
+        tuple(Column(column.name, normalize_type(column.type)) for column in table.columns),
+        None if table.subject is None else names[table.subject.lower()],
+    )
+
+
+def _check_parameters_are_used(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -> None:
+    used = {node["identifier"].lower() for query in queries for node in query.statement.parameters}
+    if unused := [f"${name}" for name, _ in request.parameter_types if name.lower() not in used]:
+        raise InvalidContractError(f"parameters: no query uses {', '.join(unused)}")
+
+
+def _check_steps_exist(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -> None:
+    relations = list_relations(query.root for query in queries)
+    labels = {relation.label for relation in relations if isinstance(relation, Saved)}
+    for label in request.saved_steps:
+        if label.lower() not in labels:
+            raise InvalidContractError(
+                f"reuse.save: {label!r} must name a CTE in the outermost WITH clause that the "
+                "query reads"
+            )

@@ -1,0 +1,128 @@
+"""Binds a statement over the declared columns, and reports what DuckDB refuses."""
+
+import re
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from consentry.model.errors import InvalidContractError
+from consentry.model.plan import Column, TableSchema
+from consentry.planner.bound_plans import CONJUNCT_PREFIX, READ_TABLE_PREFIX, convert_plan
+from consentry.planner.database import Json, SqlError, bind_query, declare_tables, describe_query
+from consentry.planner.expressions import UNKNOWN_TYPE_PREFIX
+from consentry.planner.lineage import demand_columns, trace_columns
+from consentry.planner.relations import Relation, get_readable_columns, list_scans
+from consentry.planner.statements import ALLIANCE_SCHEMA, Statement, TableKey
+from consentry.planner.syntax import iter_nodes
+from consentry.planner.validation import check_bound_plan, get_position
+
+_EXCERPT_WIDTH = 60  # Characters on each side of an error's position
+
+
+@dataclass(frozen=True)
+class BoundStatement:
+    root: Relation
+    columns: tuple[Column, ...]
+    tables: list[TableSchema]  # One per table reference
+    conjunct_counts: Counter[int]  # How often the binder emitted each conjunct
+
+
+@contextmanager
+def report_sql_errors(name: str, sql: str) -> Iterator[None]:
+    """Convert a `SqlError` about `sql` to an `InvalidContractError` that shows its position."""
+    try:
+        yield
+    except SqlError as error:
+        if error.position is None:
+            raise InvalidContractError(f"{name}: {error}") from None
+        encoded = sql.encode()
+        lines = encoded[: error.position].decode(errors="ignore").split("\n")
+        before = lines[-1][-_EXCERPT_WIDTH:].expandtabs()
+        after = encoded[error.position :].decode(errors="ignore").split("\n")[0][:_EXCERPT_WIDTH]
+        raise InvalidContractError(
+            f"{name}, line {len(lines)}, column {len(lines[-1]) + 1}: {error}\n"
+            f"{before}{after}\n{' ' * len(before)}^"
+        ) from None
+
+
+def bind_statement(
+    statement: Statement,
+    sql: str,
+    schemas: Mapping[TableKey, TableSchema],
+    saved_labels: Collection[str],
+) -> BoundStatement:
+    """Bind `statement`, which was parsed from `sql`. Raises `SqlError`."""
+    for node, (owner, table) in statement.reads:
+        if (owner, table) not in schemas:
+            raise SqlError(f"unknown table {owner or ALLIANCE_SCHEMA}.{table}", get_position(node))
+    tables = [schemas[key] for _, key in statement.reads]
+    read_tables = {
+        ("main", f"{READ_TABLE_PREFIX}{index}"): get_readable_columns(table)
+        for index, table in enumerate(tables)
+    }
+    try:
+        with declare_tables(read_tables):
+            plan, columns = _bind_variants(statement, saved_labels)
+    except SqlError as error:
+        raise _locate_error(error, sql, schemas) from None
+    check_bound_plan(plan)
+    root = convert_plan(plan, tables, [column.type for column in columns])
+    _check_row_ids(statement, root)
+    # DESCRIBE ran with NULL parameters, which can erase a type that the plan has.
+    columns = tuple(
+        column if UNKNOWN_TYPE_PREFIX in type_name else Column(column.name, type_name)
+        for column, type_name in zip(columns, root.types, strict=True)
+    )
+    conjunct_counts = Counter(
+        int(value.removeprefix(CONJUNCT_PREFIX))
+        for node in iter_nodes(plan)
+        if isinstance(value := node.get("value"), str) and value.startswith(CONJUNCT_PREFIX)
+    )
+    return BoundStatement(root, columns, tables, conjunct_counts)
+
+
+def _bind_variants(
+    statement: Statement, saved_labels: Collection[str]
+) -> tuple[Json, tuple[Column, ...]]:
+    """Bind the most informative form of `statement` that DuckDB accepts."""
+    errors = []
+    # A lateral outer join refuses a marked condition, and some calls refuse an unknown argument.
+    for marks_conjuncts in (True, False):
+        for uses_samples in (False, True)[: 1 + bool(statement.parameters)]:
+            sql = statement.format_for_binding(
+                saved_labels, marks_conjuncts=marks_conjuncts, uses_samples=uses_samples
+            )
+            try:
+                plan = bind_query(sql)
+            except SqlError as error:
+                errors.append(error)
+                continue
+            return plan, describe_query(sql)
+    raise errors[-1]
+
+
+def _check_row_ids(statement: Statement, root: Relation) -> None:
+    """Refuse DuckDB's implicit `rowid` column, which has no meaning across owners."""
+    for node in iter_nodes(statement.root):
+        if node.get("class") == "COLUMN_REF" and node["column_names"][-1].lower() == "rowid":
+            demands = trace_columns({root: demand_columns(range(len(root.types)))})
+            if any(scan.row_id_index in demands[scan] for scan in list_scans(root)):
+                raise SqlError("rowid is not a declared column", get_position(node))
+            return
+
+
+def _locate_error(error: SqlError, sql: str, schemas: Mapping[TableKey, TableSchema]) -> SqlError:
+    """Return `error` as DuckDB reports it for the author's own text, where positions are valid."""
+    tables = {
+        (owner or ALLIANCE_SCHEMA, table): get_readable_columns(schema)
+        for (owner, table), schema in schemas.items()
+    }
+    with declare_tables(tables):
+        try:
+            bind_query(sql)
+        except SqlError as original_error:
+            # Untyped parameters can fail earlier, or differently, than the declared ones.
+            if re.split(r"[\"'\n]", str(original_error))[0] == re.split(r"[\"'\n]", str(error))[0]:
+                return original_error
+    return SqlError(str(error))

@@ -1,0 +1,304 @@
+"""Converts DuckDB's serialized plan to relations."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from typing import cast, get_args
+
+from consentry.model.plan import TableSchema
+from consentry.planner.bound_expressions import (
+    convert_expression,
+    convert_expressions,
+    convert_sort_keys,
+    convert_type,
+)
+from consentry.planner.database import RESERVED_PREFIX, Json
+from consentry.planner.expressions import (
+    PLACEHOLDER,
+    Expression,
+    UnsupportedError,
+    create_generated,
+    create_integer,
+    create_null,
+    shift_columns,
+    split_terms,
+)
+from consentry.planner.relations import (
+    Aggregate,
+    DistinctOn,
+    Domain,
+    Filter,
+    Join,
+    JoinKind,
+    Limit,
+    Opaque,
+    Project,
+    Recursion,
+    Relation,
+    Saved,
+    Scan,
+    SetOperation,
+    Sort,
+    Unnest,
+    Values,
+    Window,
+    WorkingTable,
+)
+from consentry.planner.syntax import iter_nodes
+
+READ_TABLE_PREFIX = f"{RESERVED_PREFIX}_read_"
+CONJUNCT_PREFIX = f"{RESERVED_PREFIX}_conjunct_"
+SAVED_CTE_PREFIX = f"{RESERVED_PREFIX}_saved_"
+
+_COMPARISON_OPERATORS = {
+    "COMPARE_EQUAL": "=",
+    "COMPARE_NOTEQUAL": "!=",
+    "COMPARE_LESSTHAN": "<",
+    "COMPARE_LESSTHANOREQUALTO": "<=",
+    "COMPARE_GREATERTHAN": ">",
+    "COMPARE_GREATERTHANOREQUALTO": ">=",
+    "COMPARE_DISTINCT_FROM": "IS DISTINCT FROM",
+    "COMPARE_NOT_DISTINCT_FROM": "IS NOT DISTINCT FROM",
+}
+_NO_POSITION = 2**64 - 1
+
+
+def convert_plan(
+    plan: Json, tables: Sequence[TableSchema], output_types: Sequence[str]
+) -> Relation:
+    """Convert `plan`, in which the table `READ_TABLE_PREFIX + str(i)` stands for `tables[i]`.
+
+    If a part of the plan is not understood, every column that the binder resolved is an input of
+    one `Opaque` relation with `output_types`.
+    """
+    try:
+        return _Converter(tables).convert(plan)
+    except UnsupportedError:
+        return Opaque(_Converter(tables).convert_leaves(plan), tuple(output_types))
+
+
+@dataclass
+class _Converter:
+    tables: Sequence[TableSchema]
+    ctes: dict[int, Relation] = field(default_factory=dict)
+    domains: list[Domain] = field(default_factory=list)  # Of the enclosing correlated subqueries
+
+    def convert(self, node: Json) -> Relation:
+        match node["type"].removeprefix("LOGICAL_"):
+            case "GET":
+                return self._convert_get(node)
+            case "MATERIALIZED_CTE":
+                return self._convert_cte(node)
+            case "RECURSIVE_CTE":
+                return self._convert_recursion(node)
+            case "CTE_REF":
+                return self.ctes[node["cte_index"]]
+            case "DELIM_GET" if self.domains:
+                return self.domains[-1]
+            case "COMPARISON_JOIN" | "DELIM_JOIN" | "ANY_JOIN" | "ASOF_JOIN":
+                return self._convert_join(node)
+            case operator:
+                inputs = tuple(self.convert(child) for child in node.get("children", ()))
+                relation = _convert_operator(operator, node, inputs)
+                return _select_columns(
+                    relation, node.get("projection_map") or node.get("projections")
+                )
+
+    def convert_leaves(self, plan: Json | list[Json]) -> tuple[Relation, ...]:
+        """Return the table scans under `plan`, and the outer relations that it refers to."""
+        leaves: list[Relation] = []
+        for node in iter_nodes(plan):
+            if node.get("type") == "LOGICAL_GET" and node["qname"]["path"][-1] == "seq_scan":
+                leaves.append(self._convert_get(node))
+            elif node.get("type") == "LOGICAL_CTE_REF" and node["cte_index"] in self.ctes:
+                leaves.append(self.ctes[node["cte_index"]])
+            elif node.get("type") == "LOGICAL_DELIM_GET":
+                leaves += self.domains[-1:]
+        return tuple(leaves)
+
+    def _convert_get(self, node: Json) -> Relation:
+        types = tuple(map(convert_type, node["returned_types"]))
+        indexes = [column["index"] for column in node.get("column_indexes", ())]
+        if node["qname"]["path"][-1] == "seq_scan":
+            read_index = int(node["function_data"]["table"].removeprefix(READ_TABLE_PREFIX))
+            scan = Scan((), read_index, self.tables[read_index], types)
+            # A scan without columns reads DuckDB's row id, which has a very large index.
+            return Project((scan,), tuple(scan.columns[min(i, scan.row_id_index)] for i in indexes))
+        output_types = [types[i] if i < len(types) else "BIGINT" for i in indexes]
+        for index in node.get("projected_input", ()):
+            if "expressions" not in node["children"][0]:
+                raise UnsupportedError("the input of a table function is not a projection")
+            output_types.append(
+                convert_type(node["children"][0]["expressions"][index]["return_type"])
+            )
+        # DuckDB serializes the input of a table function without resolving its column indexes.
+        return Opaque(self.convert_leaves(node.get("children", [])), tuple(output_types))
+
+    def _convert_cte(self, node: Json) -> Relation:
+        definition = self.convert(node["children"][0])
+        if node["ctename"].startswith(SAVED_CTE_PREFIX):
+            names = next(
+                item["bound_columns"]
+                for item in iter_nodes(node["children"][1])
+                if item.get("type") == "LOGICAL_CTE_REF"
+                and item["cte_index"] == node["table_index"]
+            )
+            label = node["ctename"].removeprefix(SAVED_CTE_PREFIX)
+            definition = Saved((definition,), label, tuple(names))
+        self.ctes[node["table_index"]] = definition
+        return self.convert(node["children"][1])
+
+    def _convert_recursion(self, node: Json) -> Relation:
+        anchor, cte_index = self.convert(node["children"][0]), node["table_index"]
+        self.ctes[cte_index] = WorkingTable((), anchor.types, cte_index)
+        keyword = "UNION ALL" if node.get("union_all") else "UNION"
+        inputs = (anchor, self.convert(node["children"][1]))
+        return Recursion(inputs, cte_index, None if node.get("key_targets") else keyword)
+
+    def _convert_join(self, node: Json) -> Relation:
+        if node["join_type"] not in get_args(JoinKind) or node.get("delim_flipped"):
+            raise UnsupportedError(f"unknown join type {node['join_type']}")
+        left = self.convert(node["children"][0])
+        if node["type"] == "LOGICAL_DELIM_JOIN":
+            keys = convert_expressions(node.get("duplicate_eliminated_columns", ()), left.types)
+            # A subquery can name a window's value only through a projection, so this is no
+            # window of the statement.
+            is_window = node["children"][0]["type"] == "LOGICAL_WINDOW"
+            if is_window and isinstance(left, Window) and left.columns[-1] in keys:
+                left = replace(left, is_row_id=len(left.expressions) == 1)
+            self.domains.append(Domain((left,), keys))
+        right = self.convert(node["children"][1])
+        if node["type"] == "LOGICAL_DELIM_JOIN":
+            self.domains.pop()
+        join = Join(
+            (left, right),
+            cast("JoinKind", node["join_type"]),
+            _convert_join_conditions(node, left, right),
+            is_asof=node["type"] == "LOGICAL_ASOF_JOIN",
+        )
+        if not node.get("left_projection_map") and not node.get("right_projection_map"):
+            return join
+        width = len(left.types)
+        right_indexes = range(len(join.types) - width)
+        if join.outputs_right:
+            right_indexes = node.get("right_projection_map") or right_indexes
+        left_indexes = node.get("left_projection_map") or range(width)
+        return _select_columns(join, [*left_indexes, *(width + i for i in right_indexes)])
+
+
+def _convert_operator(operator: str, node: Json, inputs: tuple[Relation, ...]) -> Relation:
+    types = inputs[0].types if inputs else ()
+    match operator:
+        case "PROJECTION":
+            return Project(inputs, convert_expressions(node["expressions"], types))
+        case "FILTER":
+            return _convert_filter(node, inputs)
+        case "AGGREGATE_AND_GROUP_BY":
+            return _convert_aggregate(node, inputs)
+        case "WINDOW":
+            return Window(inputs, convert_expressions(node["expressions"], types))
+        case "UNNEST":
+            return Unnest(inputs, convert_expressions(node["expressions"], types))
+        case "ORDER_BY":
+            return Sort(inputs, convert_sort_keys(node["orders"], types))
+        case "LIMIT":
+            bounds = (("LIMIT", node["limit_val"]), ("OFFSET", node["offset_val"]))
+            return Limit(
+                inputs,
+                tuple(_convert_limit(k, v, types) for k, v in bounds if v["type"] != "UNSET"),
+            )
+        case "DISTINCT":
+            keys = convert_expressions(node.get("distinct_targets", ()), types)
+            if keys == inputs[0].columns:
+                return Aggregate(inputs, keys, (), is_distinct=True)
+            orders = (node.get("order_by") or {}).get("orders", ())
+            return DistinctOn(inputs, keys, convert_sort_keys(orders, types))
+        case "UNION" | "EXCEPT" | "INTERSECT" if all(item.types == types for item in inputs):
+            return SetOperation(inputs, operator + (" ALL" if node.get("setop_all") else ""))
+        case "CROSS_PRODUCT":
+            return Join(inputs, "INNER")
+        case "POSITIONAL_JOIN":
+            return Join(inputs, "POSITIONAL")
+        case "DUMMY_SCAN":
+            return Values((), ("INTEGER",), ((create_null("INTEGER"),),))
+        case "EMPTY_RESULT":
+            return Values((), tuple(map(convert_type, node["return_types"])), ())
+        case "EXPRESSION_GET":
+            output_types = tuple(map(convert_type, node["expr_types"]))
+            if node["children"][0]["type"] != "LOGICAL_DUMMY_SCAN":
+                return Opaque(inputs, output_types)
+            rows = tuple(convert_expressions(row, ()) for row in node["expressions"])
+            return Values((), output_types, rows)
+    raise UnsupportedError(f"unknown operator {operator}")
+
+
+def _select_columns(relation: Relation, indexes: Sequence[int] | None) -> Relation:
+    if not indexes or list(indexes) == list(range(len(relation.types))):
+        return relation
+    return Project((relation,), tuple(relation.columns[index] for index in indexes))
+
+
+def _convert_filter(node: Json, inputs: tuple[Relation, ...]) -> Filter:
+    terms = [
+        (*term, item.get("query_location") == _NO_POSITION)
+        for item in node["expressions"]
+        for term in _convert_predicate(item, inputs[0].types)
+    ]
+    derived = (
+        term
+        for term, index, has_no_position in terms
+        if index is None and has_no_position and term.name == "IS NOT NULL"
+    )
+    return Filter(
+        inputs, tuple(t[0] for t in terms), tuple(t[1] for t in terms), frozenset(derived)
+    )
+
+
+def _convert_predicate(node: Json, types: Sequence[str]) -> list[tuple[Expression, int | None]]:
+    """Return the terms of a conjunction, each with the index of its conjunct in the statement."""
+    if node["type"] == "CONJUNCTION_AND":
+        return [term for child in node["children"] for term in _convert_predicate(child, types)]
+    index = None
+    if node["type"] == "OPERATOR_COALESCE" and len(node["children"]) == 2:
+        marker = node["children"][1].get("children", [{}])[0].get("value", {}).get("value")
+        if isinstance(marker, str) and marker.startswith(CONJUNCT_PREFIX):
+            node, index = node["children"][0], int(marker.removeprefix(CONJUNCT_PREFIX))
+    return [(term, index) for term in split_terms(convert_expression(node, types))]
+
+
+def _convert_join_conditions(node: Json, left: Relation, right: Relation) -> tuple[Expression, ...]:
+    predicates = [node["condition"]] if "condition" in node else []
+    comparisons = []
+    for condition in node.get("conditions", ()):
+        if condition["comparison"] == "INVALID":
+            predicates.append(condition["left"])
+            continue
+        operands = (
+            convert_expression(condition["left"], left.types),
+            shift_columns(convert_expression(condition["right"], right.types), len(left.types)),
+        )
+        operator = _COMPARISON_OPERATORS[condition["comparison"]]
+        comparisons.append(Expression("function", "BOOLEAN", operator, operands))
+    types = left.types + right.types
+    return (*comparisons, *(t for item in predicates for t, _ in _convert_predicate(item, types)))
+
+
+def _convert_aggregate(node: Json, inputs: tuple[Relation, ...]) -> Aggregate:
+    keys = convert_expressions(node.get("groups", ()), inputs[0].types)
+    aggregates = convert_expressions(node.get("expressions", ()), inputs[0].types)
+    for indexes in node.get("grouping_functions", ()):
+        template = f"grouping({', '.join(['{}'] * len(indexes))})"
+        aggregates += (create_generated("BIGINT", template, *(keys[i] for i in indexes)),)
+    grouping_sets = tuple(map(tuple, node.get("grouping_sets", ())))
+    is_plain = grouping_sets == (tuple(range(len(keys))),)
+    return Aggregate(inputs, keys, aggregates, () if is_plain else grouping_sets)
+
+
+def _convert_limit(keyword: str, bound: Json, types: Sequence[str]) -> Expression:
+    if bound["type"] == "CONSTANT_VALUE":
+        value = create_integer(bound["constant_integer"], "BIGINT")
+    elif bound["type"] == "EXPRESSION_VALUE":
+        value = convert_expression(bound["expression"], types)
+    else:  # A percentage
+        operands = [bound["expression"]] if bound.get("expression") else []
+        value = Expression("opaque", "DOUBLE", children=convert_expressions(operands, types))
+    return Expression("clause", "", f"{keyword} {PLACEHOLDER}", (value,))

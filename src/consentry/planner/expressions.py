@@ -1,0 +1,164 @@
+"""Bound expressions. A column is an index into the input of the relation that evaluates it."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from enum import IntEnum
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+Kind = Literal[
+    "column",
+    "constant",  # `name` is the SQL literal
+    "parameter",
+    "string_parameter",  # A VARCHAR parameter that adopts the type of its context, like a literal
+    "cast",  # `name` is CAST or TRY_CAST
+    "function",  # Includes the operators that DuckDB binds as functions, such as = and +
+    "operator",  # AND, OR, NOT, IN, IS NULL, CASE and similar; `name` is the keyword
+    "aggregate",
+    "window",
+    "clause",  # Part of a call, such as FILTER or a sort key; `name` is a template
+    "opaque",  # Its column references are known, but it has no SQL form and equals nothing
+]
+
+PLACEHOLDER = "\0"  # Stands for a child in the template of a clause
+NULL_TYPE = '"NULL"'
+UNKNOWN_TYPE_PREFIX = "?"  # Starts the name of a type that has no SQL form here
+INTEGER_TYPES = (
+    *("TINYINT", "UTINYINT", "SMALLINT", "USMALLINT", "INTEGER", "UINTEGER"),
+    *("BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT"),
+)
+NOT_DISTINCT = "IS NOT DISTINCT FROM"
+COMPARISONS = ("=", "!=", "<", "<=", ">", ">=", "IS DISTINCT FROM", NOT_DISTINCT)
+
+# Bounds repeated substitution, which can double an expression's size at each level of a query.
+EXPRESSION_SIZE_MAX = 20_000
+
+
+class UnsupportedError(Exception):
+    """An analysis or rewrite cannot be proved correct. The caller uses its conservative form."""
+
+
+class CallClause(IntEnum):
+    """Indexes the children of an aggregate or window call. An absent clause has no children."""
+
+    ARGUMENTS = 0
+    ARGUMENT_ORDER = 1
+    FILTER = 2
+    PARTITION = 3  # This and the following clauses exist in window calls only
+    ORDER = 4
+    FRAME = 5
+
+
+class Expression(Struct, frozen=True, cache_hash=True, array_like=True):
+    kind: Kind
+    type: str
+    name: str = ""
+    children: tuple["Expression", ...] = ()
+    index: int = -1  # Of a column
+    detail: str = ""  # Bind data that takes part in equality
+
+
+def create_column(index: int, type_name: str) -> Expression:
+    return Expression("column", type_name, index=index)
+
+
+def create_columns(types: Sequence[str], offset: int = 0) -> tuple[Expression, ...]:
+    return tuple(create_column(offset + i, type_name) for i, type_name in enumerate(types))
+
+
+def create_cast(operand: Expression, type_name: str, name: str = "CAST") -> Expression:
+    return operand if operand.type == type_name else Expression("cast", type_name, name, (operand,))
+
+
+def create_integer(value: int, type_name: str) -> Expression:
+    """Return `value` as DuckDB binds its literal, cast to `type_name`."""
+    literal_type = (
+        "INTEGER" if abs(value) < 2**31 else "BIGINT" if abs(value) < 2**63 else "HUGEINT"
+    )
+    return create_cast(Expression("constant", literal_type, str(value)), type_name)
+
+
+def create_null(type_name: str) -> Expression:
+    return create_cast(Expression("constant", NULL_TYPE, "NULL"), type_name)
+
+
+def create_list_clause(prefix: str, items: Sequence[Expression]) -> Expression:
+    return Expression("clause", "", prefix + ", ".join(PLACEHOLDER * len(items)), tuple(items))
+
+
+def create_generated(type_name: str, template: str, *operands: Expression) -> Expression:
+    """Return an expression that the planner itself writes. `template` has a `{}` per operand."""
+    return Expression("clause", type_name, template.replace("{}", PLACEHOLDER), operands)
+
+
+def combine_predicates(keyword: str, operands: Iterable[Expression]) -> Expression:
+    """Return the AND or OR of at least one operand."""
+    items = tuple(dict.fromkeys(term for item in operands for term in split_terms(item, keyword)))
+    return items[0] if len(items) == 1 else Expression("operator", "BOOLEAN", keyword, items)
+
+
+def split_terms(expression: Expression, keyword: str = "AND") -> list[Expression]:
+    if expression.kind == "operator" and expression.name == keyword:
+        return [term for child in expression.children for term in split_terms(child, keyword)]
+    return [expression]
+
+
+def is_comparison(expression: Expression, operators: Sequence[str] = COMPARISONS) -> bool:
+    return expression.kind == "function" and expression.name in operators
+
+
+def iter_subexpressions(*roots: Expression) -> Iterator[Expression]:
+    stack = list(roots)
+    while stack:
+        expression = stack.pop()
+        yield expression
+        stack += expression.children
+
+
+def get_column_indexes(*roots: Expression) -> set[int]:
+    return {item.index for item in iter_subexpressions(*roots) if item.kind == "column"}
+
+
+def transform_expression(
+    expression: Expression, find_replacement: Callable[[Expression], Expression | None]
+) -> Expression:
+    """Replace each outermost subexpression for which `find_replacement` returns a value."""
+    if (replacement := find_replacement(expression)) is not None:
+        return replacement
+    if not expression.children:
+        return expression
+    children = tuple(transform_expression(c, find_replacement) for c in expression.children)
+    return replace(expression, children=children)
+
+
+def substitute_columns(expression: Expression, columns: Sequence[Expression]) -> Expression:
+    """Replace column `i` by `columns[i]`. Raises `UnsupportedError` if the result is too large."""
+    if expression.kind == "column":
+        return columns[expression.index]
+    result = transform_expression(
+        expression, lambda item: columns[item.index] if item.kind == "column" else None
+    )
+    for size, _ in enumerate(iter_subexpressions(result)):
+        if size > EXPRESSION_SIZE_MAX:
+            raise UnsupportedError(f"an expression has more than {EXPRESSION_SIZE_MAX} nodes")
+    return result
+
+
+def renumber_columns(expression: Expression, get_index: Callable[[int], int]) -> Expression:
+    return transform_expression(
+        expression,
+        lambda item: replace(item, index=get_index(item.index)) if item.kind == "column" else None,
+    )
+
+
+def shift_columns(expression: Expression, offset: int) -> Expression:
+    return renumber_columns(expression, lambda index: index + offset) if offset else expression
+
+
+def has_exact_equality(type_name: str) -> bool:
+    """Return whether equal values are indistinguishable, unlike 0.0 and -0.0 or collated text."""
+    return (
+        type_name in (*INTEGER_TYPES, "BOOLEAN", "VARCHAR", "BLOB", "UUID", "DATE", "TIME")
+        or type_name.startswith(("DECIMAL", "TIMESTAMP"))
+    ) and not type_name.endswith("]")

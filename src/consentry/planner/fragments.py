@@ -1,0 +1,151 @@
+"""Turns scans into fragments, and lets scans share a fragment where that releases nothing more."""
+
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from consentry.model.plan import Column, Fragment, TableSchema
+from consentry.planner.database import quote_identifier
+from consentry.planner.expression_sql import format_expression
+from consentry.planner.expressions import (
+    UNKNOWN_TYPE_PREFIX,
+    Expression,
+    combine_predicates,
+    get_column_indexes,
+)
+from consentry.planner.relations import OWNER_COLUMN, Scan
+
+_CONSTANT_COLUMN = Column("_row", "BOOLEAN")  # The content of a fragment that is only counted
+
+
+@dataclass
+class _Selection:
+    """Rows and columns of one table."""
+
+    scan: Scan
+    indexes: set[int] = field(default_factory=set)
+    name: str = ""
+
+
+class ScanFragments:
+    """The fragments that serve `demands`, which pairs each scan with its required columns."""
+
+    def __init__(self, demands: Iterable[tuple[Scan, Collection[int]]]) -> None:
+        requested: dict[tuple[TableSchema, frozenset[Expression]], _Selection] = {}
+        for scan, indexes in demands:
+            selection = requested.setdefault(_get_key(scan), _Selection(scan))
+            selection.indexes |= _get_table_indexes(scan, indexes)
+        self._providers: dict[tuple[TableSchema, frozenset[Expression]], _Selection] = {}
+        self.fragments: list[Fragment] = []
+        released: list[_Selection] = []
+        for key, selection in sorted(requested.items(), key=lambda item: len(item[0][1])):
+            provider = next((item for item in released if _contains(item, selection)), selection)
+            self._providers[key] = provider
+            if provider is selection:
+                selection.name = get_fragment_name(len(released))
+                released.append(selection)
+                self.fragments.append(_create_row_fragment(selection))
+
+    def get_name(self, scan: Scan) -> str:
+        return self._providers[_get_key(scan)].name
+
+    def format_read(self, scan: Scan, outputs: Sequence[tuple[int, str]]) -> str:
+        """Return a query for the rows of `scan`. `outputs` holds (column index, alias) pairs.
+
+        A column that is not released reads as NULL.
+        """
+        provider = self._providers[_get_key(scan)]
+        items = []
+        for index, alias in outputs:
+            if index == scan.row_id_index:
+                sql = "row_number() OVER ()"
+            elif index in provider.indexes or index >= len(scan.table.columns):
+                sql = format_stored_column(Column(scan.names[index], scan.types[index]))
+            else:
+                sql = f"CAST(NULL AS {scan.table.columns[index].type})"
+            items.append(f"{sql} AS {quote_identifier(alias)}")
+        sql = f"SELECT {', '.join(items) or 1} FROM {provider.name}"
+        if filters := [item for item in scan.filters if item not in provider.scan.filters]:
+            predicate = combine_predicates("AND", filters)
+            sql += " WHERE " + format_expression(
+                predicate, lambda i: format_stored_column(Column(scan.names[i], scan.types[i]))
+            )
+        return sql
+
+
+def get_fragment_name(index: int) -> str:
+    return f"_fragment_{index}"
+
+
+def format_stored_column(column: Column) -> str:
+    """Return SQL that reads `column` with its bound type, which storage may have widened."""
+    name = quote_identifier(column.name)
+    return name if UNKNOWN_TYPE_PREFIX in column.type else f"CAST({name} AS {column.type})"
+
+
+def format_at_owner(scan: Scan, expression: Expression, *, is_readable: bool = False) -> str:
+    """Return `expression` over the relation `source`."""
+
+    def get_column_sql(index: int) -> str:
+        if index < len(scan.table.columns) or is_readable:
+            return quote_identifier(scan.names[index])
+        return f"CAST(${OWNER_COLUMN.name} AS VARCHAR)"
+
+    return format_expression(expression, get_column_sql, is_readable=is_readable)
+
+
+def create_fragment(
+    name: str,
+    scan: Scan,
+    outputs: Sequence[tuple[Column, str]],
+    indexes: Collection[int],
+    suffix: str = "",
+) -> Fragment:
+    """Return a fragment of `scan`. `outputs` holds (column, SQL) pairs that read `indexes`."""
+    source, row_filter = "FROM source", None
+    if scan.filters:
+        source += " WHERE " + " AND ".join(f"({format_at_owner(scan, f)})" for f in scan.filters)
+        row_filter = " AND ".join(
+            f"({sql})" if item.name == "OR" and len(scan.filters) > 1 else sql
+            for item in scan.filters
+            for sql in [format_at_owner(scan, item, is_readable=True)]
+        )
+    items = (
+        sql if sql == (alias := quote_identifier(column.name)) else f"{sql} AS {alias}"
+        for column, sql in outputs
+    )
+    return Fragment(
+        name=name,
+        owner=scan.table.owner,
+        table=scan.table.table,
+        sql=f"SELECT {', '.join(items)} {source}{suffix}",
+        columns=tuple(column for column, _ in outputs),
+        source_columns=tuple(scan.names[i] for i in sorted(_get_table_indexes(scan, indexes))),
+        count_sql=f"SELECT count(*) {source}",
+        row_filter=row_filter,
+    )
+
+
+def _create_row_fragment(selection: _Selection) -> Fragment:
+    columns = [selection.scan.table.columns[index] for index in sorted(selection.indexes)]
+    outputs = [(column, quote_identifier(column.name)) for column in columns]
+    return create_fragment(
+        selection.name, selection.scan, outputs or [(_CONSTANT_COLUMN, "true")], selection.indexes
+    )
+
+
+def _get_key(scan: Scan) -> tuple[TableSchema, frozenset[Expression]]:
+    return scan.table, frozenset(scan.filters)
+
+
+def _get_table_indexes(scan: Scan, indexes: Iterable[int]) -> set[int]:
+    """Omit the columns that the escrow adds."""
+    return {index for index in indexes if index < len(scan.table.columns)}
+
+
+def _contains(provider: _Selection, selection: _Selection) -> bool:
+    """Return whether the escrow can compute `selection` from `provider`."""
+    scan = selection.scan
+    if provider.scan.table != scan.table or not set(provider.scan.filters) <= set(scan.filters):
+        return False
+    filter_indexes = get_column_indexes(*set(scan.filters) - set(provider.scan.filters))
+    return selection.indexes | _get_table_indexes(scan, filter_indexes) <= provider.indexes

@@ -1,0 +1,48 @@
+"""Checks the statements that an escrow evaluates over a result."""
+
+from consentry.model.plan import Column
+from consentry.planner.binding import report_sql_errors
+from consentry.planner.database import SqlError, bind_query, declare_tables, describe_query
+from consentry.planner.syntax import get_cte_names, iter_nodes
+from consentry.planner.validation import check_bound_plan, get_position, parse_select
+
+RESULT_TABLE = "result"
+
+
+def check_postconditions(
+    statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
+) -> None:
+    """Raise `InvalidContractError` unless each statement is a deterministic test of `result`.
+
+    If `result_columns` is None, names and types are not checked.
+    """
+    for index, sql in enumerate(statements):
+        with report_sql_errors(f"conditions.post[{index}]", sql):
+            _check_syntax(sql)
+            if result_columns is not None:
+                _check_binding(sql, result_columns)
+
+
+def _check_syntax(sql: str) -> None:
+    root = parse_select(sql)
+    table_names = [RESULT_TABLE, *get_cte_names(root)]
+    for node in iter_nodes(root):
+        if node.get("class") == "PARAMETER":
+            raise SqlError("a postcondition cannot use parameters", get_position(node))
+        if node.get("type") == "BASE_TABLE":
+            name = ".".join(node["qualified_name"]["path"])
+            if name.lower() not in table_names:
+                raise SqlError(
+                    f"a postcondition reads only the table {RESULT_TABLE}, not {name!r}",
+                    get_position(node),
+                )
+
+
+def _check_binding(sql: str, result_columns: tuple[Column, ...]) -> None:
+    # A result can repeat a column name, which then refers to the first of those columns.
+    columns = {column.name.lower(): column for column in reversed(result_columns)}
+    with declare_tables({("main", RESULT_TABLE): reversed(columns.values())}):
+        check_bound_plan(bind_query(sql))
+        types = [column.type for column in describe_query(sql)]
+    if types != ["BOOLEAN"]:
+        raise SqlError(f"expected one BOOLEAN column, found {', '.join(types)}")

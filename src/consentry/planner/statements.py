@@ -1,0 +1,311 @@
+"""A contract's SELECT statement: its table references, and the forms that are bound and run."""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from consentry.planner.bound_expressions import STRING_PARAMETER_PREFIX
+from consentry.planner.bound_plans import CONJUNCT_PREFIX, READ_TABLE_PREFIX, SAVED_CTE_PREFIX
+from consentry.planner.database import (
+    RESERVED_PREFIX,
+    Json,
+    SqlError,
+    format_query,
+    quote_identifier,
+)
+from consentry.planner.expressions import NULL_TYPE
+from consentry.planner.syntax import (
+    contains_class,
+    format_expression,
+    get_cte_names,
+    iter_conjuncts,
+    iter_nodes,
+    parse_expression,
+    parse_query,
+    parse_table_reference,
+    replace_nodes,
+)
+from consentry.planner.validation import get_position
+
+ALLIANCE_SCHEMA = "alliance"
+TABLE_READ_COUNT_MAX = 1024
+
+TableKey = tuple[str | None, str]  # (owner, table); the owner is None for `alliance.<table>`
+Replacements = dict[int, Callable[[Json], Json]]
+
+
+def find_table_reads(root: Json) -> list[tuple[Json, TableKey]]:
+    """Return every reference to a member's table, in the order of the syntax tree."""
+    cte_names = get_cte_names(root)
+    reads: list[tuple[Json, TableKey]] = []
+    for node in iter_nodes(root):
+        if node.get("type") != "BASE_TABLE":
+            continue
+        *schemas, table = (part.lower() for part in node["qualified_name"]["path"])
+        if schemas in ([], ["recurring"]) and table in cte_names:
+            continue
+        if len(schemas) != 1:
+            raise SqlError(
+                f"unknown table {'.'.join(node['qualified_name']['path'])!r}; expected a CTE, "
+                f"<owner>.<table> or {ALLIANCE_SCHEMA}.<table>",
+                get_position(node),
+            )
+        reads.append((node, (None if schemas[0] == ALLIANCE_SCHEMA else schemas[0], table)))
+    if len(reads) > TABLE_READ_COUNT_MAX:
+        raise SqlError(f"{len(reads)} table references exceed the limit of {TABLE_READ_COUNT_MAX}")
+    return reads
+
+
+@dataclass(frozen=True)
+class Statement:
+    root: Json
+    reads: list[tuple[Json, TableKey]]
+    conjuncts: list[Json]  # Terms of WHERE and ON clauses that an owner might evaluate
+    parameters: list[Json]
+    parameter_types: Mapping[str, str]
+
+    @property
+    def ctes(self) -> list[Json]:
+        """The entries of the outermost WITH clause."""
+        entries: list[Json] = self.root["cte_map"]["map"]
+        return entries
+
+    def format_for_binding(
+        self, saved_labels: Collection[str], *, marks_conjuncts: bool, uses_samples: bool
+    ) -> str:
+        """Return SQL whose bound plan identifies each table reference, conjunct and saved CTE.
+
+        Where DuckDB must know a parameter's value to bind, `uses_samples` supplies one.
+        """
+        replacements = self._replace_parameters(is_for_binding=True, uses_samples=uses_samples)
+        for index, (node, _) in enumerate(self.reads):
+            table = parse_table_reference("placeholder") | {
+                "table_name": f"{READ_TABLE_PREFIX}{index}",
+                "qualified_name": {"path": [f"{READ_TABLE_PREFIX}{index}"]},
+            }
+            replacements[id(node)] = partial(_replace_table, table)
+        for index, node in enumerate(self.conjuncts if marks_conjuncts else ()):
+            replacements[id(node)] = partial(_mark_conjunct, index)
+        root = replace_nodes(self.root, replacements)
+        entries: list[Json] = []
+        for entry in root["cte_map"]["map"]:
+            entries += _mark_saved_cte(entry) if entry["key"].lower() in saved_labels else [entry]
+        return format_query(root | {"cte_map": {"map": entries}})
+
+    def format_for_execution(
+        self,
+        read_queries: Sequence[str],
+        removed_conjuncts: Collection[int],
+        step_queries: Mapping[str, str],
+        output_label: str | None = None,
+    ) -> str:
+        """Return SQL in which table reference `i` is `read_queries[i]`.
+
+        `step_queries` replaces CTEs by label. With `output_label`, the output is that CTE.
+        """
+        replacements = self._replace_parameters(is_for_binding=False, uses_samples=False)
+        for (node, _), sql in zip(self.reads, read_queries, strict=True):
+            replacements[id(node)] = partial(_replace_table, parse_table_reference(f"({sql})"))
+        for index in removed_conjuncts:
+            replacements[id(self.conjuncts[index])] = lambda _: parse_expression("true")
+        root = replace_nodes(self.root, replacements)
+        entries = []
+        for entry in root["cte_map"]["map"]:
+            label = entry["key"].lower()
+            if label == output_label:
+                root = parse_query(f"SELECT * FROM {quote_identifier(label)}")
+                entries.append(entry)
+                break
+            is_stored = label in step_queries
+            entries.append(_create_cte(entry["key"], step_queries[label]) if is_stored else entry)
+        return format_query(root | {"cte_map": {"map": entries}})
+
+    def _replace_parameters(self, *, is_for_binding: bool, uses_samples: bool) -> Replacements:
+        if not self.parameters:
+            return {}
+        operands = _find_coerced_operands(self.root)
+        constants = _find_constant_arguments(self.root) if uses_samples else {}
+        replacements: Replacements = {}
+        for node in self.parameters:
+            name = node["identifier"].lower()
+            type_name = self.parameter_types[name]
+            if type_name == NULL_TYPE:
+                sql = "NULL"
+            elif id(node) in constants and (type_name != "VARCHAR" or constants[id(node)]):
+                sql = _format_sample(type_name)
+            elif type_name == "VARCHAR" and id(node) in operands:
+                sql = f"'{STRING_PARAMETER_PREFIX}{name}'" if is_for_binding else f"${name}"
+            else:
+                sql = f"CAST(${name} AS {type_name})"
+            replacements[id(node)] = partial(_replace_expression, parse_expression(sql))
+        return replacements
+
+
+def create_statement(root: Json, parameter_types: Mapping[str, str]) -> Statement:
+    """Take ownership of the validated tree `root`. Keys of `parameter_types` are in lower case."""
+    reads = find_table_reads(root)
+    parameters = [node for node in iter_nodes(root) if node.get("class") == "PARAMETER"]
+    for node in parameters:
+        if (name := node["identifier"]).lower() not in parameter_types:
+            problem = (
+                "is positional; write $name" if name.isdigit() else "has no value in `parameters`"
+            )
+            raise SqlError(f"the parameter ${name} {problem}", get_position(node))
+    qualified_columns = _find_qualified_columns(root, reads)
+    _pin_column_names(root, {id(node) for node in qualified_columns})
+    _assign_aliases(root, reads, qualified_columns)
+    return Statement(root, reads, _find_conjuncts(root), parameters, parameter_types)
+
+
+def _get_qualifier(path: Sequence[str]) -> str:
+    return ".".join(path[:2]).lower()
+
+
+def _find_qualified_columns(root: Json, reads: list[tuple[Json, TableKey]]) -> list[Json]:
+    """Return the column references that start with the schema and name of an unaliased table."""
+    names = {_get_qualifier(n["qualified_name"]["path"]) for n, _ in reads if not n["alias"]}
+    return [
+        node
+        for node in iter_nodes(root)
+        if node.get("class") == "COLUMN_REF"
+        and len(node["column_names"]) > 2
+        and _get_qualifier(node["column_names"]) in names
+    ]
+
+
+def _pin_column_names(root: Json, qualified_column_ids: set[int]) -> None:
+    """Alias each select item whose default name, its own text, a later rewrite would change."""
+    for node in iter_nodes(root):
+        for item in node.get("select_list", ()):
+            if item["alias"] or item["class"] == "COLUMN_REF":
+                continue
+            parts = list(iter_nodes(item, lambda part: "cte_map" in part))
+            classes = {part.get("class") for part in parts}
+            is_rewritten = classes & {"PARAMETER", "SUBQUERY"} or any(
+                id(part) in qualified_column_ids for part in parts
+            )
+            if is_rewritten and "STAR" not in classes:
+                item["alias"] = format_expression(item)
+
+
+def _assign_aliases(
+    root: Json, reads: list[tuple[Json, TableKey]], qualified_columns: list[Json]
+) -> None:
+    """Give each table reference an alias, since a subquery cannot have a schema-qualified name."""
+    # A table keeps its bare name unless a qualified column or a join could then be misresolved.
+    schema_counts = Counter(table for _, table in {key for node, key in reads if not node["alias"]})
+    other_names = {
+        node["alias"].lower() for node in iter_nodes(root) if "sample" in node and "alias" in node
+    }
+    other_names.update(get_cte_names(root))
+    ambiguous_tables = {
+        table
+        for node in qualified_columns
+        if schema_counts[table := node["column_names"][1].lower()] > 1 or table in other_names
+    }
+    for node in iter_nodes(root):
+        if node.get("from_table") and node["from_table"]["type"] == "JOIN":
+            tables = Counter(
+                item["table_name"].lower()
+                for item in iter_nodes(node["from_table"], lambda item: "cte_map" in item)
+                if item.get("type") == "BASE_TABLE" and not item["alias"]
+            )
+            ambiguous_tables.update(table for table, count in tables.items() if count > 1)
+
+    def get_alias(path: Sequence[str]) -> str:
+        return _get_qualifier(path) if path[1].lower() in ambiguous_tables else path[1]
+
+    for node, _ in reads:
+        node["alias"] = node["alias"] or get_alias(node["qualified_name"]["path"])
+    for node in qualified_columns:
+        node["column_names"][:2] = [get_alias(node["column_names"])]
+
+
+def _find_conjuncts(root: Json) -> list[Json]:
+    conjuncts: list[Json] = []
+    for node in iter_nodes(root):
+        is_join = node.get("type") == "JOIN" and node["ref_type"] != "ASOF"
+        conjuncts += iter_conjuncts(node["condition"] if is_join else node.get("where_clause"))
+    return [
+        node
+        for node in conjuncts
+        if node["class"] != "PARAMETER"
+        and not _is_join_key_comparison(node)
+        and not contains_class(node, "SUBQUERY", "STAR")
+    ]
+
+
+def _is_join_key_comparison(node: Json) -> bool:
+    if node["class"] != "COMPARISON":
+        return False
+    left, right = (node[side].get("column_names", ())[:-1] for side in ("left", "right"))
+    return bool(left and right and left != right)
+
+
+def _find_coerced_operands(root: Json) -> set[int]:
+    """Return the ids of the expressions that DuckDB casts to the type of a sibling operand."""
+    operands: list[Json] = []
+    for node in iter_nodes(root):
+        if node.get("class") == "COMPARISON":
+            operands += (node["left"], node["right"])
+        elif node.get("class") == "BETWEEN":
+            operands += (node["input"], node["lower"], node["upper"])
+        elif node.get("type") in ("COMPARE_IN", "COMPARE_NOT_IN", "OPERATOR_COALESCE"):
+            operands += node["children"]
+        elif node.get("class") == "CASE":
+            operands += (node["else_expr"], *(check["then_expr"] for check in node["case_checks"]))
+    return set(map(id, operands))
+
+
+def _find_constant_arguments(root: Json) -> dict[int, bool]:
+    """Map the id of each node that DuckDB may evaluate to whether a table function receives it."""
+    arguments: dict[int, bool] = {}
+    for node in iter_nodes(root):
+        if node.get("type") == "TABLE_FUNCTION":
+            parts = iter_nodes(node["function"], lambda part: "cte_map" in part)
+            arguments.update(dict.fromkeys(map(id, parts), True))
+        elif node.get("class") in ("FUNCTION", "WINDOW") and not node.get("is_operator"):
+            for argument in node.get("arguments", ())[1:]:
+                if not contains_class(argument, "COLUMN_REF", "SUBQUERY"):
+                    arguments = dict.fromkeys(map(id, iter_nodes(argument)), False) | arguments
+    return arguments
+
+
+def _format_sample(type_name: str) -> str:
+    """Return a constant of `type_name` that is not NULL and converts to an opaque expression."""
+    text = "2000-01-01" if type_name.startswith(("DATE", "TIMESTAMP", "VARCHAR")) else "1"
+    text = "[]" if type_name.endswith("[]") else "0" if type_name.startswith("DECIMAL") else text
+    return f"CAST(coalesce('{text}', '{RESERVED_PREFIX}_sample') AS {type_name})"
+
+
+def _replace_table(replacement: Json, node: Json) -> Json:
+    return replacement | {key: node[key] for key in ("alias", "column_name_alias")}
+
+
+def _replace_expression(replacement: Json, node: Json) -> Json:
+    return replacement | {"alias": node["alias"]}
+
+
+def _mark_conjunct(index: int, node: Json) -> Json:
+    """Wrap `node` in a call that the binder keeps in one piece."""
+    call = parse_expression(f"coalesce(CAST(0 AS BOOLEAN), '{CONJUNCT_PREFIX}{index}')")
+    return call | {"children": [call["children"][0] | {"child": node}, call["children"][1]]}
+
+
+def _create_cte(name: str, sql: str) -> Json:
+    entry: Json = parse_query(f"WITH {quote_identifier(name)} AS ({sql}) SELECT 1")["cte_map"][
+        "map"
+    ][0]
+    return entry
+
+
+def _mark_saved_cte(entry: Json) -> list[Json]:
+    """Return CTEs that are equivalent to `entry` and route its rows through a marked CTE."""
+    label = entry["key"].lower()
+    marked = _create_cte(SAVED_CTE_PREFIX + label, f"SELECT * FROM {quote_identifier(label)}")
+    query = marked["value"]["query_node"] | {"cte_map": {"map": [entry]}}
+    return [
+        marked | {"value": marked["value"] | {"query_node": query}},
+        _create_cte(entry["key"], f"SELECT * FROM {quote_identifier(marked['key'])}"),
+    ]

@@ -1,0 +1,74 @@
+"""Traversal and construction of DuckDB's serialized syntax trees."""
+
+from collections.abc import Callable, Iterator
+from functools import lru_cache
+from typing import Any
+
+from consentry.planner.database import Json, format_query, parse_statements
+
+
+def iter_nodes(root: Any, is_boundary: Callable[[Json], bool] | None = None) -> Iterator[Json]:
+    """Yield every JSON object under `root` in preorder, without descending below a boundary."""
+    stack = [root]
+    while stack:
+        value = stack.pop()
+        if isinstance(value, dict):
+            yield value
+            if is_boundary is None or not is_boundary(value):
+                stack += [v for v in reversed(value.values()) if isinstance(v, dict | list)]
+        elif isinstance(value, list):
+            stack += reversed(value)
+
+
+def contains_class(root: Any, *class_names: str) -> bool:
+    return any(node.get("class") in class_names for node in iter_nodes(root))
+
+
+def replace_nodes(root: Any, replacements: dict[int, Callable[[Json], Json]]) -> Any:
+    """Return a copy of `root`. `replacements[id(node)]` maps a copied `node` to its substitute."""
+    if isinstance(root, list):
+        return [replace_nodes(item, replacements) for item in root]
+    if not isinstance(root, dict):
+        return root
+    copy = {key: replace_nodes(value, replacements) for key, value in root.items()}
+    return replacements[id(root)](copy) if id(root) in replacements else copy
+
+
+@lru_cache(maxsize=1024)
+def parse_query(sql: str) -> Json:
+    """Parse SQL that the planner wrote. The caller must not modify the result."""
+    return parse_statements(sql)[0]
+
+
+def parse_expression(sql: str) -> Json:
+    expression: Json = parse_query(f"SELECT {sql}")["select_list"][0]
+    return expression
+
+
+def parse_table_reference(sql: str) -> Json:
+    reference: Json = parse_query(f"SELECT * FROM {sql}")["from_table"]
+    return reference
+
+
+def format_expression(expression: Json) -> str:
+    return format_query(parse_query("SELECT 1") | {"select_list": [expression]})[len("SELECT ") :]
+
+
+def iter_conjuncts(expression: Json | None) -> Iterator[Json]:
+    if expression is None:
+        return
+    if expression["type"] == "CONJUNCTION_AND":
+        for child in expression["children"]:
+            yield from iter_conjuncts(child)
+    else:
+        yield expression
+
+
+def get_cte_names(root: Json) -> list[str]:
+    """Return the lower-case names of the CTEs at every level."""
+    return [
+        entry["key"].lower()
+        for node in iter_nodes(root)
+        if "cte_map" in node
+        for entry in node["cte_map"]["map"]
+    ]
