@@ -39,3 +39,10 @@ class Catalog(Struct, frozen=True):
     trusted_escrows: tuple[str, ...]  # "*" matches any member
     revoked_members: tuple[str, ...]  # Revoked as an escrow or counterparty
     host_for: tuple[str, ...]
+
+
+class PartDescription(Struct, frozen=True):
+    """The contents of a Parquet file, as DuckDB reads it."""
+
+    columns: tuple[Column, ...]
+    row_count: int

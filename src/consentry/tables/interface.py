@@ -10,11 +10,17 @@ from consentry.model.storage import Blob, TableInfo
 class BlobStore(Protocol):
     """Files at `<blob directory>/<blob_id>`, replicated to every node of the member."""
 
-    async def commit(self, blob: Blob) -> None:
-        """Sync the local file, and return once a majority of nodes has synced it."""
+    async def commit(self, blob: Blob, expires_at: float | None = None) -> None:
+        """Sync the local file, and return once a majority of nodes has synced it.
+
+        The blob is deleted within an hour after `expires_at`.
+        """
 
     async def ensure_local(self, blob: Blob) -> Path:
-        """Return the path of a verified local copy, fetched from a peer if necessary."""
+        """Return the path of a verified local copy, fetched from a peer if necessary.
+
+        Raises `NotFoundError` for a deleted blob, and `UnavailableError` if no copy is reachable.
+        """
 
     async def delete(self, blob: Blob) -> None:
         """Record the deletion in the ledger. Each node removes its copy when it learns of it."""

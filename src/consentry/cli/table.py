@@ -1,0 +1,187 @@
+"""`consentry table`: load, list and drop the member's own tables."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from consentry.cli.common import (
+    Group,
+    connect,
+    format_bytes,
+    format_time,
+    get_console,
+    print_line,
+    print_result,
+    print_table,
+)
+
+if TYPE_CHECKING:
+    from consentry.client.loading.options import LoadProgress, ProgressCallback
+    from consentry.model.storage import TableInfo
+    from consentry.model.tables import LoadMode
+
+
+def _parse_assignments(
+    context: click.Context, parameter: click.Parameter, values: tuple[str, ...]
+) -> dict[str, str]:
+    assignments = {}
+    for value in values:
+        left, _, right = value.rpartition("=")
+        if not left or not right:
+            raise click.BadParameter(f"{value!r} does not have the form {parameter.metavar}")
+        assignments[left] = right
+    return assignments
+
+
+@click.group(cls=Group)
+def table() -> None:
+    """Load, list and drop this member's tables."""
+
+
+@table.command("load")
+@click.argument("name")
+@click.argument("source")
+@click.option(
+    "--mode", type=click.Choice(["append", "replace"]), default="append", show_default=True
+)
+@click.option(
+    "--schema",
+    "schema_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="YAML or JSON mapping of column names to types. Only these columns are loaded.",
+)
+@click.option(
+    "--type",
+    "types",
+    multiple=True,
+    metavar="COLUMN=TYPE",
+    callback=_parse_assignments,
+    help="Declare one column's DuckDB type.",
+)
+@click.option(
+    "--rename",
+    multiple=True,
+    metavar="OLD=NEW",
+    callback=_parse_assignments,
+    help="Rename a column.",
+)
+@click.option("--column", "columns", multiple=True, help="Load only these columns (new names).")
+@click.option("--idempotency-key", help="Repeating a load with this key has no further effect.")
+@click.option("--source-table", help="PostgreSQL table to read.")
+@click.option("--query", help="PostgreSQL query to read.")
+@click.option("--delimiter", help="CSV field separator. Default: comma, semicolon, tab or |.")
+@click.option("--encoding", default="utf-8-sig", help="CSV encoding. Default: UTF-8.")
+@click.option("--skip-lines", type=click.IntRange(min=0), help="Lines above the CSV header.")
+@click.option("--column-names", help="Comma-separated names for a CSV file without a header.")
+@click.option("--decimal-separator", type=click.Choice([".", ","]))
+@click.option("--date-format", help="Such as %d/%m/%Y.")
+@click.option("--null-values", multiple=True, help="Text that means NULL, such as N/A. Repeatable.")
+def load_table(
+    name: str,
+    source: str,
+    mode: "LoadMode",
+    schema_path: Path | None,
+    types: dict[str, str],
+    rename: dict[str, str],
+    columns: tuple[str, ...],
+    idempotency_key: str | None,
+    source_table: str | None,
+    query: str | None,
+    column_names: str | None,
+    **csv_arguments: Any,
+) -> None:
+    """Atomically load SOURCE into the table NAME.
+
+    SOURCE is a Parquet file, a CSV file (also .gz, .bz2, .zst or .lz4), or a postgresql:// URI.
+    """
+    from consentry.client.loading.options import CsvOptions, PostgresSource
+
+    data: object = source
+    if source.startswith(("postgresql://", "postgres://")):
+        data = PostgresSource(source, source_table, query)
+    elif source_table or query:
+        raise click.UsageError("--source-table and --query need a postgresql:// SOURCE")
+    schema = _read_schema(schema_path) if schema_path else {}
+    names = [name.strip() for name in column_names.split(",")] if column_names else []
+    with _show_progress() as report_progress:
+        info = connect().load_table(
+            name,
+            data,
+            mode,
+            schema=schema | types,
+            rename=rename,
+            columns=columns or list(schema),
+            csv=CsvOptions(column_names=names, **csv_arguments),
+            idempotency_key=idempotency_key,
+            on_progress=report_progress,
+        )
+    print_result(info, lambda: _print_columns(info))
+
+
+@table.command("list")
+def list_tables() -> None:
+    """List this member's tables. `consentry catalog` shows their columns."""
+    tables = connect().list_tables()
+    rows = [
+        (
+            info.name,
+            len(info.columns),
+            f"{info.row_count:,}",
+            format_bytes(info.byte_count),
+            format_time(info.loaded_at),
+            info.loaded_by,
+        )
+        for info in tables
+    ]
+    headers = ["Table", "Columns", "Rows", "Size", "Loaded at", "Loaded by"]
+    print_result(tables, lambda: print_table(headers, rows))
+
+
+@table.command("drop")
+@click.argument("name")
+@click.confirmation_option(prompt="Remove the table from the catalog?")
+def drop_table(name: str) -> None:
+    """Remove the table NAME from the catalog. To stop runs that use it, revoke the table."""
+    connect().drop_table(name)
+    print_result({"dropped": name}, lambda: print_line(f"Dropped {name}."))
+
+
+def _read_schema(path: Path) -> dict[str, str]:
+    from consentry.model.documents import load_document
+
+    schema = load_document(path.read_bytes())
+    if not isinstance(schema, dict) or not all(isinstance(item, str) for item in schema.values()):
+        raise click.BadParameter(f"{path} must map column names to types", param_hint="--schema")
+    return schema
+
+
+def _print_columns(info: "TableInfo") -> None:
+    print_line(f"{info.name} now has {info.row_count:,} rows ({format_bytes(info.byte_count)}).")
+    print_table(["Column", "Type"], [(column.name, column.type) for column in info.columns])
+
+
+@contextmanager
+def _show_progress() -> Iterator["ProgressCallback"]:
+    from rich.progress import Progress, TimeElapsedColumn
+
+    console = get_console(stderr=True)
+    with Progress(
+        *Progress.get_default_columns(),
+        TimeElapsedColumn(),
+        console=console,
+        transient=True,
+        disable=not console.is_terminal,
+    ) as bar:
+        task = bar.add_task("reading", total=None)
+
+        def report_progress(progress: "LoadProgress") -> None:
+            count = f" {progress.completed:,}" if progress.completed else ""
+            description = progress.stage + count
+            bar.update(
+                task, description=description, completed=progress.completed, total=progress.total
+            )
+
+        yield report_progress

@@ -1,0 +1,1 @@
+"""Converts files, data frames and PostgreSQL queries to table parts, and uploads them."""

@@ -1,0 +1,140 @@
+"""The client methods that load, list and drop the member's own tables."""
+
+import asyncio
+import io
+import secrets
+from collections import deque
+from collections.abc import Generator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING
+
+import aiohttp
+
+from consentry.client.loading.options import (
+    ColumnMapping,
+    CsvOptions,
+    LoadProgress,
+    ProgressCallback,
+)
+from consentry.client.session import ClientBase
+from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.storage import TableInfo
+from consentry.model.tables import (
+    PARQUET_MEDIA_TYPE,
+    LoadMode,
+    LoadRequest,
+    UploadedPart,
+    normalize_table_name,
+)
+
+if TYPE_CHECKING:
+    from consentry.client.loading.parts import EncodedPart
+
+UPLOADS_IN_FLIGHT_MAX = 3
+# Each upload may take the session's timeout plus the time to send it at this rate.
+UPLOAD_RATE_MIN_BYTES_PER_SECOND = 100_000
+
+
+class TableMethods(ClientBase):
+    async def list_tables(self) -> list[TableInfo]:
+        """Return the member's own tables, with their columns and row counts."""
+        return await self._session.request("GET", "/v1/tables", list[TableInfo])
+
+    async def load_table(
+        self,
+        name: str,
+        data: object,
+        mode: LoadMode = "append",
+        *,
+        schema: Mapping[str, str] | None = None,
+        rename: Mapping[str, str] | None = None,
+        columns: Sequence[str] = (),
+        csv: CsvOptions | None = None,
+        idempotency_key: str | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> TableInfo:
+        """Load `data` atomically, and return the table's new snapshot. Needs the admin role.
+
+        `data` is the path of a Parquet or CSV file, a `PostgresSource`, a pandas or Polars data
+        frame, or an Arrow table or stream. `rename` maps its column names to the table's, `columns`
+        selects some of the renamed columns, and `schema` gives some of them a DuckDB type. A value
+        that cannot be converted exactly fails the load. Repeating a load with the same
+        `idempotency_key` has no further effect. `on_progress` is called from other threads.
+        """
+        name = normalize_table_name(name)
+        if mode not in ("append", "replace"):
+            raise InvalidRequestError(f"{mode=} is neither 'append' nor 'replace'")
+        if not isinstance(schema or {}, Mapping):
+            raise InvalidRequestError("schema must map column names to DuckDB types")
+        table = await self._find_table(name) if mode == "append" else None
+        mapping = ColumnMapping(rename or {}, columns, schema or {})
+        report_progress = on_progress or (lambda progress: None)
+
+        def iter_encoded_parts() -> Generator["EncodedPart"]:
+            from consentry.client.loading.parts import iter_parts
+
+            yield from iter_parts(data, mapping, csv or CsvOptions(), table, report_progress)
+
+        part_ids = await self._upload_parts(iter_encoded_parts(), report_progress)
+        request = LoadRequest(part_ids, mode, idempotency_key or secrets.token_hex(16))
+        path = f"/v1/tables/{name}/loads"
+        return await self._session.request("POST", path, TableInfo, body=request)
+
+    async def drop_table(self, name: str) -> None:
+        """Remove a table from the catalog. Runs that have already pinned it continue."""
+        table = await self._find_table(normalize_table_name(name))
+        if table is None:
+            raise NotFoundError(f"table {name!r} does not exist")
+        query = {"snapshot_id": table.snapshot_id}
+        await self._session.request("DELETE", f"/v1/tables/{table.name}", type(None), query=query)
+
+    async def _find_table(self, name: str) -> TableInfo | None:
+        return next((table for table in await self.list_tables() if table.name == name), None)
+
+    async def _upload_parts(
+        self, parts: Generator["EncodedPart"], report_progress: ProgressCallback
+    ) -> tuple[str, ...]:
+        """Encode `parts` in a thread while earlier ones upload, and return their ids in order."""
+        loop = asyncio.get_running_loop()
+        executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="consentry-load")
+        uploads: deque[asyncio.Task[UploadedPart]] = deque()
+        part_ids = []
+        row_count = source_row_count = 0
+        try:
+            while True:
+                part = await loop.run_in_executor(executor, next, parts, None)
+                if part is not None:
+                    source_row_count = part.source_row_count
+                    uploads.append(asyncio.create_task(self._upload_part(part.data)))
+                while uploads and (
+                    part is None or uploads[0].done() or len(uploads) >= UPLOADS_IN_FLIGHT_MAX
+                ):
+                    uploaded = await uploads.popleft()
+                    part_ids.append(uploaded.part_id)
+                    row_count += uploaded.row_count
+                    report_progress(LoadProgress("uploading", row_count, source_row_count))
+                if part is None:
+                    break
+        finally:
+            executor.submit(parts.close)  # Removes the temporary files after a pending `next`
+            executor.shutdown(wait=False)
+            for upload in uploads:
+                upload.cancel()
+            await asyncio.gather(*uploads, return_exceptions=True)
+        if row_count != source_row_count:
+            raise InvalidRequestError(
+                f"the source changed during the load: expected {source_row_count} rows, read "
+                f"{row_count}. Nothing was loaded"
+            )
+        return tuple(part_ids)
+
+    async def _upload_part(self, data: bytes) -> UploadedPart:
+        return await self._session.run(
+            lambda endpoint: endpoint.request(
+                "POST",
+                "/v1/table-parts",
+                UploadedPart,
+                content=aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE),
+            ),
+            self._session.timeout_seconds + len(data) / UPLOAD_RATE_MIN_BYTES_PER_SECOND,
+        )

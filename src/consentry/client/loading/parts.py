@@ -1,0 +1,152 @@
+"""Turns a source into a sequence of Parquet parts, with bounded memory."""
+
+import os
+import tempfile
+from collections.abc import Generator, Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pyarrow
+import pyarrow.parquet
+
+from consentry.client.loading.csv_source import open_csv
+from consentry.client.loading.options import (
+    ColumnMapping,
+    CsvOptions,
+    LoadProgress,
+    PostgresSource,
+    ProgressCallback,
+)
+from consentry.client.loading.projection import Projection
+from consentry.client.loading.source import (
+    Source,
+    Workspace,
+    open_parquet,
+    open_stream,
+    open_table,
+)
+from consentry.model.errors import InvalidRequestError
+from consentry.model.sql import quote_literal
+from consentry.model.storage import TableInfo
+from consentry.model.tables import PART_BYTES_TARGET, PART_ROWS_TARGET
+
+_BATCH_ROW_COUNT = 8192
+_ROW_GROUP_ROW_COUNT = PART_ROWS_TARGET // 8
+_PART_ARROW_BYTES_TARGET = 2 * PART_BYTES_TARGET
+_THREAD_COUNT_MAX = 8
+
+
+@dataclass(frozen=True)
+class EncodedPart:
+    data: bytes
+    source_row_count: int  # Of all parts together
+
+
+def iter_parts(
+    data: object,
+    mapping: ColumnMapping,
+    csv_options: CsvOptions,
+    table: TableInfo | None,
+    report_progress: ProgressCallback,
+) -> Generator[EncodedPart]:
+    """Yield at least one part. `table` is the existing table if the load appends to one."""
+    try:
+        if isinstance(data, str | os.PathLike):
+            data = Path(data)
+            needs_conversion = table or mapping.rename or mapping.columns or mapping.schema
+            if _is_parquet(data) and not needs_conversion:
+                row_count = pyarrow.parquet.read_metadata(data).num_rows
+                if row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET:
+                    yield EncodedPart(data.read_bytes(), row_count)
+                    return
+        with (
+            tempfile.TemporaryDirectory(prefix="consentry-load-") as directory,
+            _connect(directory) as connection,
+        ):
+            workspace = Workspace(connection, Path(directory), report_progress)
+            source = _open_source(workspace, data, csv_options)
+            report_progress(LoadProgress("checking"))
+            yield from _convert(workspace, Projection(connection, source, mapping, table))
+    except (duckdb.Error, pyarrow.ArrowException, UnicodeError) as error:
+        raise InvalidRequestError(f"cannot read the data: {str(error).splitlines()[0]}") from error
+
+
+def _connect(directory: str) -> duckdb.DuckDBPyConnection:
+    settings: dict[str, Any] = {
+        "threads": min(os.cpu_count() or 1, _THREAD_COUNT_MAX),
+        "async_threads": 0,
+        "temp_directory": directory,
+        "autoinstall_known_extensions": False,
+    }
+    connection = duckdb.connect(config=settings)
+    connection.execute(
+        "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL arrow_lossless_conversion = true; "
+        "SET enable_progress_bar = false"
+    )
+    return connection
+
+
+def _is_parquet(path: Path) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return path.suffix.lower() == ".parquet" or file.read(5) == b"PAR1\x15"
+
+
+def _open_source(workspace: Workspace, data: object, csv_options: CsvOptions) -> Source:
+    if isinstance(data, PostgresSource):
+        from consentry.client.loading.postgres_source import open_postgres
+
+        return open_postgres(workspace, data)
+    if isinstance(data, Path):
+        if not _is_parquet(data):
+            return open_csv(workspace, data, csv_options)
+        names = pyarrow.parquet.read_schema(data).names
+        open_parquet(workspace, data, names)
+        return Source(names, csv_options)
+    if isinstance(data, pyarrow.Table):
+        open_table(workspace, data)
+        return Source(data.column_names, csv_options)
+    if not hasattr(data, "__arrow_c_stream__"):
+        raise InvalidRequestError(
+            f"cannot load a {type(data).__name__}: pass a path, a PostgresSource, a data frame, or "
+            "an Arrow table or stream"
+        )
+    reader = pyarrow.RecordBatchReader.from_stream(data)
+    open_stream(workspace, reader)
+    # pandas appends an unnamed index under such a name once rows have been filtered or sorted.
+    names = [name for name in reader.schema.names if not name.startswith("__index_level_")]
+    return Source(names, csv_options)
+
+
+def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPart]:
+    path = workspace.directory / "part.parquet"
+    try:
+        reader = workspace.connection.sql(projection.get_sql()).to_arrow_reader(_BATCH_ROW_COUNT)
+        with workspace.connection.cursor() as cursor:
+            for batches in _group_batches(reader):
+                cursor.register("part", pyarrow.Table.from_batches(batches, reader.schema))
+                cursor.execute(
+                    f"COPY part TO {quote_literal(str(path))} (FORMAT parquet, "
+                    f"COMPRESSION snappy, ROW_GROUP_SIZE {_ROW_GROUP_ROW_COUNT})"
+                )
+                yield EncodedPart(path.read_bytes(), projection.row_count)
+    except (duckdb.Error, pyarrow.ArrowException, OSError):
+        projection.check_values()
+        raise
+
+
+def _group_batches(batches: Iterable[pyarrow.RecordBatch]) -> Iterator[list[pyarrow.RecordBatch]]:
+    """Yield the batches of each part. A source without rows has one empty part."""
+    group: list[pyarrow.RecordBatch] = []
+    row_count = byte_count = 0
+    for batch in batches:
+        row_count += batch.num_rows
+        byte_count += batch.nbytes
+        if group and (row_count > PART_ROWS_TARGET or byte_count > _PART_ARROW_BYTES_TARGET):
+            yield group
+            group, row_count, byte_count = [], batch.num_rows, batch.nbytes
+        group.append(batch)
+    yield group

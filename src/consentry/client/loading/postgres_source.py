@@ -1,0 +1,72 @@
+"""Reads a PostgreSQL table or query in one read-only transaction."""
+
+from typing import Any
+
+import adbc_driver_postgresql.dbapi as postgresql
+
+from consentry.client.loading.options import CsvOptions, PostgresSource
+from consentry.client.loading.source import Source, Workspace, open_stream
+from consentry.model.errors import InvalidRequestError
+
+# The driver returns any other type as raw bytes, so the server converts it to text.
+_NATIVE_TYPES = frozenset(
+    {
+        "boolean",
+        "smallint",
+        "integer",
+        "bigint",
+        "real",
+        "double precision",
+        "text",
+        "character varying",
+        "bytea",
+        "date",
+        "time without time zone",
+        "timestamp without time zone",
+        "timestamp with time zone",
+        "interval",
+    }
+)
+_DECIMAL_TYPES = frozenset({"numeric", "money"})
+
+
+def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
+    try:
+        with postgresql.connect(source.uri) as connection, connection.cursor() as cursor:
+            cursor.execute("SET TRANSACTION READ ONLY")
+            query = _get_query(cursor, source)
+            cursor.execute(f"SELECT * FROM {query} AS q LIMIT 0")
+            names = cursor.fetch_arrow_table().column_names
+            columns = [f"c{index}" for index in range(len(names))]
+            relation = f"{query} AS q({', '.join(columns)})"
+            types = _get_types(cursor, relation, columns)
+            expressions = map(_get_expression, columns, types)
+            cursor.execute(f"SELECT {', '.join(expressions)} FROM {relation}")
+            open_stream(workspace, cursor.fetch_record_batch())
+    except postgresql.Error as error:
+        raise InvalidRequestError(f"PostgreSQL: {str(error).replace(source.uri, 'URI')}") from None
+    indexes = frozenset(index for index, name in enumerate(types) if name in _DECIMAL_TYPES)
+    return Source(names, CsvOptions(decimal_separator="."), indexes, indexes)
+
+
+def _get_query(cursor: Any, source: PostgresSource) -> str:
+    if source.query is not None:
+        return f"({source.query.rstrip().removesuffix(';')}\n)"
+    # The server resolves the name by its own rules for case, quotes and the search path.
+    cursor.execute("SELECT $1::text::regclass::text", (source.table,))
+    return f"(SELECT * FROM {cursor.fetchone()[0]})"
+
+
+def _get_types(cursor: Any, relation: str, columns: list[str]) -> tuple[str, ...]:
+    """Return the type name of each column. `coalesce` reduces a domain to its base type."""
+    types = ", ".join(f"pg_typeof(coalesce({name}, NULL))::text AS {name}" for name in columns)
+    cursor.execute(
+        f"SELECT {types} FROM (SELECT) one LEFT JOIN (SELECT * FROM {relation} LIMIT 0) q ON true"
+    )
+    return tuple(cursor.fetchone())
+
+
+def _get_expression(column: str, type_name: str) -> str:
+    if type_name in _NATIVE_TYPES:
+        return column
+    return f"{column}{'::numeric' if type_name in _DECIMAL_TYPES else ''}::text AS {column}"

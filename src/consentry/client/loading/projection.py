@@ -1,0 +1,191 @@
+"""Maps a source's columns to the table's names and types. No value is rounded or dropped."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import NoReturn
+
+import duckdb
+from duckdb.sqltypes import DuckDBPyType
+
+from consentry.client.loading.options import ColumnMapping
+from consentry.client.loading.source import SOURCE_VIEW, Source, normalize_header
+from consentry.client.loading.text_column import NUMBER_TYPE_IDS, Conversion, TextColumn
+from consentry.client.loading.text_forms import replace_null_values
+from consentry.model.conversion import suggest_name
+from consentry.model.errors import InvalidRequestError
+from consentry.model.plan import Column
+from consentry.model.sql import quote_identifier
+from consentry.model.storage import TableInfo
+from consentry.model.tables import check_column_names, check_same_columns
+
+_TIMESTAMP_TYPE_IDS = frozenset({"timestamp", "timestamp_s", "timestamp_ms", "timestamp_ns"})
+
+
+@dataclass
+class _Output:
+    index: int  # Of the source column
+    name: str
+    source_type: DuckDBPyType
+    target_type: DuckDBPyType | None = None
+    is_declared: bool = False
+    conversion: Conversion | None = None  # None: the column keeps its type
+
+    @property
+    def column(self) -> str:
+        return f"c{self.index}"
+
+
+class Projection:
+    """`table` is the table that is appended to. Its types apply where `mapping` declares none."""
+
+    def __init__(
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        source: Source,
+        mapping: ColumnMapping,
+        table: TableInfo | None,
+    ) -> None:
+        self._connection = connection
+        self._source = source
+        self._outputs = self._select_outputs(mapping)
+        self._assign_types(mapping, table.columns if table else ())
+        self.row_count = self._plan_conversions()
+        self.columns = [
+            Column(
+                output.name,
+                output.conversion.type if output.conversion else str(output.source_type),
+            )
+            for output in self._outputs
+        ]
+        for column in self.columns:
+            if "HUGEINT" in column.type:
+                raise InvalidRequestError(
+                    f"column {column.name!r}: Parquet cannot store {column.type} exactly. Declare "
+                    "the column as DECIMAL(38,0) in schema"
+                )
+        if table is not None:
+            # The node checks the types, since Parquet stores some under another name.
+            types = {column.name.lower(): column.type for column in table.columns}
+            stored = [Column(c.name, types.get(c.name.lower(), c.type)) for c in self.columns]
+            check_same_columns(table.name, table.columns, stored)
+
+    def get_sql(self) -> str:
+        """Return the query of the table's rows. It fails on a value that cannot be converted."""
+        expressions = []
+        for output in self._outputs:
+            sql = output.column
+            if conversion := output.conversion:
+                failure = f"CASE WHEN {conversion.value} IS NOT NULL THEN error('bad value') END"
+                sql = f"coalesce({conversion.sql}, {failure})"
+            elif output.index in self._source.text_indexes:
+                sql = replace_null_values(sql, self._source.text_options.null_values)
+            expressions.append(f"{sql} AS {quote_identifier(output.name)}")
+        return f"SELECT {', '.join(expressions)} FROM {SOURCE_VIEW}"
+
+    def check_values(self) -> None:
+        """Raise an error that locates a value on which `get_sql` fails, if there is one."""
+        for output in self._outputs:
+            if conversion := output.conversion:
+                self._reject_first(
+                    output,
+                    f"{conversion.value} IS NOT NULL AND {conversion.sql} IS NULL",
+                    f"is not exactly representable as {conversion.type}. Correct the value, or "
+                    "declare another type in schema",
+                )
+
+    def _select_outputs(self, mapping: ColumnMapping) -> list[_Output]:
+        names = list(self._source.names)
+        types = self._connection.sql(f"FROM {SOURCE_VIEW}").types
+        for old_name, new_name in mapping.rename.items():
+            names[_find_column("rename", old_name, self._source.names)] = new_name
+        indexes = [_find_column("columns", name, names) for name in mapping.columns]
+        outputs = [_Output(i, names[i], types[i]) for i in indexes or range(len(names))]
+        check_column_names([output.name for output in outputs])
+        return outputs
+
+    def _assign_types(self, mapping: ColumnMapping, table_columns: Sequence[Column]) -> None:
+        table_types = {column.name.lower(): column.type for column in table_columns}
+        for output in self._outputs:
+            if type_name := table_types.get(output.name.lower()):
+                table_type = self._connection.sqltype(type_name)
+                type_ids = {table_type.id, output.source_type.id}
+                # Other conversions, such as from a number to text, need the user's declaration.
+                if (
+                    output.index in self._source.text_indexes
+                    or output.source_type.id == "null"
+                    or type_ids <= NUMBER_TYPE_IDS
+                    or type_ids <= _TIMESTAMP_TYPE_IDS
+                ):
+                    output.target_type = table_type
+        names = [output.name for output in self._outputs]
+        for name, type_name in mapping.schema.items():
+            output = self._outputs[_find_column("schema", name, names)]
+            try:
+                output.target_type = self._connection.sqltype(type_name)
+            except (duckdb.Error, TypeError):
+                raise InvalidRequestError(
+                    f"schema: {type_name!r} of column {name!r} is not a DuckDB type, such as "
+                    "VARCHAR, BIGINT, DECIMAL(18,2), DATE or TIMESTAMP"
+                ) from None
+            output.is_declared = True
+
+    def _plan_conversions(self) -> int:
+        """Set each output's conversion, in one scan of the text columns. Return the row count."""
+        text_columns = []
+        for output in self._outputs:
+            source_type, target_type = output.source_type, output.target_type
+            if target_type == source_type:
+                continue
+            if output.index in self._source.text_indexes or (
+                source_type.id == "varchar" and target_type is not None
+            ):
+                reject = partial(self._reject, output)
+                column = TextColumn(output.column, self._source.text_options, target_type, reject)
+                text_columns.append((output, column))
+            elif target_type is not None:
+                cast = f"TRY_CAST({output.column} AS {target_type})"
+                is_exact = f"TRY_CAST({cast} AS {source_type}) = {output.column}"
+                sql = cast if source_type.id == "null" else f"CASE WHEN {is_exact} THEN {cast} END"
+                output.conversion = Conversion(str(target_type), sql, output.column)
+        values, forms, aggregates = ["1"], ["*"], ["count(*)"]
+        for index, (_, column) in enumerate(text_columns):
+            values.append(f"{column.value} AS v{index}")
+            forms.append(f"({column.classify(f'v{index}')})::UTINYINT AS f{index}")
+            aggregates.append(column.get_profile_sql(f"v{index}", f"f{index}"))
+        [(row_count, *profiles)] = self._connection.execute(
+            f"SELECT {', '.join(aggregates)} FROM (SELECT {', '.join(forms)} "
+            f"FROM (SELECT {', '.join(values)} FROM {SOURCE_VIEW}))"
+        ).fetchall()
+        for (output, column), profile in zip(text_columns, profiles, strict=True):
+            output.conversion = column.convert(
+                column.parse_profile(profile),
+                is_declared=output.is_declared,
+                is_decimal=output.index in self._source.decimal_indexes,
+            )
+        return int(row_count)
+
+    def _reject(self, output: _Output, condition: str, problem: str) -> NoReturn:
+        self._reject_first(output, condition, problem)
+        raise InvalidRequestError(f"column {output.name!r}: a value {problem}")
+
+    def _reject_first(self, output: _Output, condition: str, problem: str) -> None:
+        rows = self._connection.execute(
+            f"SELECT row_number, {output.column}::VARCHAR FROM (SELECT {output.column}, "
+            f"row_number() OVER () AS row_number FROM {SOURCE_VIEW}) WHERE {condition} LIMIT 1"
+        ).fetchall()
+        for row_number, value in rows:
+            position = self._source.describe_position(row_number - 1)
+            name = self._source.names[output.index]
+            raise InvalidRequestError(f"{position}, column {name!r}: {value[:80]!r} {problem}")
+
+
+def _find_column(parameter: str, name: str, names: Sequence[str]) -> int:
+    """Return the index of `name`, which may also be spelled as in the header of a CSV file."""
+    lowered_names = [candidate.lower() for candidate in names]
+    for spelling in (name.lower(), normalize_header(name)):
+        if spelling in lowered_names:
+            return lowered_names.index(spelling)
+    raise InvalidRequestError(
+        f"{parameter}: the data has no column {name!r}; {suggest_name(name.lower(), lowered_names)}"
+    )

@@ -1,0 +1,143 @@
+"""The written forms of numbers and dates, as SQL that classifies and parses text."""
+
+from collections.abc import Sequence
+from enum import IntEnum
+
+from consentry.client.loading.options import CsvOptions
+from consentry.model.sql import quote_literal
+
+
+class Form(IntEnum):
+    TEXT = 0
+    INTEGER = 1
+    CODE = 2  # Digits with a leading zero or plus sign, or too many for BIGINT
+    POINT = 3  # 1,234.5
+    COMMA = 4  # 1.234,5
+    POINT_OR_COMMA = 5  # 1.234 or 1,234
+    EXPONENT = 6
+    BOOLEAN = 7
+    YEAR_FIRST = 8
+    ZONED = 9  # ISO 8601 with a UTC offset
+    DAY_FIRST = 10
+    MONTH_FIRST = 11
+    DAY_OR_MONTH_FIRST = 12
+    SHORT_YEAR = 13
+    MONTH_NAME = 14
+    DATE_FORMAT = 15  # Matches `CsvOptions.date_format`
+
+
+NUMBER_FORMS = frozenset({Form.INTEGER, Form.POINT, Form.COMMA, Form.POINT_OR_COMMA, Form.EXPONENT})
+DATE_FORMS = frozenset(form for form in Form if form >= Form.YEAR_FIRST)
+
+_SPACING = r"[ '\x{2019}\x{a0}\x{202f}]"
+_CLOCK = r"\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?)?"  # TIMESTAMP has microsecond resolution
+_TIME = rf"( {_CLOCK}( [AaPp][Mm])?)?"
+_OVER_TWELVE = "(1[3-9]|2[0-9]|3[01])"
+_MONTH = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_TIME_FORMATS = ("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%n", " %I:%M %p", " %I:%M:%S %p")
+
+
+def _add_signs(number: str) -> str:
+    return rf"[-+\x{{2212}}]?({number})|({number})-|\(({number})\)"
+
+
+def _create_decimal_pattern(separator: str, groups: str) -> str:
+    whole = rf"0|[1-9]\d*|[1-9]\d{{0,2}}({_SPACING}\d{{3}})+"
+    return _add_signs(rf"({whole})?{separator}\d+|[1-9]\d{{0,2}}{groups}({separator}\d+)?")
+
+
+# The first match wins.
+_PATTERNS = (
+    (Form.INTEGER, r"-?(0|[1-9]\d{0,17})"),
+    (Form.CODE, r"[-+]?\d+|0\d+[.,]\d+"),
+    (Form.YEAR_FIRST, rf"\d{{4}}(-\d\d?-\d\d?|/\d\d?/\d\d?)([T ]{_CLOCK})?"),
+    (Form.POINT_OR_COMMA, _add_signs(r"[1-9]\d{0,2}[.,]\d{3}")),
+    (Form.POINT, _create_decimal_pattern(r"\.", r"(,\d{2,3})*,\d{3}")),
+    # Four groups without a fraction are more likely an IP address than an amount.
+    (Form.TEXT, r"\d{1,3}(\.\d{3}){3}"),
+    (Form.COMMA, _create_decimal_pattern(",", r"(\.\d{3})+")),
+    (Form.INTEGER, _add_signs(r"0|[1-9]\d{0,17}")),
+    (Form.EXPONENT, r"[-+]?\d(\.\d+)?[eE][-+]\d{1,3}|[-+]?\d\.\d+[eE]\d{1,3}"),
+    (Form.ZONED, rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}(Z|[-+]\d\d(:?\d\d)?| UTC)"),
+    (Form.DAY_FIRST, rf"(\d\d?\.\d\d?\.|{_OVER_TWELVE}[-/]\d\d?[-/])\d{{4}}{_TIME}"),
+    (Form.MONTH_FIRST, rf"\d\d?[-/]{_OVER_TWELVE}[-/]\d{{4}}{_TIME}"),
+    (Form.DAY_OR_MONTH_FIRST, rf"\d\d?[-/]\d\d?[-/]\d{{4}}{_TIME}"),
+    (Form.SHORT_YEAR, rf"(\d\d?/\d\d?/|\d\d\.\d\d\.|\d\d?-{_MONTH}-)\d\d{_TIME}"),
+    (Form.MONTH_NAME, rf"(\d\d?[- ]{_MONTH}[- ]|{_MONTH} \d\d?, )\d{{4}}{_TIME}"),
+    (Form.BOOLEAN, "(?i:true|false)"),
+)
+
+
+def clean_text(column: str, options: CsvOptions) -> str:
+    """Return SQL for `column` without surrounding spaces, and NULL for a missing value."""
+    # `trim` decodes every character, so it is applied only where it has an effect.
+    trimmed = (
+        f"CASE WHEN prefix({column}, ' ') OR suffix({column}, ' ') THEN trim({column}) "
+        f"ELSE {column} END"
+    )
+    return replace_null_values(trimmed, ["", *options.null_values])
+
+
+def replace_null_values(value: str, null_values: Sequence[str]) -> str:
+    if not null_values:
+        return value
+    literals = ", ".join(map(quote_literal, null_values))
+    return f"CASE WHEN {value} NOT IN ({literals}) THEN {value} END"
+
+
+def classify_text(value: str, options: CsvOptions, *, is_date: bool) -> str:
+    """Return SQL for the `Form` of `value`. With `is_date`, `date_format` also matches digits."""
+    cases = [
+        f"WHEN regexp_full_match({value}, {quote_literal(pattern)}) THEN {form.value}"
+        for form, pattern in _PATTERNS
+    ]
+    if options.date_format is not None:
+        parsed = _parse_formats(value, [options.date_format])
+        # `%Y` also accepts one or two digits, which would be a year of the first century.
+        case = f"WHEN year({parsed}) >= 1000 THEN {Form.DATE_FORMAT.value}"
+        cases.insert(0 if is_date else 2, case)
+    return f"CASE WHEN {value} IS NULL THEN NULL {' '.join(cases)} ELSE {Form.TEXT.value} END"
+
+
+def normalize_number(value: str, decimal_separator: str) -> str:
+    """Return SQL that rewrites a number as `-1234.5`."""
+    digits = f"regexp_replace({value}, '[^0-9{decimal_separator}]', '', 'g')"
+    sign = rf"CASE WHEN regexp_matches({value}, '[-(\x{{2212}}]') THEN '-' ELSE '' END"
+    plain_pattern = rf"-?\d+([{decimal_separator}]\d+)?"
+    if decimal_separator == ".":
+        plain_pattern += r"|.*[eE].*"
+    number = (
+        f"CASE WHEN regexp_full_match({value}, '{plain_pattern}') THEN {value} "
+        f"ELSE {sign} || {digits} END"
+    )
+    return number if decimal_separator == "." else f"replace({number}, ',', '.')"
+
+
+def parse_date(value: str, forms: frozenset[Form], options: CsvOptions, sql_type: str) -> str:
+    """Return SQL for the timestamp in `value`, or NULL. All values have one of `forms`."""
+    parsers = []
+    if Form.DATE_FORMAT in forms and options.date_format is not None:
+        parsed = _parse_formats(value, [options.date_format])
+        parsers.append(f"CASE WHEN year({parsed}) >= 1000 THEN {parsed} END")
+    if forms & {Form.DAY_FIRST, Form.MONTH_FIRST}:
+        order = "%d/%m/%Y" if Form.DAY_FIRST in forms else "%m/%d/%Y"
+        slashed = rf"regexp_replace({value}, '^(\d\d?)[-.](\d\d?)[-.]', '\1/\2/')"
+        parsed = _parse_formats(slashed, [order])
+        parsers.append(f"CASE WHEN year({parsed}) >= 1000 THEN {parsed} END")
+    if Form.MONTH_NAME in forms:
+        formats = ["%d-%b-%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y"]
+        parsers.append(_parse_formats(value, formats))
+    if not parsers:
+        return f"TRY_CAST({value} AS {sql_type})"
+    is_year_first = rf"regexp_matches({value}, '^\d{{4}}[-/]')"
+    parsers.append(f"CASE WHEN {is_year_first} THEN TRY_CAST({value} AS {sql_type}) END")
+    return f"coalesce({', '.join(f'TRY_CAST({parser} AS {sql_type})' for parser in parsers)})"
+
+
+def _parse_formats(value: str, date_formats: Sequence[str]) -> str:
+    formats = [
+        quote_literal(date_format + time_format)
+        for date_format in date_formats
+        for time_format in (("",) if "%M" in date_format else _TIME_FORMATS)
+    ]
+    return f"try_strptime({value}, [{', '.join(formats)}])"

@@ -1,0 +1,86 @@
+"""Rules for table names, columns and loads that both the client and the node enforce."""
+
+import re
+from collections.abc import Sequence
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from consentry.model.api import Name
+from consentry.model.errors import ConflictError, InvalidRequestError
+from consentry.model.plan import Column
+
+LoadMode = Literal["append", "replace"]
+
+PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
+# Writers aim for parts within both targets. A part is the unit of slicing, repair and retry.
+PART_ROWS_TARGET = 1 << 20
+PART_BYTES_TARGET = 64 << 20
+PART_BYTES_MAX = 256 << 20
+LOAD_PARTS_MAX = 5000
+COLUMN_COUNT_MAX = 1000
+COLUMN_NAME_LENGTH_MAX = 128
+OWNER_COLUMN = "_owner"
+
+_TABLE_NAME_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,62}")
+
+
+class UploadedPart(Struct, frozen=True):
+    part_id: str
+    row_count: int
+
+
+class LoadRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """Makes uploaded parts visible, in the order of `part_ids`."""
+
+    part_ids: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=LOAD_PARTS_MAX)]
+    mode: LoadMode = "append"
+    idempotency_key: Name | None = None  # Default: derived from `part_ids`
+
+
+def normalize_table_name(name: str) -> str:
+    """Return the stored, lower-case form of `name`."""
+    if not _TABLE_NAME_PATTERN.fullmatch(name):
+        raise InvalidRequestError(
+            f"invalid table name {name[:80]!r}: use 1 to 63 ASCII letters, digits or underscores, "
+            "and do not start with a digit"
+        )
+    return name.lower()
+
+
+def check_column_names(names: Sequence[str]) -> None:
+    if not 0 < len(names) <= COLUMN_COUNT_MAX:
+        raise InvalidRequestError(f"a table has 1 to {COLUMN_COUNT_MAX} columns, not {len(names)}")
+    seen_names = set()
+    for name in names:
+        if not (0 < len(name) <= COLUMN_NAME_LENGTH_MAX and name.isprintable()):
+            raise InvalidRequestError(
+                f"invalid column name {name[:COLUMN_NAME_LENGTH_MAX]!r}: use 1 to "
+                f"{COLUMN_NAME_LENGTH_MAX} printable characters"
+            )
+        if name.lower() == OWNER_COLUMN:
+            raise InvalidRequestError(f"the column name {name!r} is reserved; rename the column")
+        if name.lower() in seen_names:
+            raise InvalidRequestError(f"the column name {name!r} is repeated (case is ignored)")
+        seen_names.add(name.lower())
+
+
+def check_same_columns(table: str, expected: Sequence[Column], actual: Sequence[Column]) -> None:
+    """Raise `ConflictError` unless the columns are equal, ignoring their order and case."""
+    actual_by_name = {column.name.lower(): column for column in actual}
+    differences = []
+    for column in expected:
+        match = actual_by_name.pop(column.name.lower(), None)
+        if match is None:
+            differences.append(f"column {column.name!r} is missing from the new data")
+        elif match.type != column.type:
+            differences.append(
+                f"column {column.name!r} is {column.type} in the table but {match.type} in the "
+                "new data"
+            )
+    differences += [f"column {c.name!r} is not in the table" for c in actual_by_name.values()]
+    if differences:
+        raise ConflictError(
+            f"the new data does not match table {table!r}: {'; '.join(differences)}. Rename or "
+            "convert the columns with a schema, or change the table with mode 'replace'"
+        )

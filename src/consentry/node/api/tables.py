@@ -1,0 +1,63 @@
+"""Routes that load, list and drop the member's own tables."""
+
+import asyncio
+from collections.abc import AsyncIterator
+
+from aiohttp import web
+
+from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.storage import TableInfo
+from consentry.model.tables import PARQUET_MEDIA_TYPE, PART_BYTES_MAX, LoadRequest, UploadedPart
+from consentry.node.api.routing import Call, Router
+
+router = Router()
+
+_WRITE_BYTES = 1 << 20
+_WRITE_TIMEOUT_SECONDS = 120.0
+
+
+@router.route("GET", "/v1/tables")
+async def list_tables(call: Call) -> list[TableInfo]:
+    """List the member's own tables, with their current snapshots."""
+    return list((await call.context.tables.list_tables()).values())
+
+
+@router.route("POST", "/v1/table-parts", roles=("admin",), request_media_type=PARQUET_MEDIA_TYPE)
+async def upload_part(call: Call) -> UploadedPart:
+    """Upload one Parquet file of at most 256 MiB. It is invisible until a load names it."""
+    _check_part_size(call.request.content_length or 0)
+    return await call.context.tables.upload_part(call.user, _iter_body(call.request))
+
+
+@router.route("POST", "/v1/tables/{name}/loads", roles=("admin",))
+async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
+    """Atomically append uploaded parts to a table, or replace its contents with them."""
+    return await call.context.tables.load_table(call.user, name, body)
+
+
+@router.route("DELETE", "/v1/tables/{name}", roles=("admin",))
+async def drop_table(call: Call, name: str, snapshot_id: str) -> None:
+    """Remove a table from the catalog, provided that `snapshot_id` is its current snapshot."""
+    await call.context.tables.drop_table(call.user, name, snapshot_id)
+
+
+async def _iter_body(request: web.Request) -> AsyncIterator[bytes]:
+    byte_count = 0
+    while not request.content.at_eof():
+        try:
+            async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS):
+                chunk = await request.content.readexactly(_WRITE_BYTES)
+        except asyncio.IncompleteReadError as error:
+            chunk = error.partial
+        except (OSError, web.RequestPayloadError) as error:
+            raise UnavailableError(f"the upload broke off after {byte_count} bytes") from error
+        byte_count += len(chunk)
+        _check_part_size(byte_count)
+        yield chunk
+
+
+def _check_part_size(byte_count: int) -> None:
+    if byte_count > PART_BYTES_MAX:
+        raise InvalidRequestError(
+            f"a part has at most {PART_BYTES_MAX} bytes; `consentry table load` splits larger files"
+        )

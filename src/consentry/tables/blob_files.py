@@ -1,0 +1,125 @@
+"""Blocking file operations on one node's blob directory. The blob store runs them in threads."""
+
+import hashlib
+import os
+import re
+import secrets
+from pathlib import Path
+from typing import Any, cast
+
+from blake3 import blake3
+
+from consentry.model.errors import InvalidRequestError
+from consentry.model.storage import Blob
+
+# Inode, size, modification time and change time. Any write changes it.
+Fingerprint = tuple[int, int, int, int]
+
+_BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
+
+
+class BlobDirectory:
+    def __init__(self, path: Path) -> None:
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.path = path
+
+    def get_path(self, blob_id: str) -> Path:
+        if not _BLOB_ID_PATTERN.fullmatch(blob_id):
+            raise InvalidRequestError(f"blob_id={blob_id!r} is not 32 hexadecimal digits")
+        return self.path / blob_id
+
+    def get_fingerprint(self, blob_id: str) -> Fingerprint | None:
+        """Return None if the file is missing. This reads only the inode."""
+        try:
+            return _create_fingerprint(os.stat(self.get_path(blob_id)))
+        except FileNotFoundError:
+            return None
+
+    def describe(self, blob_id: str) -> Blob:
+        path = self.get_path(blob_id)
+        return Blob(blob_id, path.stat().st_size, _compute_checksum(path))
+
+    def verify(self, blob: Blob) -> Fingerprint | None:
+        """Sync the file and return its fingerprint, or None if it is missing or corrupt."""
+        path = self.get_path(blob.blob_id)
+        try:
+            _sync_file(path)
+            fingerprint = _create_fingerprint(path.stat())
+            if _compute_checksum(path) != blob.checksum:
+                return None
+        except OSError:
+            return None
+        self._sync_entries()
+        return fingerprint
+
+    def read_range(self, blob_id: str, offset: int, byte_count: int) -> bytes:
+        with self.get_path(blob_id).open("rb") as file:
+            file.seek(offset)
+            return file.read(byte_count)
+
+    def create_temporary_path(self) -> Path:
+        return self.path / f"{secrets.token_hex(16)}.tmp"
+
+    def install(self, blob: Blob, temporary_path: Path) -> Fingerprint | None:
+        """Durably move `temporary_path` into place. Return None if its checksum is wrong."""
+        if _compute_checksum(temporary_path) != blob.checksum:
+            return None
+        _sync_file(temporary_path)
+        path = temporary_path.replace(self.get_path(blob.blob_id))
+        self._sync_entries()
+        return _create_fingerprint(path.stat())
+
+    def write(self, blob: Blob, data: bytes) -> Fingerprint | None:
+        """Durably store `data` as `blob`. Return None if its checksum is wrong."""
+        temporary_path = self.create_temporary_path()
+        try:
+            append_bytes(temporary_path, data)
+            return self.install(blob, temporary_path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
+    def list_change_times(self) -> dict[str, float]:
+        """Return the name and last change time of every file."""
+        change_times = {}
+        with os.scandir(self.path) as entries:
+            for entry in entries:
+                try:
+                    if entry.is_file():
+                        change_times[entry.name] = entry.stat().st_ctime
+                except FileNotFoundError:
+                    continue  # A temporary file was renamed during the listing.
+        return change_times
+
+    def remove(self, file_name: str) -> None:
+        (self.path / file_name).unlink(missing_ok=True)
+
+    def _sync_entries(self) -> None:
+        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def append_bytes(path: Path, data: bytes) -> None:
+    """Append `data` to `path`, which is created with mode 0600 if it is missing."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "wb") as file:
+        file.write(data)
+
+
+def _sync_file(path: Path) -> None:
+    with path.open("rb", buffering=0) as file:
+        # File times have the resolution of a kernel tick. With the modification time at zero, even
+        # a write within the current tick changes the fingerprint.
+        if os.fstat(file.fileno()).st_mtime_ns:
+            os.utime(file.fileno(), ns=(0, 0))
+        os.fsync(file.fileno())
+
+
+def _compute_checksum(path: Path) -> str:
+    with path.open("rb", buffering=0) as file:
+        return str(hashlib.file_digest(file, cast("Any", blake3)).hexdigest())
+
+
+def _create_fingerprint(status: os.stat_result) -> Fingerprint:
+    return (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)

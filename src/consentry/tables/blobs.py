@@ -1,0 +1,195 @@
+"""Immutable files that are replicated to every node of the member.
+
+A blob is live while its ledger record is open. Each node converges on the live set by itself: it
+fetches what it lacks and removes everything else.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterable
+from pathlib import Path
+
+from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
+from consentry.model.encoding import encode
+from consentry.model.environment import Environment
+from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.storage import Blob
+from consentry.model.tasks import TaskSet
+from consentry.tables.records import BLOB_GROUP, BLOB_PREFIX, LiveBlob, decode_value
+from consentry.tables.replica import CHUNK_BYTES, BlobReplica, StoreBlob
+from consentry.transport.interface import Transport
+
+SWEEP_INTERVAL_SECONDS = 3600.0
+SCRUB_INTERVAL_SECONDS = 7 * 86400.0
+ORPHAN_AGE_SECONDS = 3600.0  # An uncommitted file may be in use for this long
+# A new record normally arrives together with its file, so the first check for the file is delayed.
+FETCH_DELAY_SECONDS = 5.0
+
+_FETCH_DELAY_MAX_SECONDS = 300.0
+_STORE_TIMEOUT_SECONDS = 20.0
+_TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
+_BATCH_SIZE = 500
+_DELETION_PREFIX = CLOSED_PREFIX + BLOB_PREFIX
+
+_logger = logging.getLogger(__name__)
+
+
+class ReplicatedBlobStore:
+    def __init__(
+        self, environment: Environment, transport: Transport, ledger: Ledger, directory: Path
+    ) -> None:
+        self._environment = environment
+        self._transport = transport
+        self._ledger = ledger
+        self._replica = BlobReplica(environment, transport, directory)
+        self._tasks = TaskSet()
+        self._unchecked_blobs: dict[str, Blob] = {}
+        self._has_unchecked_blobs = asyncio.Event()
+
+    def start(self) -> None:
+        """Start converging on the live set. The ledger must be active."""
+        self._ledger.add_listener(BLOB_PREFIX, self._handle_commit_record)
+        self._ledger.add_listener(_DELETION_PREFIX, self._handle_deletion_record)
+        self._tasks.start(self.sweep())
+        self._tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self.sweep)
+        self._tasks.start(self._fetch_unchecked_blobs())
+
+    async def stop(self) -> None:
+        await self._tasks.stop()
+        await self._replica.stop()
+
+    def get_path(self, blob_id: str) -> Path:
+        """Return where the file of `blob_id` belongs. It need not exist."""
+        return self._replica.files.get_path(blob_id)
+
+    async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
+        """Write `chunks` to a new, uncommitted file."""
+        await self._replica.receive(blob_id, chunks)
+
+    async def describe(self, blob_id: str) -> Blob:
+        """Compute the size and checksum of an uncommitted file."""
+        return await self._replica.run_io(self._replica.files.describe, blob_id)
+
+    async def discard(self, blob_id: str) -> None:
+        """Remove an uncommitted file."""
+        await self._replica.remove(blob_id)
+
+    async def commit(self, blob: Blob, expires_at: float | None = None) -> None:
+        data = None
+        if blob.byte_count <= CHUNK_BYTES:
+            read_range = self._replica.files.read_range
+            data = await self._replica.run_io(read_range, blob.blob_id, 0, CHUNK_BYTES)
+        value = encode(LiveBlob(blob, expires_at))
+        record = Record(BLOB_PREFIX + blob.blob_id, value, self._environment.get_time(), BLOB_GROUP)
+        await asyncio.gather(self._ledger.append([record]), self._replicate(StoreBlob(blob, data)))
+
+    async def ensure_local(self, blob: Blob) -> Path:
+        if not self._is_deleted(blob.blob_id):
+            try:
+                await self._replica.acquire(blob)
+            except UnavailableError:
+                if not await self._ledger.read([_DELETION_PREFIX + blob.blob_id]):
+                    raise
+            else:
+                return self.get_path(blob.blob_id)
+        raise NotFoundError(f"blob {blob.blob_id} was deleted")
+
+    async def delete(self, blob: Blob) -> None:
+        key = _DELETION_PREFIX + blob.blob_id
+        await self._ledger.append([Record(key, b"", self._environment.get_time())], is_urgent=False)
+        await self._replica.remove(blob.blob_id)
+
+    async def sweep(self) -> None:
+        """Queue missing and unverified blobs for repair, and remove the files that are not live."""
+        now = self._environment.get_time()
+        change_times = await self._replica.run_io(self._replica.files.list_change_times)
+        live_blobs = [decode_value(r, LiveBlob) for r in self._ledger.list_open_local(BLOB_GROUP)]
+        expired_blobs = []
+        # Missing files are fetched before existing ones are hashed.
+        for live in sorted(live_blobs, key=lambda live: live.blob.blob_id in change_times):
+            change_times.pop(live.blob.blob_id, None)
+            if live.expires_at is not None and live.expires_at <= now:
+                expired_blobs.append(live.blob)
+            else:
+                self._queue_check(live.blob)
+        for offset in range(0, len(expired_blobs), _BATCH_SIZE):
+            await asyncio.gather(*map(self.delete, expired_blobs[offset : offset + _BATCH_SIZE]))
+        for name, changed_at in change_times.items():
+            # The local replica may lack a record, so only a majority read proves an orphan.
+            if self._is_deleted(name) or (
+                now - changed_at > ORPHAN_AGE_SECONDS
+                and not await self._ledger.read([BLOB_PREFIX + name])
+            ):
+                await self._replica.remove(name)
+
+    async def _replicate(self, request: StoreBlob) -> None:
+        """Return once a majority has a synced copy. The other nodes finish in the background."""
+        blob = request.blob
+        timeout_seconds = (
+            _STORE_TIMEOUT_SECONDS + blob.byte_count / _TRANSFER_RATE_MIN_BYTES_PER_SECOND
+        )
+        nodes = self._environment.roster.get_member(self._environment.member).node_ids
+
+        async def store_copy(node: NodeId) -> None:
+            if node == self._environment.node:
+                await self._replica.verify(blob)
+            else:
+                await self._transport.call(node, request, timeout_seconds)
+
+        pending = {self._tasks.start(store_copy(node)) for node in nodes}
+        majority = len(nodes) // 2 + 1
+        errors: list[BaseException] = []
+        while len(nodes) - len(pending) - len(errors) < majority:
+            if len(nodes) - len(errors) < majority:
+                raise UnavailableError(
+                    f"blob {blob.blob_id} did not reach a majority of nodes: {errors[0]}"
+                )
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            errors.extend(error for future in done if (error := future.exception()))
+
+    def _is_deleted(self, blob_id: str) -> bool:
+        return self._ledger.get_local(_DELETION_PREFIX + blob_id) is not None
+
+    def _handle_commit_record(self, record: Record) -> None:
+        self._queue_check(decode_value(record, LiveBlob).blob)
+
+    def _handle_deletion_record(self, record: Record) -> None:
+        self._tasks.start(self._replica.remove(record.key.removeprefix(_DELETION_PREFIX)))
+
+    def _queue_check(self, blob: Blob) -> None:
+        self._unchecked_blobs[blob.blob_id] = blob
+        self._has_unchecked_blobs.set()
+
+    async def _fetch_unchecked_blobs(self) -> None:
+        delay_seconds = FETCH_DELAY_SECONDS
+        while True:
+            await self._has_unchecked_blobs.wait()
+            # A new record ends the longer wait that follows a failure.
+            self._has_unchecked_blobs.clear()
+            await asyncio.sleep(FETCH_DELAY_SECONDS)
+            if await self._check_blobs():
+                delay_seconds = FETCH_DELAY_SECONDS
+                continue
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._has_unchecked_blobs.wait(), delay_seconds)
+            self._has_unchecked_blobs.set()
+            delay_seconds = min(2 * delay_seconds, _FETCH_DELAY_MAX_SECONDS)
+
+    async def _check_blobs(self) -> bool:
+        """Verify or fetch each queued blob, and return whether all succeeded."""
+        errors = []
+        for blob in list(self._unchecked_blobs.values()):
+            try:
+                if not self._replica.is_verified(blob, SCRUB_INTERVAL_SECONDS):
+                    await self.ensure_local(blob)
+            except NotFoundError:
+                pass
+            except UnavailableError as error:
+                errors.append(error)
+                continue
+            del self._unchecked_blobs[blob.blob_id]
+        if errors:
+            _logger.warning("%d blobs have no verified local copy: %s", len(errors), errors[0])
+        return not errors

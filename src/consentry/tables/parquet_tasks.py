@@ -1,0 +1,58 @@
+"""Reads and merges table parts. This module runs in engine workers, never in the node process."""
+
+import duckdb
+
+from consentry.engine.database import open_cursor
+from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.plan import Column
+from consentry.model.storage import PartDescription
+from consentry.model.tables import check_column_names
+
+_READ_PARTS = "read_parquet($paths, hive_partitioning = false)"
+
+
+def describe_part(path: str) -> PartDescription:
+    """Decode every page of the Parquet file at `path`, and return its columns and row count."""
+    parameters = {"paths": [path]}
+    with open_cursor() as cursor:
+        try:
+            # DuckDB renames repeated and empty names, so they are checked in the file's own schema.
+            fields = cursor.execute(
+                "SELECT name, coalesce(num_children, 0) FROM parquet_schema($paths)", parameters
+            ).fetchall()
+            check_column_names(_get_top_level_names(fields))
+            rows = cursor.execute(f"DESCRIBE FROM {_READ_PARTS}", parameters).fetchall()
+            [(row_count, *_)] = cursor.execute(
+                f"SELECT count(*), max(hash(COLUMNS(*))) FROM {_READ_PARTS}", parameters
+            ).fetchall()
+        except duckdb.OutOfMemoryException as error:
+            raise UnavailableError("not enough memory to validate the part") from error
+        except duckdb.Error as error:
+            cause = str(error).splitlines()[0].replace(path, "part")
+            raise InvalidRequestError(f"the part is not a valid Parquet file: {cause}") from None
+    return PartDescription(
+        tuple(Column(name, type_name) for name, type_name, *_ in rows), row_count
+    )
+
+
+def merge_parts(paths: list[str], output_path: str) -> None:
+    """Write the rows of `paths`, in order, to one Parquet file. Columns are matched by name."""
+    with open_cursor() as cursor:
+        cursor.execute("SET preserve_insertion_order = true")
+        cursor.execute(
+            f"COPY (FROM {_READ_PARTS}) TO $output_path (FORMAT parquet, COMPRESSION snappy)",
+            {"paths": paths, "output_path": output_path},
+        )
+
+
+def _get_top_level_names(fields: list[tuple[str, int]]) -> list[str]:
+    """Return the root's children from a depth-first list of (name, child count)."""
+    names = []
+    descendant_count = 0
+    for name, child_count in fields[1:]:
+        if descendant_count:
+            descendant_count -= 1
+        else:
+            names.append(name)
+        descendant_count += child_count
+    return names

@@ -1,0 +1,83 @@
+"""Validated, replicated Parquet files. A part is invisible until a snapshot names it."""
+
+import asyncio
+from collections.abc import AsyncIterable, Awaitable, Callable, Sequence
+
+from consentry.engine.interface import Engine
+from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
+from consentry.model.encoding import encode
+from consentry.model.environment import Environment
+from consentry.model.errors import NotFoundError
+from consentry.model.storage import PartDescription
+from consentry.model.tasks import gather_or_cancel
+from consentry.tables.blobs import ReplicatedBlobStore
+from consentry.tables.records import PART_GROUP, PART_PREFIX, Part, Upload, decode_value
+
+_TASK_MODULE = "consentry.tables.parquet_tasks"
+_READ_BATCH_SIZE = 500
+
+
+class PartStore:
+    def __init__(
+        self, environment: Environment, ledger: Ledger, blobs: ReplicatedBlobStore, engine: Engine
+    ) -> None:
+        self._environment = environment
+        self._ledger = ledger
+        self._blobs = blobs
+        self._engine = engine
+
+    async def receive(self, chunks: AsyncIterable[bytes]) -> Upload:
+        return await self._create(lambda blob_id: self._blobs.receive(blob_id, chunks))
+
+    async def merge(self, parts: Sequence[Part]) -> Upload:
+        paths = await self.ensure_local(parts)
+
+        async def write_file(blob_id: str) -> None:
+            arguments = (paths, str(self._blobs.get_path(blob_id)))
+            await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, type(None))
+
+        return await self._create(write_file)
+
+    async def ensure_local(self, parts: Sequence[Part]) -> tuple[str, ...]:
+        """Return the paths of verified local copies of `parts`."""
+        paths = await gather_or_cancel(self._blobs.ensure_local(part.blob) for part in parts)
+        return tuple(map(str, paths))
+
+    async def read_uploads(self, part_ids: Sequence[str]) -> list[Upload]:
+        keys = [PART_PREFIX + part_id for part_id in part_ids]
+        records: dict[str, Record] = {}
+        for offset in range(0, len(keys), _READ_BATCH_SIZE):
+            records |= await self._ledger.read(keys[offset : offset + _READ_BATCH_SIZE])
+        for part_id, key in zip(part_ids, keys, strict=True):
+            if key not in records:
+                raise NotFoundError(f"part_id={part_id!r} was not uploaded to this member")
+        return [decode_value(records[key], Upload) for key in keys]
+
+    def list_local_uploads(self) -> list[Upload]:
+        """Return the undeleted parts that the local replica knows."""
+        return [decode_value(record, Upload) for record in self._ledger.list_open_local(PART_GROUP)]
+
+    async def delete(self, part: Part) -> None:
+        await self._blobs.delete(part.blob)
+        key = CLOSED_PREFIX + PART_PREFIX + part.blob.blob_id
+        await self._ledger.append([Record(key, b"", self._environment.get_time())])
+
+    async def _create(self, write_file: Callable[[str], Awaitable[None]]) -> Upload:
+        blob_id = self._environment.create_id()
+        path = str(self._blobs.get_path(blob_id))
+        try:
+            await write_file(blob_id)
+            blob = await self._blobs.describe(blob_id)
+            description = await self._engine.run_task(
+                f"{_TASK_MODULE}:describe_part", (path,), PartDescription
+            )
+        except BaseException:
+            await asyncio.shield(self._blobs.discard(blob_id))
+            raise
+        now = self._environment.get_time()
+        upload = Upload(Part(blob, description.row_count), description.columns, now)
+        # The record comes first, so that retention finds the blob after a crash. No load can name
+        # the part before it is on a majority, because its random id is returned only afterwards.
+        await self._ledger.append([Record(PART_PREFIX + blob_id, encode(upload), now, PART_GROUP)])
+        await self._blobs.commit(blob)
+        return upload

@@ -1,0 +1,80 @@
+"""Keys and values of the table records in a member's ledger.
+
+| Key               | Value                                                             |
+|-------------------|-------------------------------------------------------------------|
+| `blob/<blob>`     | `LiveBlob`; open until the blob is deleted                        |
+| `part/<blob>`     | `Upload`; open until retention removes the part                   |
+| `snapshot/<id>`   | `Snapshot`                                                        |
+| `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
+| `event/<change>`  | The `EventRecord` of a version; also its idempotency record       |
+"""
+
+from typing import TypeVar
+
+from msgspec import Struct
+
+from consentry.ledger.interface import Record
+from consentry.model.encoding import decode
+from consentry.model.errors import ConsentryError
+from consentry.model.plan import Column
+from consentry.model.records import EventRecord
+from consentry.model.storage import Blob, TableInfo
+
+ValueT = TypeVar("ValueT", bound="StoredValue")
+
+FORMAT_VERSION = 1
+
+BLOB_PREFIX = "blob/"
+BLOB_GROUP = "blobs"
+PART_PREFIX = "part/"
+PART_GROUP = "parts"
+SNAPSHOT_PREFIX = "snapshot/"
+CATALOG_PREFIX = "catalog/"
+CATALOG_TOPIC = "catalog"
+EVENT_PREFIX = "event/"
+
+
+class StoredValue(Struct, frozen=True, kw_only=True):
+    format_version: int = FORMAT_VERSION
+
+
+class LiveBlob(StoredValue, frozen=True):
+    blob: Blob
+    expires_at: float | None
+
+
+class Part(Struct, frozen=True, array_like=True):
+    blob: Blob
+    row_count: int
+
+
+class Upload(StoredValue, frozen=True):
+    """A validated Parquet file. A load may add it to a snapshot."""
+
+    part: Part
+    columns: tuple[Column, ...]
+    uploaded_at: float
+
+
+class Snapshot(StoredValue, frozen=True):
+    table: TableInfo
+    parts: tuple[Part, ...]
+
+
+class CatalogVersion(StoredValue, frozen=True):
+    number: int = 0
+    snapshot_ids: dict[str, str] = {}  # By table name
+    # Retention may have deleted unreferenced uploads up to this time, so no load may add one.
+    collected_until: float = 0.0
+    change_id: str = ""
+    event: EventRecord | None = None  # None for a version that retention created
+
+
+def decode_value(record: Record, value_type: type[ValueT]) -> ValueT:
+    format_version = decode(record.value, StoredValue).format_version
+    if format_version != FORMAT_VERSION:
+        raise ConsentryError(
+            f"ledger record {record.key!r} has format_version={format_version}; this release "
+            f"reads format_version={FORMAT_VERSION}"
+        )
+    return decode(record.value, value_type)

@@ -1,0 +1,195 @@
+"""One node's copies of blobs: verification, serving to peers, and repair from peers."""
+
+import asyncio
+import contextlib
+import logging
+from collections import deque
+from collections.abc import AsyncIterable, Callable, Coroutine
+from functools import partial
+from pathlib import Path
+from typing import Any, ClassVar, TypeVar
+
+from consentry.model.environment import Environment
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.storage import Blob
+from consentry.tables.blob_files import BlobDirectory, Fingerprint, append_bytes
+from consentry.transport.hedging import hedge
+from consentry.transport.interface import Lane, Peer, Request, Transport
+
+CHUNK_BYTES = 1 << 20
+# A fingerprint does not reveal a media error, so a verification also expires with time.
+VERIFICATION_LIFETIME_SECONDS = 15 * 60
+
+_CHUNKS_IN_FLIGHT_MAX = 4
+_CHUNK_TIMEOUT_SECONDS = 30.0
+# Multi-chunk transfers and verifications each leave threads free for small blobs.
+_LARGE_OPERATIONS_MAX = 3
+
+ResultT = TypeVar("ResultT")
+
+_logger = logging.getLogger(__name__)
+
+
+class StoreBlob(Request[None], frozen=True):
+    """Asks for a synced copy. Without `data`, the callee reads the blob from the caller."""
+
+    lane: ClassVar[Lane] = Lane.REPLICATION
+    is_internal: ClassVar[bool] = True
+
+    blob: Blob
+    data: bytes | None
+
+
+class ReadBlobChunk(Request[bytes], frozen=True):
+    lane: ClassVar[Lane] = Lane.REPLICATION
+    is_internal: ClassVar[bool] = True
+
+    blob: Blob
+    offset: int
+
+
+class BlobReplica:
+    def __init__(self, environment: Environment, transport: Transport, directory: Path) -> None:
+        self.files = BlobDirectory(directory)
+        self._environment = environment
+        self._transport = transport
+        self._verified: dict[str, tuple[Blob, Fingerprint, float]] = {}
+        self._tasks: dict[tuple[str, str], asyncio.Task[Any]] = {}
+        self._verification_slots = asyncio.Semaphore(_LARGE_OPERATIONS_MAX)
+        self._download_slots = asyncio.Semaphore(_LARGE_OPERATIONS_MAX)
+        transport.register(StoreBlob, self._handle_store)
+        transport.register(ReadBlobChunk, self._handle_read_chunk)
+
+    async def stop(self) -> None:
+        await _cancel_all(*self._tasks.values())
+
+    def is_verified(self, blob: Blob, lifetime_seconds: float) -> bool:
+        """Whether the file was verified within `lifetime_seconds` and is unchanged since."""
+        if (entry := self._verified.get(blob.blob_id)) is None:
+            return False
+        verified_blob, fingerprint, verified_at = entry
+        return (
+            verified_blob == blob
+            and asyncio.get_running_loop().time() - verified_at < lifetime_seconds
+            and self.files.get_fingerprint(blob.blob_id) == fingerprint
+        )
+
+    async def verify(self, blob: Blob) -> None:
+        """Raise `UnavailableError` unless this node has a synced copy with the right checksum."""
+        if not self.is_verified(blob, VERIFICATION_LIFETIME_SECONDS):
+            await asyncio.shield(self._start_once("verify", blob, partial(self._hash_file, blob)))
+
+    async def acquire(self, blob: Blob, source: NodeId | None = None) -> None:
+        """Verify the local copy, or replace it with a peer's. `source` is tried first."""
+        if not self.is_verified(blob, VERIFICATION_LIFETIME_SECONDS):
+            repair = partial(self._repair, blob, source)
+            await asyncio.shield(self._start_once("repair", blob, repair))
+
+    async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
+        """Write `chunks` to the file of a new blob."""
+        path = self.files.get_path(blob_id)
+        await self.run_io(append_bytes, path, b"")
+        async for chunk in chunks:
+            await self.run_io(append_bytes, path, chunk)
+
+    async def remove(self, file_name: str) -> None:
+        self._verified.pop(file_name, None)
+        await self.run_io(self.files.remove, file_name)
+
+    async def run_io(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
+        """Run `function` in a thread. A storage failure, such as a full disk, is retryable."""
+        try:
+            return await asyncio.to_thread(function, *arguments)
+        except OSError as error:
+            raise UnavailableError(
+                f"blob storage failed on node {self._environment.node}: {error.strerror}"
+            ) from error
+
+    async def _handle_store(self, peer: Peer, request: StoreBlob) -> None:
+        blob = request.blob
+        if request.data is None:
+            await self.acquire(blob, peer.node)
+        else:
+            self._record_verification(blob, await self.run_io(self.files.write, blob, request.data))
+
+    async def _handle_read_chunk(self, peer: Peer, request: ReadBlobChunk) -> bytes:
+        # This never repairs: two nodes that both lack the blob would wait for each other.
+        await self.verify(request.blob)
+        return await self.run_io(
+            self.files.read_range, request.blob.blob_id, request.offset, CHUNK_BYTES
+        )
+
+    def _start_once(
+        self, operation: str, blob: Blob, function: Callable[[], Coroutine[Any, Any, None]]
+    ) -> asyncio.Task[None]:
+        """Return the running task of `operation` for `blob`, or start one."""
+        key = (operation, blob.blob_id)
+
+        def finish_task(task: asyncio.Task[None]) -> None:
+            del self._tasks[key]
+            if not task.cancelled():
+                task.exception()  # Every waiter may have been cancelled.
+
+        if key not in self._tasks:
+            self._tasks[key] = asyncio.create_task(function())
+            self._tasks[key].add_done_callback(finish_task)
+        return self._tasks[key]
+
+    async def _hash_file(self, blob: Blob) -> None:
+        async with _limit_if_large(blob, self._verification_slots):
+            self._record_verification(blob, await self.run_io(self.files.verify, blob))
+
+    def _record_verification(self, blob: Blob, fingerprint: Fingerprint | None) -> None:
+        if fingerprint is None:
+            self._verified.pop(blob.blob_id, None)
+            raise UnavailableError(
+                f"blob {blob.blob_id} is missing or corrupt on node {self._environment.node}"
+            )
+        self._verified[blob.blob_id] = (blob, fingerprint, asyncio.get_running_loop().time())
+
+    async def _repair(self, blob: Blob, source: NodeId | None) -> None:
+        local_node = self._environment.node
+        peers = [
+            node for node in self._transport.rank_nodes(local_node.member) if node != local_node
+        ]
+        try:
+            return await self.verify(blob)
+        except UnavailableError:
+            if not peers:
+                raise
+        if self.files.get_fingerprint(blob.blob_id) is not None:
+            _logger.warning("replacing the corrupt copy of blob %s from a peer", blob.blob_id)
+        peers.sort(key=lambda node: node != source)
+        async with _limit_if_large(blob, self._download_slots):
+            await hedge(self._transport, peers, partial(self._download, blob))
+
+    async def _download(self, blob: Blob, node: NodeId) -> None:
+        temporary_path = self.files.create_temporary_path()
+        offsets = deque(range(0, blob.byte_count or 1, CHUNK_BYTES))
+        replies: deque[asyncio.Future[bytes]] = deque()
+        try:
+            while offsets or replies:
+                while offsets and len(replies) < _CHUNKS_IN_FLIGHT_MAX:
+                    request = ReadBlobChunk(blob, offsets.popleft())
+                    reply = self._transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
+                    replies.append(asyncio.ensure_future(reply))
+                await self.run_io(append_bytes, temporary_path, await replies.popleft())
+            fingerprint = await self.run_io(self.files.install, blob, temporary_path)
+            self._record_verification(blob, fingerprint)
+        finally:
+            await _cancel_all(*replies)
+            await self.remove(temporary_path.name)
+
+
+async def _cancel_all(*futures: asyncio.Future[Any]) -> None:
+    """Cancel `futures`, wait for them, and discard their outcomes."""
+    for future in futures:
+        future.cancel()
+    await asyncio.gather(*futures, return_exceptions=True)
+
+
+def _limit_if_large(
+    blob: Blob, slots: asyncio.Semaphore
+) -> contextlib.AbstractAsyncContextManager[None]:
+    return slots if blob.byte_count > CHUNK_BYTES else contextlib.nullcontext()

@@ -1,0 +1,181 @@
+"""A member's tables: atomic loads, and reads of immutable snapshots."""
+
+from collections.abc import AsyncIterable, Sequence
+
+from msgspec.structs import replace
+
+from consentry.engine.interface import Engine
+from consentry.ledger.interface import Ledger
+from consentry.model.encoding import compute_digest
+from consentry.model.environment import Environment
+from consentry.model.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    RefusalReason,
+    RefusedError,
+)
+from consentry.model.identity import User
+from consentry.model.plan import Column
+from consentry.model.records import EventRecord
+from consentry.model.storage import TableInfo
+from consentry.model.tables import (
+    LoadRequest,
+    UploadedPart,
+    check_same_columns,
+    normalize_table_name,
+)
+from consentry.model.tasks import TaskSet
+from consentry.tables.blobs import ReplicatedBlobStore
+from consentry.tables.catalog import VersionedCatalog
+from consentry.tables.layout import find_merge_start, select_slice
+from consentry.tables.parts import PartStore
+from consentry.tables.records import CatalogVersion, Snapshot, Upload
+from consentry.tables.retention import UPLOAD_LIFETIME_SECONDS, delete_expired_parts
+
+RETENTION_INTERVAL_SECONDS = 6 * 3600.0
+TABLE_COUNT_MAX = 1000
+
+
+class TableStore:
+    def __init__(
+        self, environment: Environment, ledger: Ledger, blobs: ReplicatedBlobStore, engine: Engine
+    ) -> None:
+        self._environment = environment
+        self._catalog = VersionedCatalog(environment, ledger)
+        self._parts = PartStore(environment, ledger, blobs, engine)
+        self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
+        self._tasks = TaskSet()
+
+    def start(self) -> None:
+        """Start the periodic retention. The ledger must be active."""
+        self._tasks.start(self.apply_retention())
+        self._tasks.start_periodic(RETENTION_INTERVAL_SECONDS, self.apply_retention)
+
+    async def stop(self) -> None:
+        await self._tasks.stop()
+
+    async def list_tables(self) -> dict[str, TableInfo]:
+        version = await self._catalog.read_current()
+        if self._listing[0] != version.number:
+            snapshots = await self._catalog.read_snapshots(version.snapshot_ids.values())
+            self._listing = (version.number, {item.table.name: item.table for item in snapshots})
+        return dict(self._listing[1])
+
+    async def get_parts(
+        self, snapshot_id: str, slice_index: int, slice_count: int
+    ) -> tuple[tuple[Column, ...], tuple[str, ...]]:
+        if not 0 <= slice_index < slice_count:
+            raise InvalidRequestError(f"invalid {slice_index=} for {slice_count=}")
+        try:
+            snapshot = await self._catalog.read_snapshot(snapshot_id)
+            parts = select_slice(snapshot.parts, slice_index, slice_count)
+            return snapshot.table.columns, await self._parts.ensure_local(parts)
+        except NotFoundError:
+            member = self._environment.member
+            raise RefusedError(
+                RefusalReason.INPUT_UNAVAILABLE,
+                member,
+                f"{member} no longer stores snapshot {snapshot_id}. Start a new run.",
+            ) from None
+
+    async def upload_part(self, user: User, chunks: AsyncIterable[bytes]) -> UploadedPart:
+        """Validate a Parquet file, and return once a majority of nodes has synced it."""
+        user.require_role("admin")
+        part = (await self._parts.receive(chunks)).part
+        return UploadedPart(part.blob.blob_id, part.row_count)
+
+    async def load_table(self, user: User, name: str, request: LoadRequest) -> TableInfo:
+        """Make the parts of `request` visible atomically, once per idempotency key."""
+        user.require_role("admin")
+        name = normalize_table_name(name)
+        if len(set(request.part_ids)) < len(request.part_ids):
+            raise InvalidRequestError("part_ids names a part more than once")
+        uploads = await self._parts.read_uploads(request.part_ids)
+        for upload in uploads[1:]:
+            check_same_columns(name, uploads[0].columns, upload.columns)
+        checksums = [upload.part.blob.checksum for upload in uploads]
+        details = {
+            "table": name,
+            "mode": request.mode,
+            "row_count": sum(upload.part.row_count for upload in uploads),
+            "content_digest": compute_digest(checksums),
+        }
+
+        async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            self._check_upload_times(current, uploads)
+            if len(current.snapshot_ids.keys() | {name}) > TABLE_COUNT_MAX:
+                raise InvalidRequestError(f"a member has at most {TABLE_COUNT_MAX} tables")
+            base_id = current.snapshot_ids.get(name) if request.mode == "append" else None
+            snapshot_id = await self._create_snapshot(user, name, base_id, uploads)
+            return replace(
+                current,
+                snapshot_ids={**current.snapshot_ids, name: snapshot_id},
+                event=EventRecord("table_load", user.name, {**details, "snapshot_id": snapshot_id}),
+            )
+
+        idempotency_key = request.idempotency_key or (name, request.mode, request.part_ids)
+        change_id = compute_digest(("table_load", user.name, idempotency_key))
+        recorded = await self._catalog.commit_change(change_id, create_successor)
+        if not details.items() <= recorded.items():
+            raise ConflictError(
+                f"idempotency_key={request.idempotency_key!r} was used for another load: "
+                f"{recorded['mode']} of {recorded['row_count']} rows to {recorded['table']!r}"
+            )
+        return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
+
+    async def drop_table(self, user: User, name: str, snapshot_id: str) -> None:
+        """Remove the table from the catalog if `snapshot_id` is its current snapshot."""
+        user.require_role("admin")
+        name = normalize_table_name(name)
+
+        async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            snapshot_ids = dict(current.snapshot_ids)
+            if snapshot_ids.pop(name, None) != snapshot_id:
+                raise ConflictError(f"{snapshot_id=} is not the current snapshot of {name!r}")
+            details = {"table": name, "snapshot_id": snapshot_id}
+            event = EventRecord("table_drop", user.name, details)
+            return replace(current, snapshot_ids=snapshot_ids, event=event)
+
+        change_id = compute_digest(("table_drop", name, snapshot_id))
+        await self._catalog.commit_change(change_id, create_successor)
+
+    async def apply_retention(self) -> None:
+        await delete_expired_parts(self._environment, self._catalog, self._parts)
+
+    def _check_upload_times(self, current: CatalogVersion, uploads: Sequence[Upload]) -> None:
+        oldest = min(uploads, key=lambda upload: upload.uploaded_at)
+        expired_until = self._environment.get_time() - UPLOAD_LIFETIME_SECONDS
+        if oldest.uploaded_at <= max(current.collected_until, expired_until):
+            raise ConflictError(f"part {oldest.part.blob.blob_id} has expired; upload it again")
+
+    async def _create_snapshot(
+        self, user: User, name: str, base_id: str | None, uploads: Sequence[Upload]
+    ) -> str:
+        """Store a manifest of the parts of snapshot `base_id` and `uploads`, and return its id."""
+        columns = uploads[0].columns
+        parts = [upload.part for upload in uploads if upload.part.row_count]
+        if base_id is not None:
+            base = await self._catalog.read_snapshot(base_id)
+            check_same_columns(name, base.table.columns, columns)
+            columns, parts = base.table.columns, [*base.parts, *parts]
+        if (start_index := find_merge_start(parts)) is not None:
+            merged = await self._parts.merge(parts[start_index:])
+            # DuckDB writes a few types differently from how it reads them. Such parts stay apart.
+            if _get_types(merged.columns) == _get_types(columns):
+                parts[start_index:] = [merged.part]
+        table = TableInfo(
+            name,
+            columns,
+            snapshot_id=self._environment.create_id(),
+            row_count=sum(part.row_count for part in parts),
+            byte_count=sum(part.blob.byte_count for part in parts),
+            loaded_at=self._environment.get_time(),
+            loaded_by=user.name,
+        )
+        await self._catalog.write_snapshot(Snapshot(table, tuple(parts)))
+        return table.snapshot_id
+
+
+def _get_types(columns: Sequence[Column]) -> dict[str, str]:
+    return {column.name.lower(): column.type for column in columns}
