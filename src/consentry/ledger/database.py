@@ -69,6 +69,11 @@ def mark_initialized(connection: sqlite3.Connection) -> None:
     connection.execute("UPDATE replica SET is_initialized = 1")
 
 
+def mark_restored(connection: sqlite3.Connection) -> None:
+    """Declare that a replica is a backup, which counts like a blank one during recovery."""
+    connection.execute("UPDATE replica SET is_initialized = 0")
+
+
 class FileDatabase:
     """A database file in write-ahead log mode, synced outside the event loop.
 

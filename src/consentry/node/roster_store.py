@@ -90,7 +90,7 @@ class RosterStore:
         user.require_role("admin")
         base = await self._read_version(change.expected_version)
         proposal = self._create_version(base, user, change)
-        if proposal.members == base.members:
+        if proposal.members == base.members and base.version > 0:  # Version 0 differs per node
             return _create_view(base)
         key = get_sequence_key(ROSTER_PREFIX, proposal.version)
         now = self._environment.get_time()

@@ -113,24 +113,32 @@ class TlsTransport:
         if link is None:
             if self._is_closed:
                 raise UnavailableError("the node is stopping")
-            member = self._members.get(node.member)
-            if member is None or not 0 <= node.index < len(member.nodes):
+            address = self._find_address(node)
+            if address is None:
                 raise UnavailableError(f"node {node} is not in the roster")
-            address = member.nodes[node.index].peer_address
             link = self._links[node] = Link(node, address, self._identity, self._shared_delay)
         return link
+
+    def _find_address(self, node: NodeId) -> str | None:
+        member = self._members.get(node.member)
+        if member is None or not 0 <= node.index < len(member.nodes):
+            return None
+        return member.nodes[node.index].peer_address
 
     def _get_members(self) -> dict[str, MemberInfo]:
         return {member.name: member for member in self._roster}
 
     def _apply_roster(self) -> None:
         previous_members, self._members = self._members, self._get_members()
-        changed_members = {
-            name for name, member in previous_members.items() if self._members.get(name) != member
+        removed_members = {
+            name
+            for name, member in previous_members.items()
+            if name not in self._members
+            or self._members[name].ca_certificate != member.ca_certificate
         }
         self._identity.replace_members(self._roster)
         self._node_ids.clear()
-        reason = "the member's roster entry was changed or removed"
-        self._server.abort_members(changed_members, reason)
-        for node in [node for node in self._links if node.member in changed_members]:
-            self._links.pop(node).abort(reason)
+        self._server.abort_members(removed_members, "the member was removed from the roster")
+        for node, link in list(self._links.items()):
+            if node.member in removed_members or self._find_address(node) != link.address:
+                self._links.pop(node).abort("its roster entry was changed or removed")

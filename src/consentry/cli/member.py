@@ -1,0 +1,185 @@
+"""`consentry member`: offline commands that use the member's certificate authority."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from consentry.cli.common import Group, print_fields, print_line, print_result
+
+if TYPE_CHECKING:
+    from consentry.node.provisioning import Endpoint
+
+DEFAULT_PORT = 7400
+
+_directory_argument = click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+_listen_host_option = click.option(
+    "--listen-host",
+    metavar="HOST",
+    help="Address to bind, such as 0.0.0.0 behind NAT. Default: each node's own host.",
+)
+
+
+@click.group(cls=Group)
+def member() -> None:
+    """Create and maintain a member. These commands need no running node."""
+
+
+@member.command()
+@_directory_argument
+@click.option("--name", required=True, help="The member's name in the alliance, such as bank_01.")
+@click.option(
+    "--node",
+    "addresses",
+    metavar="HOST[:PORT]",
+    multiple=True,
+    required=True,
+    help=f"Once for each of 1, 3 or 5 nodes. A node uses PORT (default {DEFAULT_PORT}) for peers, "
+    "PORT+1 for data and PORT+2 for HTTPS.",
+)
+@_listen_host_option
+@click.option("--admin", default="admin", show_default=True, help="The first admin's user name.")
+def init(
+    directory: Path, name: str, addresses: tuple[str, ...], listen_host: str | None, admin: str
+) -> None:
+    """Create a member in DIRECTORY: its authority, nodes, public file and first admin."""
+    from consentry.client.profile import Profile, write_profile
+    from consentry.model.files import sync_tree
+    from consentry.model.membership import compute_member_fingerprint
+    from consentry.model.validation import MEMBER, USER
+    from consentry.node.authentication import create_bootstrap_tokens
+    from consentry.node.member_directory import MemberDirectory
+
+    MEMBER.check_name("--name", name)
+    USER.check_name("--admin", admin)
+    endpoints = [_parse_endpoint(address, listen_host) for address in addresses]
+    member_directory = MemberDirectory(directory)
+    identity = member_directory.initialize(name, endpoints)
+    node_directories = list(map(member_directory.get_node_directory, range(len(endpoints))))
+    profile = Profile(
+        member=name,
+        urls=tuple(identity.api_urls),
+        ca_certificate=identity.authority.certificate_pem,
+        token=create_bootstrap_tokens(node_directories, {admin: ["admin"]})[admin],
+    )
+    write_profile(member_directory.admin_profile_path, profile)
+    sync_tree(directory)
+    _print_summary(
+        {
+            "member_file": member_directory.member_file_path,
+            "fingerprint": compute_member_fingerprint(identity.info),
+            "admin_profile": member_directory.admin_profile_path,
+            "node_directories": node_directories,
+        },
+        "Move each node directory to its machine and start it with `consentry node run`. "
+        f"Keep {directory} private: it holds the authority's key.",
+    )
+
+
+@member.command()
+@click.argument("member_file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+def show(member_file: Path) -> None:
+    """Show the name, addresses and fingerprint of MEMBER_FILE."""
+    from consentry.model.membership import compute_member_fingerprint, read_member_file
+
+    info = read_member_file(member_file)
+    _print_summary(
+        {
+            "member": info.name,
+            "peer_addresses": [node.peer_address for node in info.nodes],
+            "data_addresses": [node.data_address for node in info.nodes],
+            "fingerprint": compute_member_fingerprint(info),
+        }
+    )
+
+
+@member.command()
+@_directory_argument
+def renew(directory: Path) -> None:
+    """Issue a new key and certificate for every node of the member in DIRECTORY."""
+    from consentry.node.member_directory import MemberDirectory
+
+    _print_summary(
+        {"certificates": MemberDirectory(directory).renew_certificates()},
+        "Move each file into its node's directory, then send the node SIGHUP.",
+    )
+
+
+@member.command("replace-node")
+@_directory_argument
+@click.argument("index", type=int)
+@click.option(
+    "--output",
+    "-o",
+    "output_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    help="The new node directory.",
+)
+@click.option("--node", "address", metavar="HOST[:PORT]", help="The new address, if it changes.")
+@_listen_host_option
+def replace_node(
+    directory: Path,
+    index: int,
+    output_directory: Path,
+    address: str | None,
+    listen_host: str | None,
+) -> None:
+    """Give the identity of the lost node INDEX to an empty directory.
+
+    The old machine must never run again: a node identity runs on one machine at a time.
+    """
+    from consentry.model.membership import compute_member_fingerprint
+    from consentry.node.member_directory import MemberDirectory
+
+    if address is None and listen_host is not None:
+        raise click.UsageError("--listen-host needs --node")
+    member_directory = MemberDirectory(directory)
+    endpoint = None if address is None else _parse_endpoint(address, listen_host)
+    identity = member_directory.replace_node(index, output_directory, endpoint)
+    next_step = "Start the node with `consentry node run`."
+    if endpoint is not None:
+        next_step += (
+            " Its address is in the member file: run `consentry roster add` with that file here "
+            "and at every other member, and update the URL in users' profiles."
+        )
+    _print_summary(
+        {
+            "node_directory": output_directory,
+            "api_url": identity.api_urls[index],
+            "member_file": member_directory.member_file_path,
+            "fingerprint": compute_member_fingerprint(identity.info),
+        },
+        next_step,
+    )
+
+
+def _parse_endpoint(address: str, listen_host: str | None) -> "Endpoint":
+    from consentry.node.provisioning import Endpoint
+    from consentry.transport.addresses import split_address
+
+    has_port = ":" in address.rpartition("]")[2]
+    host, port = split_address(address if has_port else f"{address}:{DEFAULT_PORT}")
+    if not 1 <= port <= 65533:
+        raise click.BadParameter(f"{address}: the port must be 1 to 65533", param_hint="--node")
+    if host in ("0.0.0.0", "::"):
+        raise click.BadParameter(
+            f"peers cannot connect to {host}; pass it to --listen-host", param_hint="--node"
+        )
+    return Endpoint(host, port, port + 1, port + 2, listen_host)
+
+
+def _print_summary(summary: dict[str, object], next_step: str | None = None) -> None:
+    def print_text() -> None:
+        print_fields(
+            {
+                name.replace("_", " ").capitalize(): (
+                    ", ".join(map(str, value)) if isinstance(value, list) else value
+                )
+                for name, value in summary.items()
+            }
+        )
+        if next_step is not None:
+            print_line(f"\n{next_step}")
+
+    print_result(summary, print_text)

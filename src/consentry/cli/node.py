@@ -1,0 +1,113 @@
+"""`consentry node`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from consentry.cli.common import EXIT_ERROR, Group, connect, print_fields, print_line, print_result
+
+if TYPE_CHECKING:
+    from consentry.node.config import NodeConfig
+
+_STATUS_TIMEOUT_SECONDS = 4.0
+_DIRECTORY = click.Path(file_okay=False, path_type=Path)
+
+
+@click.group(cls=Group)
+def node() -> None:
+    """Run and maintain a node."""
+
+
+@node.command()
+@click.argument("directory", type=_DIRECTORY)
+def run(directory: Path) -> None:
+    """Run the node in DIRECTORY until SIGTERM. SIGHUP reloads its certificate."""
+    from consentry.node.process import run_node
+
+    run_node(directory)
+
+
+@node.command()
+@click.argument("directory", type=_DIRECTORY)
+def status(directory: Path) -> None:
+    """Show whether the node in DIRECTORY is ready. Needs no token. Exits with 1 if it is not."""
+    from consentry.node.config import load_config
+
+    config = load_config(directory)
+    state, message = _probe_node(config)
+    url = config.api_urls[config.index]
+    print_result(
+        {"node": str(config.node), "url": url, "state": state, "message": message},
+        lambda: print_fields({"Node": config.node, "URL": url, "State": state, "Note": message}),
+    )
+    if state != "ready":
+        click.get_current_context().exit(EXIT_ERROR)
+
+
+@node.command()
+@click.argument("directory", type=_DIRECTORY)
+@click.argument("backup_directory", type=_DIRECTORY)
+def backup(directory: Path, backup_directory: Path) -> None:
+    """Copy the stopped node in DIRECTORY to BACKUP_DIRECTORY, with its keys and tables."""
+    _copy_node(directory, backup_directory)
+
+
+@node.command()
+@click.argument("backup_directory", type=_DIRECTORY)
+@click.argument("directory", type=_DIRECTORY)
+def restore(backup_directory: Path, directory: Path) -> None:
+    """Create the node directory DIRECTORY from BACKUP_DIRECTORY."""
+    _copy_node(backup_directory, directory)
+
+
+@node.command("end-recovery")
+@click.option("--reason", required=True, help="Recorded in the audit trail.")
+@click.confirmation_option(
+    prompt="This voids all of the member's approvals, and may lose changes that only the "
+    "unreachable nodes hold. Continue?"
+)
+def end_recovery(reason: str) -> None:
+    """Let a majority of nodes serve without waiting for lost ones. Voids all approvals."""
+    connect().end_recovery_wait(reason)
+    print_result(
+        {"state": "recovered"},
+        lambda: print_line(
+            "Recovery has ended and earlier approvals are void. Check the policy, the roster, "
+            "revoked scopes and revoked tokens: recent changes to them may be lost."
+        ),
+    )
+
+
+def _copy_node(source: Path, destination: Path) -> None:
+    from consentry.node.backup import copy_node_directory
+
+    copy_node_directory(source, destination)
+    print_result({"directory": destination}, lambda: print_line(f"Wrote {destination}"))
+
+
+def _probe_node(config: "NodeConfig") -> tuple[str, str]:
+    """Return the node's state and the reason for it."""
+    import http.client
+    import ssl
+    from contextlib import closing
+    from urllib.parse import urlsplit
+
+    from consentry.model.identity import Roster
+    from consentry.node.roster_store import read_bootstrap_roster
+
+    member = Roster(read_bootstrap_roster(config.directory)).get_member(config.member)
+    connection = http.client.HTTPSConnection(
+        urlsplit(config.api_urls[config.index]).netloc,
+        timeout=_STATUS_TIMEOUT_SECONDS,
+        context=ssl.create_default_context(cadata=member.ca_certificate),
+    )
+    try:
+        with closing(connection):
+            connection.request("GET", "/v1/health/ready")
+            is_ready = connection.getresponse().status == http.HTTPStatus.OK
+    except (OSError, http.client.HTTPException) as error:
+        return "unreachable", str(error)
+    if is_ready:
+        return "ready", ""
+    return "waiting", "it needs more of its member's nodes; `consentry health` names them"

@@ -1,0 +1,43 @@
+"""What operators do: change the roster and end a recovery wait."""
+
+import asyncio
+from collections.abc import Iterable
+
+from consentry.client.session import ClientBase
+from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.membership import RecoveryOverride, RosterChange, RosterEntry, RosterView
+
+_PROBE_TIMEOUT_SECONDS = 4.0
+
+
+class MembershipMethods(ClientBase):
+    async def get_roster(self) -> RosterView:
+        return await self._session.request("GET", "/v1/roster", RosterView)
+
+    async def add_members(self, entries: Iterable[RosterEntry]) -> RosterView:
+        """Add members, or update their addresses. Each fingerprint must match its member."""
+        roster = await self.get_roster()
+        return await self._change_roster(RosterChange(roster.version, add=tuple(entries)))
+
+    async def remove_member(self, name: str) -> RosterView:
+        roster = await self.get_roster()
+        return await self._change_roster(RosterChange(roster.version, remove=(name,)))
+
+    async def end_recovery_wait(self, reason: str) -> None:
+        """Let the reachable nodes recover without the others. This voids all existing approvals."""
+        # Not hedged: two nodes would each record an override.
+        errors: list[Exception] = []
+        for endpoint in self._session.endpoints:
+            try:
+                async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
+                    await endpoint.request("GET", "/v1/health/live", dict)
+                async with asyncio.timeout(self._session.timeout_seconds):
+                    body = RecoveryOverride(reason)
+                    return await endpoint.request("POST", "/v1/recovery", type(None), body=body)
+            except (ConflictError, UnavailableError, TimeoutError) as error:
+                errors.append(error)
+        causes = "; ".join(dict.fromkeys(str(error) or "timed out" for error in errors))
+        raise ConflictError(f"no node ended a recovery wait: {causes}")
+
+    async def _change_roster(self, change: RosterChange) -> RosterView:
+        return await self._session.request("POST", "/v1/roster", RosterView, body=change)

@@ -1,0 +1,54 @@
+"""Member files, and the roster as the HTTP API presents it."""
+
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import InvalidRequestError
+from consentry.model.files import read_versioned_file, write_versioned_file
+from consentry.model.identity import MemberInfo
+
+MEMBER_FILE_BYTES_MAX = 16 * 1024
+
+
+class RosterEntry(Struct, frozen=True):
+    """A member and its fingerprint. In a request, the fingerprint that the operator verified."""
+
+    member: MemberInfo
+    fingerprint: str
+
+
+class RosterView(Struct, frozen=True):
+    version: int
+    entries: tuple[RosterEntry, ...]
+
+
+class RosterChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """A change to the roster version `expected_version`. Repeating it has no further effect."""
+
+    expected_version: int
+    add: tuple[RosterEntry, ...] = ()
+    remove: tuple[str, ...] = ()
+
+
+class RecoveryOverride(Struct, frozen=True, forbid_unknown_fields=True):
+    """An operator's decision to end a recovery wait, which voids the member's approvals."""
+
+    reason: Annotated[str, Meta(min_length=1, max_length=1000)]
+
+
+def compute_member_fingerprint(member: MemberInfo) -> str:
+    """Return a SHA-256 that covers the name, authority, signing key and addresses of `member`."""
+    return compute_digest(member)
+
+
+def read_member_file(path: Path) -> MemberInfo:
+    if path.stat().st_size > MEMBER_FILE_BYTES_MAX:
+        raise InvalidRequestError(f"{path} is no member file: over {MEMBER_FILE_BYTES_MAX} bytes")
+    return read_versioned_file(path, MemberInfo)
+
+
+def write_member_file(path: Path, member: MemberInfo) -> None:
+    write_versioned_file(path, member, mode=0o644)

@@ -1,0 +1,24 @@
+"""Routes for the roster and for the end of a recovery wait."""
+
+from consentry.model.membership import RecoveryOverride, RosterChange, RosterView
+from consentry.node.api.routing import Call, Router
+
+router = Router()
+
+
+@router.route("GET", "/v1/roster")
+async def get_roster(call: Call) -> RosterView:
+    """Return the members that this member recognizes."""
+    return await call.context.roster_store.get_roster()
+
+
+@router.route("POST", "/v1/roster", roles=("admin",))
+async def change_roster(call: Call, body: RosterChange) -> RosterView:
+    """Add, update or remove members. The change is audited and needs no restart."""
+    return await call.context.roster_store.apply_change(call.user, body)
+
+
+@router.route("POST", "/v1/recovery", roles=("admin",), needs_ledger=False)
+async def end_recovery_wait(call: Call, body: RecoveryOverride) -> None:
+    """Finish recovery without the unreachable nodes, and void all of the member's approvals."""
+    await call.context.ledger.end_recovery_wait(call.user.name, body.reason)

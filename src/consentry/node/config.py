@@ -1,0 +1,144 @@
+"""The files in a node's directory, and its configuration."""
+
+import json
+import os
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec import Struct, field
+
+from consentry.model.conversion import convert_document
+from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.files import check_format_version, read_versioned_file
+from consentry.model.identity import NodeId, Role
+from consentry.model.validation import check_range
+from consentry.transport.addresses import split_address
+
+CONFIG_FILE_NAME = "node.toml"
+CERTIFICATE_FILE_NAME = "node.pem"  # Certificate and key, so that a renewal is one atomic rename
+SECRETS_FILE_NAME = "secrets.json"
+ROSTER_FILE_NAME = "roster.json"
+LEDGER_FILE_NAME = "ledger.db"
+LOCK_FILE_NAME = "node.lock"
+BLOB_DIRECTORY_NAME = "blobs"
+ENGINE_DIRECTORY_NAME = "engine"
+
+_FORMAT_VERSION = 1
+
+
+def _get_core_count() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+class NodeLimits(Struct, frozen=True, kw_only=True):
+    """Limits on escrow jobs. The defaults assume that the node has the machine to itself."""
+
+    memory_bytes: int = field(default_factory=lambda: psutil.virtual_memory().total * 3 // 4)
+    thread_count: int = field(default_factory=_get_core_count)  # Per job
+    job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
+    intermediate_bytes: int = 20 * 1024**3
+
+    def __post_init__(self) -> None:
+        for name, value in msgspec.structs.asdict(self).items():
+            check_range(f"limits.{name}", value)
+
+
+class ListenAddresses(Struct, frozen=True):
+    """Where the node binds. The addresses that peers connect to are in the roster."""
+
+    peer_address: str
+    data_address: str
+    api_address: str
+
+    def __post_init__(self) -> None:
+        for address in msgspec.structs.astuple(self):
+            split_address(address)
+
+
+class OidcConfig(Struct, frozen=True, kw_only=True):
+    """The member's OpenID Connect provider."""
+
+    issuer: str
+    client_id: str
+    client_secret: str | None = None
+    audience: str | None = None  # Of access tokens. Default: `client_id`
+    name_claim: str = "email"
+    roles_claim: str = "groups"  # A dotted path reaches a nested claim
+    role_mapping: dict[str, Role]  # Value of the roles claim -> role
+    ca_path: str | None = None  # Default: the system's certificate store
+
+
+class MemberSecrets(Struct, frozen=True):
+    """The keys that all nodes of a member share."""
+
+    signing_key: bytes
+    storage_key: bytes
+
+    def __repr__(self) -> str:
+        return "MemberSecrets(...)"
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True):
+    directory: Path
+    member: str
+    index: int
+    api_urls: tuple[str, ...]  # Of every node of the member, by index
+    listen: ListenAddresses
+    limits: NodeLimits = field(default_factory=NodeLimits)
+    oidc: OidcConfig | None = None
+
+    @property
+    def node(self) -> NodeId:
+        return NodeId(self.member, self.index)
+
+    @property
+    def certificate_path(self) -> Path:
+        return self.directory / CERTIFICATE_FILE_NAME
+
+    @property
+    def key_path(self) -> Path:
+        return self.certificate_path
+
+
+def load_config(directory: Path) -> NodeConfig:
+    path = directory / CONFIG_FILE_NAME
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8"))
+        check_format_version(document.pop("format_version", None), _FORMAT_VERSION)
+        config = convert_document({**document, "directory": directory.resolve()}, NodeConfig)
+    except (FileNotFoundError, NotADirectoryError):
+        raise NotFoundError(
+            f"{directory} is not a node directory: it has no {CONFIG_FILE_NAME}. "
+            "`consentry member init` creates node directories."
+        ) from None
+    except (ValueError, InvalidRequestError) as error:
+        raise InvalidRequestError(f"invalid {path}: {error}") from None
+    if not 0 <= config.index < len(config.api_urls):
+        raise InvalidRequestError(f"invalid {path}: index={config.index} is not in api_urls")
+    return config
+
+
+def format_config(
+    node: NodeId, api_urls: list[str], listen: ListenAddresses, limits: NodeLimits | None
+) -> str:
+    """Return the text of a configuration file. Without `limits`, the machine's defaults apply."""
+    identity = {"member": node.member, "index": node.index, "api_urls": api_urls}
+    sections = [
+        _format_fields({"format_version": _FORMAT_VERSION, **identity}),
+        "[listen]\n" + _format_fields(msgspec.structs.asdict(listen)),
+    ]
+    if limits is not None:
+        sections.append("[limits]\n" + _format_fields(msgspec.structs.asdict(limits)))
+    return "\n".join(sections)
+
+
+def _format_fields(fields: Mapping[str, object]) -> str:
+    # JSON integers, ASCII strings and arrays of them are also valid TOML.
+    return "".join(f"{name} = {json.dumps(value)}\n" for name, value in fields.items())
+
+
+def load_secrets(directory: Path) -> MemberSecrets:
+    return read_versioned_file(directory / SECRETS_FILE_NAME, MemberSecrets)

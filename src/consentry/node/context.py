@@ -1,0 +1,28 @@
+"""The components of a running node, as its HTTP handlers see them."""
+
+from dataclasses import dataclass
+
+from consentry.engine.service import WorkerEngine
+from consentry.ledger.replicated import ReplicatedLedger
+from consentry.model.environment import Environment
+from consentry.model.signing import Signer
+from consentry.node.config import NodeConfig
+from consentry.node.roster_store import RosterStore
+from consentry.node.services import Services
+from consentry.tables.blobs import ReplicatedBlobStore
+from consentry.tables.store import TableStore
+from consentry.transport.network import TlsTransport
+
+
+@dataclass(frozen=True, kw_only=True)
+class NodeContext:
+    config: NodeConfig
+    environment: Environment
+    transport: TlsTransport
+    ledger: ReplicatedLedger
+    signer: Signer
+    engine: WorkerEngine
+    blobs: ReplicatedBlobStore
+    tables: TableStore
+    services: Services
+    roster_store: RosterStore

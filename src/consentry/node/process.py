@@ -1,0 +1,164 @@
+"""Builds a node from its directory and runs it until it is told to stop."""
+
+import asyncio
+import gc
+import logging
+import os
+import resource
+import secrets
+import signal
+import time
+from contextlib import AsyncExitStack
+from pathlib import Path
+from random import SystemRandom
+
+import uvloop
+
+from consentry.engine.config import EngineConfig
+from consentry.engine.service import WorkerEngine
+from consentry.engine.template import Template
+from consentry.escrow.admission import EscrowLimits
+from consentry.ledger.database import open_database
+from consentry.ledger.replicated import ReplicatedLedger
+from consentry.model.environment import Environment
+from consentry.model.identity import Roster
+from consentry.model.signing import Signer
+from consentry.model.tasks import wait_for_first
+from consentry.node.api.server import ApiServer, start_api
+from consentry.node.config import (
+    BLOB_DIRECTORY_NAME,
+    ENGINE_DIRECTORY_NAME,
+    LEDGER_FILE_NAME,
+    NodeConfig,
+    load_config,
+    load_secrets,
+)
+from consentry.node.context import NodeContext
+from consentry.node.locking import lock_directory
+from consentry.node.logs import configure_logging
+from consentry.node.roster_store import RosterStore, read_bootstrap_roster
+from consentry.node.services import Services
+from consentry.tables.blobs import ReplicatedBlobStore
+from consentry.tables.store import TableStore
+from consentry.transport.addresses import split_address
+from consentry.transport.network import TlsTransport
+from consentry.transport.tls import TlsIdentity
+
+# Requests allocate many short-lived objects, nearly all freed by reference counting. The default
+# threshold of 700 would traverse them several times per request.
+_GC_THRESHOLD = 20_000
+
+_logger = logging.getLogger(__name__)
+
+
+def run_node(directory: Path, template: Template | None = None) -> None:
+    """Run the node until SIGTERM or SIGINT. SIGHUP reloads its certificate.
+
+    `template` is a worker template that several nodes on one machine share.
+    """
+    os.umask(0o077)
+    config = load_config(directory)
+    with lock_directory(config.directory):
+        configure_logging(config.node)
+        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would hold keys and rows
+        gc.freeze()  # Collections then neither traverse the modules nor unshare their pages
+        gc.set_threshold(_GC_THRESHOLD)
+        uvloop.run(_serve(config, template))
+
+
+async def _serve(config: NodeConfig, template: Template | None) -> None:
+    loop = asyncio.get_running_loop()
+    stop_event = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, stop_event.set)
+    loop.add_signal_handler(signal.SIGHUP, lambda: None)  # Start-up reads the certificate anyway
+    async with AsyncExitStack() as stack:
+        await wait_for_first([_start_node(config, template, stack), stop_event.wait()])
+        await stop_event.wait()
+        _logger.info("stopping")
+    _logger.info("stopped")
+
+
+async def _start_node(config: NodeConfig, template: Template | None, stack: AsyncExitStack) -> None:
+    """Start the components in dependency order. `stack` stops them in reverse."""
+    roster = Roster(read_bootstrap_roster(config.directory))
+    identity = TlsIdentity(config.member, config.certificate_path, config.key_path, roster)
+    context = _create_context(config, roster, identity, template)
+    stack.callback(context.transport.close)
+    stack.push_async_callback(context.ledger.stop)
+    context.roster_store.load_local()  # Recovery needs the peers' current addresses
+
+    # A node answers "closed" for attempts that it does not know, which is true only once the
+    # workers of its earlier boots have exited. `start` waits for that.
+    await context.engine.start(*split_address(config.listen.data_address))
+    stack.push_async_callback(context.engine.stop)
+    context.transport.listen(*split_address(config.listen.peer_address))
+    context.ledger.start()
+    api_server = await start_api(context)
+    stack.push_async_callback(api_server.stop)
+    asyncio.get_running_loop().add_signal_handler(
+        signal.SIGHUP, _reload_certificate, identity, api_server
+    )
+    _logger.info("recovering the ledger", extra={"boot_id": context.environment.boot_id})
+
+    await context.ledger.wait_until_active()
+    context.roster_store.load_local()
+    for component in (context.blobs, context.tables, context.services):
+        component.start()
+        stack.push_async_callback(component.stop)
+    _logger.info("serving", extra={"api_url": config.api_urls[config.index]})
+
+
+def _create_context(
+    config: NodeConfig, roster: Roster, identity: TlsIdentity, template: Template | None
+) -> NodeContext:
+    member_secrets = load_secrets(config.directory)
+    limits = config.limits
+    blob_directory = config.directory / BLOB_DIRECTORY_NAME
+    blob_directory.mkdir(exist_ok=True)
+    environment = Environment(config.node, secrets.token_hex(16), roster, time.time, SystemRandom())
+    transport = TlsTransport(config.node, roster, identity)
+    node_count = len(roster.get_member(config.member).nodes)
+    database = open_database(config.directory / LEDGER_FILE_NAME, node_count)
+    ledger = ReplicatedLedger(environment, transport, database)
+    signer = Signer(config.member, member_secrets.signing_key, roster)
+    engine_config = EngineConfig(
+        directory=config.directory / ENGINE_DIRECTORY_NAME,
+        blob_directory=blob_directory,
+        certificate_file=config.certificate_path,
+        key_file=config.key_path,
+        storage_key=member_secrets.storage_key,
+        thread_count=limits.thread_count,
+        memory_bytes=limits.memory_bytes,
+        job_count=limits.job_count,
+    )
+    engine = WorkerEngine(environment, engine_config, template=template)
+    blobs = ReplicatedBlobStore(environment, transport, ledger, blob_directory)
+    tables = TableStore(environment, ledger, blobs, engine)
+    escrow_limits = EscrowLimits(limits.memory_bytes, limits.job_count, limits.intermediate_bytes)
+    return NodeContext(
+        config=config,
+        environment=environment,
+        transport=transport,
+        ledger=ledger,
+        signer=signer,
+        engine=engine,
+        blobs=blobs,
+        tables=tables,
+        services=Services(
+            environment, transport, ledger, signer, engine, blobs, tables, escrow_limits
+        ),
+        roster_store=RosterStore(environment, transport, ledger),
+    )
+
+
+def _reload_certificate(identity: TlsIdentity, api_server: ApiServer) -> None:
+    try:
+        api_server.reload_certificate()
+    except OSError as error:
+        _logger.error("cannot reload the certificate: %s", error)
+    else:
+        identity.reload_certificate()
+        _logger.info("reloaded the certificate")
