@@ -13,8 +13,9 @@ from msgspec import Struct, field
 from consentry.model.conversion import convert_document
 from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.model.files import check_format_version, read_versioned_file
-from consentry.model.identity import NodeId, Role
+from consentry.model.identity import NodeId
 from consentry.model.validation import check_range
+from consentry.node.authentication_config import OidcConfig
 from consentry.transport.addresses import split_address
 
 CONFIG_FILE_NAME = "node.toml"
@@ -56,19 +57,6 @@ class ListenAddresses(Struct, frozen=True):
     def __post_init__(self) -> None:
         for address in msgspec.structs.astuple(self):
             split_address(address)
-
-
-class OidcConfig(Struct, frozen=True, kw_only=True):
-    """The member's OpenID Connect provider."""
-
-    issuer: str
-    client_id: str
-    client_secret: str | None = None
-    audience: str | None = None  # Of access tokens. Default: `client_id`
-    name_claim: str = "email"
-    roles_claim: str = "groups"  # A dotted path reaches a nested claim
-    role_mapping: dict[str, Role]  # Value of the roles claim -> role
-    ca_path: str | None = None  # Default: the system's certificate store
 
 
 class MemberSecrets(Struct, frozen=True):

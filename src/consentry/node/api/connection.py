@@ -1,18 +1,13 @@
 """A client's connection, which a revocation can reset."""
 
 import asyncio
-import ctypes
-import socket
-import struct
 import weakref
 from typing import cast
 
 from aiohttp import web
 
+from consentry.engine.sockets import disconnect_socket
 from consentry.runs.delivery import Fetch
-
-_LIBC = ctypes.CDLL(None)
-_UNSPECIFIED_ADDRESS = struct.pack("H14x", socket.AF_UNSPEC)
 
 
 class ClientConnection(web.RequestHandler):
@@ -44,8 +39,6 @@ class ClientConnection(web.RequestHandler):
     def reset(self) -> None:
         """Discard every unsent byte, in this process and in the kernel, before returning."""
         if self._open_transport is not None:
-            # `abort` closes the socket only in a later loop iteration. Connecting to AF_UNSPEC
-            # sends the RST and purges the send queue now; see connect(2).
-            _LIBC.connect(self._socket.fileno(), _UNSPECIFIED_ADDRESS, len(_UNSPECIFIED_ADDRESS))
+            disconnect_socket(self._socket)  # `abort` closes it only in a later loop iteration
             self._open_transport.abort()
             self._open_transport = None
