@@ -1,0 +1,66 @@
+# Permits and revocation
+
+## The problem
+
+A bank withdraws its approval while hundreds of attempts, saved joins and fetches depend on it. Once
+the withdrawal is acknowledged, nothing more may leave, anywhere. Other banks' nodes may be paused
+for seconds, and may wake in the middle of a send.
+
+## Options
+
+These were compared by reasoning about failure cases. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Broadcast the revocation and wait for every node | One paused node among 200 blocks every revocation; with 1% paused that is 87% of them |
+| Leases on approvals | The acknowledgment waits for the lease, and a paused sender can wake after its own check of the clock |
+| Check the approver before each send | The check and the send are two steps, and a pause fits between them |
+| **A permit is a lock that its issuer closes** | Chosen: the issuer waits only for the attempts that it permitted, and either end of a flow can close one |
+
+## Decisions made while building it
+
+**A permit signs a digest.** All shared fields form one `Attempt`, and the attempt id is its SHA-256.
+"All permits agree on every shared field" is then one string comparison, and a dishonest gateway
+cannot use one attempt id for two results.
+
+**Permit records have a variant.** The first sketch keyed a permit by its attempt alone. Hedged
+requests reach two nodes of an issuer, and a policy change or a revoked origin between them gives
+two records with different scopes. Replicas converge on one value for a key, so the scopes of the
+other would vanish, and a revocation would miss a live permit. The key now includes a digest of the
+scopes.
+
+**`revoke` returns every open permit, and the caller filters.** A 25-bank approval has about 30
+scopes. An index row for each would cost 30 inserts and 30 deletes per permit on each of five
+replicas, on every analysis, to speed up a rare operation over a set that is bounded by the number
+of attempts in flight.
+
+**A revocation covers earlier generations too.** Revoke (still waiting for a paused node),
+reinstate, revoke again: the second revocation must not be acknowledged while permits of the first
+generation are open.
+
+**Re-evaluation is a decided sequence.** Re-evaluating a rule's approval under a new policy can add
+a rule scope. Kept only in the permit, that scope would be forgotten: revoke the new rule,
+reinstate it, and the old approval would come back under the new generation. Each re-evaluation is
+now decided as `decision/<contract>/<n>`, and carries all earlier scopes and conditions.
+
+**The escrow's word is always a fence.** One design lets a delivery attempt have at most one
+release, so that "finished" needs no ledger write. It makes hedging to a second escrow node cost a
+new round of permits, and needs a second code path. The gateway instead fences the attempt when the
+fetch ends, and forwards the signed receipt to the issuers. It is off the critical path. Each chunk
+after the first also reads the fence, which limits what a lying gateway gains from a sender that
+the fence could not reach to the one chunk that was already in progress.
+
+**Route 2 starts 150 ms after route 1.** Route 2 costs a synced write at every owner: 5,000 writes
+for 200 flows over 25 owners. Route 1 is one message per flow.
+
+**A silent approver ends the attempt.** Pausing the streams would keep permits open and memory
+reserved for as long as the partition lasts. Ending the attempt is at least as safe, and needs no
+pause state in the data plane. The cost is that a large transfer starts again after a whole member
+has been silent for ten seconds.
+
+**A misspelled scope is an error.** `revoke(table="transaction")` would be acknowledged at once and
+stop nothing. Unknown tables and members are refused unless a live approval names them. An unknown
+contract id is recorded, since its proposal may still be on its way.
+
+**One signing key per member.** A member's nodes trust each other, so a key per node would only add
+a certificate to each of the 625 permit checks of a 25-bank attempt.

@@ -1,0 +1,77 @@
+import asyncio
+
+import pytest
+
+from consentry.escrow.admission import Admission, EscrowLimits, FairQueue
+from consentry.model.errors import OverloadedError
+
+GIB = 1 << 30
+
+
+def test_members_take_turns():
+    async def run():
+        queue, order = FairQueue(1), []
+
+        async def run_job(member):
+            await queue.acquire(member, 1)
+            order.append(member)
+            await asyncio.sleep(0)
+            queue.release(1)
+
+        await asyncio.gather(*map(run_job, "aaaabc"))
+        return "".join(order)
+
+    assert asyncio.run(run()) == "aabcaa"
+
+
+def test_full_queue_refuses_only_its_own_member():
+    async def run():
+        queue = FairQueue(0)
+        with pytest.raises(OverloadedError):
+            await queue.acquire("a", 1, may_queue=False)
+        waiters = [asyncio.create_task(queue.acquire(member, 1)) for member in "a" * 257 + "b"]
+        await asyncio.sleep(0)
+        assert isinstance(waiters[256].exception(), OverloadedError)
+        assert [index for index, waiter in enumerate(waiters) if waiter.done()] == [256]
+
+    asyncio.run(run())
+
+
+def test_cancelled_waiter_leaks_no_capacity():
+    async def run():
+        queue = FairQueue(1)
+        await queue.acquire("a", 1)
+        waiter = asyncio.create_task(queue.acquire("b", 1))
+        await asyncio.sleep(0)
+        queue.release(1)
+        waiter.cancel()
+        await asyncio.gather(waiter, return_exceptions=True)
+        await queue.acquire("c", 1, may_queue=False)
+        with pytest.raises(OverloadedError):
+            await queue.acquire("c", 1, may_queue=False)
+
+    asyncio.run(run())
+
+
+def test_small_job_does_not_wait_behind_large_ones():
+    async def run():
+        admission = Admission(EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0))
+
+        async def reserve(reservation, estimated_bytes):
+            await reservation.acquire_slot(may_queue=False)
+            return await reservation.reserve_memory(estimated_bytes)
+
+        with (
+            admission.create_reservation("a") as running,
+            admission.create_reservation("a") as queued,
+            admission.create_reservation("a") as small,
+        ):
+            assert await reserve(running, 100 * GIB) == 12 * GIB
+            waiter = asyncio.create_task(reserve(queued, 5 * GIB))
+            await asyncio.sleep(0)
+            assert await reserve(small, 1000) == GIB
+            assert not waiter.done()
+            running.release()
+            assert await waiter == 5 * GIB
+
+    asyncio.run(run())
