@@ -60,8 +60,6 @@ def run_node(directory: Path, template: Template | None = None) -> None:
     config = load_config(directory)
     with lock_directory(config.directory):
         configure_logging(config.node)
-        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would hold keys and rows
         gc.freeze()  # Collections then neither traverse the modules nor unshare their pages
         gc.set_threshold(_GC_THRESHOLD)
@@ -99,7 +97,7 @@ async def _start_node(config: NodeConfig, template: Template | None, stack: Asyn
     api_server = await start_api(context)
     stack.push_async_callback(api_server.stop)
     asyncio.get_running_loop().add_signal_handler(
-        signal.SIGHUP, _reload_certificate, identity, api_server
+        signal.SIGHUP, _reload_certificate, identity, context.engine, api_server
     )
     _logger.info("recovering the ledger", extra={"boot_id": context.environment.boot_id})
 
@@ -154,11 +152,12 @@ def _create_context(
     )
 
 
-def _reload_certificate(identity: TlsIdentity, api_server: ApiServer) -> None:
+def _reload_certificate(identity: TlsIdentity, engine: WorkerEngine, api_server: ApiServer) -> None:
     try:
         api_server.reload_certificate()
     except OSError as error:
         _logger.error("cannot reload the certificate: %s", error)
     else:
         identity.reload_certificate()
+        engine.reload_certificate()
         _logger.info("reloaded the certificate")

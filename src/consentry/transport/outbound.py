@@ -1,6 +1,7 @@
 """The calling side: one link per peer, with up to three lazily opened connections."""
 
 import asyncio
+import os
 import socket
 import ssl
 from functools import cache
@@ -102,6 +103,8 @@ class OutboundConnection(Connection):
         try:
             context = identity.get_client_context(self._link.node.member)
             tcp_socket = await self._open_socket()
+        except ConnectionError as error:
+            self.abort(f"{self._link.address}: {os.strerror(error.errno or 0)}")
         except (OSError, UnicodeError, ConsentryError) as error:
             self.abort(str(error))
         else:

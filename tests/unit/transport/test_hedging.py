@@ -1,0 +1,96 @@
+import asyncio
+from collections import defaultdict
+
+import pytest
+
+from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.transport.hedging import WATCH_DELAY_SECONDS, hedge
+from tests.unit.transport.network_harness import run_async, wait_until
+
+NODES = [NodeId("bank", index) for index in range(3)]
+
+
+class ScriptedNodes:
+    """The test decides when each node's operation ends, and when the node is silent."""
+
+    def __init__(self):
+        self.operations = []
+        self.silences = defaultdict(asyncio.Event)
+        self.result = asyncio.create_task(hedge(self, NODES, self._start_operation))
+
+    async def wait_until_silent(self, node):
+        await self.silences[node].wait()
+
+    async def wait_for_operation(self, index):
+        await wait_until(lambda: len(self.operations) > index)
+        return self.operations[index]
+
+    def _start_operation(self, node):
+        assert node == NODES[len(self.operations)]
+        self.operations.append(asyncio.get_running_loop().create_future())
+        return self.operations[-1]
+
+
+@run_async
+async def test_slow_but_live_node_is_not_hedged():
+    nodes = ScriptedNodes()
+    await asyncio.sleep(5 * WATCH_DELAY_SECONDS)
+    nodes.operations[0].set_result("first")
+    assert await nodes.result == "first"
+    assert len(nodes.operations) == 1
+
+
+@pytest.mark.parametrize("winner", [0, 1])
+@run_async
+async def test_silent_node_keeps_running_until_one_wins(winner):
+    nodes = ScriptedNodes()
+    nodes.silences[NODES[0]].set()
+    await nodes.wait_for_operation(1)
+    nodes.operations[winner].set_result(winner)
+    assert await nodes.result == winner
+    assert nodes.operations[1 - winner].cancelled()
+
+
+@run_async
+async def test_late_failure_of_a_silent_node_starts_no_further_node():
+    nodes = ScriptedNodes()
+    nodes.silences[NODES[0]].set()
+    second = await nodes.wait_for_operation(1)
+    nodes.operations[0].set_exception(UnavailableError("timeout"))
+    await asyncio.sleep(5 * WATCH_DELAY_SECONDS)
+    second.set_result("second")
+    assert await nodes.result == "second"
+    assert len(nodes.operations) == 2
+
+
+@run_async
+async def test_error_is_raised_only_after_every_node_has_failed():
+    nodes = ScriptedNodes()
+    nodes.silences[NODES[0]].set()
+    for index in (1, 2, 0):
+        operation = await nodes.wait_for_operation(index)
+        await asyncio.sleep(0.001)
+        assert not nodes.result.done()
+        operation.set_exception(UnavailableError(f"node {index}"))
+    with pytest.raises(UnavailableError, match="node 0"):
+        await nodes.result
+
+
+@run_async
+async def test_non_retryable_error_ends_the_hedge():
+    nodes = ScriptedNodes()
+    (await nodes.wait_for_operation(0)).set_exception(ConflictError("final"))
+    with pytest.raises(ConflictError):
+        await nodes.result
+    assert len(nodes.operations) == 1
+
+
+@run_async
+async def test_cancellation_reaches_every_operation():
+    nodes = ScriptedNodes()
+    nodes.silences[NODES[0]].set()
+    await nodes.wait_for_operation(1)
+    nodes.result.cancel()
+    await asyncio.wait([nodes.result])
+    assert [operation.cancelled() for operation in nodes.operations] == [True, True]

@@ -1,0 +1,113 @@
+import asyncio
+import socket
+import time
+from collections import Counter
+
+from consentry.model.identity import NodeId
+from consentry.transport import liveness
+from consentry.transport.hedging import call_member
+from consentry.transport.liveness import DecayingPeak, FailureDetector
+from tests.unit.transport.network_harness import Echo, Network, run_async, wait_until
+
+
+class Pinger:
+    """A detector whose pings are answered through a socket, as a peer's would be."""
+
+    def __init__(self):
+        self.ping_count = 0
+        self.is_paused = False
+        self.detector = FailureDetector(self._send_ping, DecayingPeak())
+        self.detector.record_connect(0.0)
+        self._reader, self._writer = socket.socketpair()
+        asyncio.get_running_loop().add_reader(self._reader.fileno(), self._read_pong)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception_info):
+        asyncio.get_running_loop().remove_reader(self._reader.fileno())
+        self._reader.close()
+        self._writer.close()
+
+    def send_pong(self):
+        self._writer.send(b"x")
+
+    def _send_ping(self):
+        self.ping_count += 1
+        if not self.is_paused:
+            self.send_pong()
+
+    def _read_pong(self):
+        self._reader.recv(1)
+        self.detector.record_receive()
+        self.detector.record_pong()
+
+
+@run_async
+async def test_pings_are_sent_only_while_someone_watches():
+    with Pinger() as peer:
+        await asyncio.sleep(0.1)
+        assert peer.ping_count == 0
+        watch = asyncio.create_task(peer.detector.wait_until_silent())
+        await wait_until(lambda: peer.ping_count >= 3)
+        assert watch.cancel()
+        await asyncio.wait([watch])
+        ping_count = peer.ping_count
+        await asyncio.sleep(0.2)
+        assert peer.ping_count == ping_count
+
+
+@run_async
+async def test_paused_peer_gets_one_ping_and_is_cleared_by_its_answer():
+    with Pinger() as peer:
+        peer.is_paused = True
+        await asyncio.gather(*(peer.detector.wait_until_silent() for _ in range(100)))
+        peer.detector.probe_for_recovery()
+        assert (peer.detector.is_suspected, peer.ping_count) == (True, 1)
+        peer.send_pong()
+        await wait_until(lambda: not peer.detector.is_suspected)
+
+
+@run_async
+async def test_local_stall_is_not_blamed_on_the_peer():
+    with Pinger() as peer:
+        watch = asyncio.create_task(peer.detector.wait_until_silent())
+        await asyncio.sleep(0)
+        assert peer.ping_count == 1
+        time.sleep(liveness.MAX_SLACK_SECONDS + 0.1)
+        await asyncio.sleep(0.05)
+        assert not watch.done()
+
+
+@run_async
+async def test_call_member_avoids_a_paused_node_and_a_stopped_one_until_they_return(tmp_path):
+    with Network(tmp_path) as network:
+        (client_node,) = network.add_member("client")
+        network.add_member("bank", 3)
+        client = network.start_node(client_node)
+        paused, stopped, live = order = client.rank_nodes("bank")
+        network.start_node(live)
+        # The kernel completes TCP handshakes for a listener whose process does not run.
+        with socket.create_server(("127.0.0.1", network.get_port(paused))):
+            assert await call_member(client, "bank", Echo(b"x"), timeout_seconds=600) == b"x"
+            assert client.rank_nodes("bank") == [live, paused, stopped]
+        network.start_node(paused)
+        network.start_node(stopped)
+        await wait_until(lambda: client.rank_nodes("bank") == order)
+
+
+@run_async
+async def test_rank_order(tmp_path):
+    with Network(tmp_path) as network:
+        nodes = network.add_member("local", 5)
+        network.add_member("remote", 5)
+        transports = [network.start_node(node) for node in nodes]
+        assert [transport.rank_nodes("local")[0] for transport in transports] == nodes
+        assert len({transport.rank_nodes("remote")[0] for transport in transports}) == 5
+        first_nodes = Counter()
+        for key in map(str, range(500)):
+            orders = {tuple(transport.rank_nodes("remote", key)) for transport in transports}
+            (order,) = orders
+            assert sorted(order) == [NodeId("remote", index) for index in range(5)]
+            first_nodes[order[0]] += 1
+        assert min(first_nodes.values()) > 70
