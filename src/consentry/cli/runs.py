@@ -192,20 +192,22 @@ def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: fl
 
 def _wait_with_progress(pending_run: "Run", timeout_seconds: float | None) -> None:
     from consentry.client.session import Deadline
+    from consentry.model.errors import RunPendingError
 
     console = get_console(stderr=True)
     deadline = Deadline(timeout_seconds)
-    previous_text = ""
+    previous_text = failure = ""
     with console.status("") as spinner:
         while not pending_run.status.is_finished:
-            text = _describe_progress(pending_run.status)
+            text = failure or _describe_progress(pending_run.status)
             spinner.update(create_text(text))
             if text != previous_text and not console.is_terminal:
                 print_line(text, stderr=True)
             previous_text = text
             try:
                 pending_run.wait(min(deadline.get_wait_seconds(), PROGRESS_INTERVAL_SECONDS))
-            except TimeoutError:
+            except TimeoutError as error:
+                failure = "" if isinstance(error, RunPendingError) else f"Retrying: {error}"
                 if deadline.is_expired:
                     raise pending_run.status.create_pending_error() from None
 

@@ -23,6 +23,7 @@ PROBE_TIMEOUT_SECONDS = 5.0
 SILENCE_ROUND_TRIPS = 4
 SILENCE_SECONDS_MIN = 0.1
 SILENCE_SECONDS_MAX = 1.0
+SILENCE_HALF_LIFE_SECONDS = 2.0
 
 
 class NodeFaultError(UnavailableError):
@@ -35,7 +36,8 @@ class Endpoint:
         self._http = http
         self._loop = asyncio.get_running_loop()
         self._responded_at = float("-inf")
-        self._round_trip_seconds = 0.0
+        self._peak_silence_seconds = 0.0
+        self._peak_at = self._loop.time()
         self._probe: asyncio.Task[None] | None = None
 
     async def request(
@@ -116,11 +118,7 @@ class Endpoint:
             if self._probe is None or self._probe.done():
                 self._probe = self._loop.create_task(self._send_probe())
             probe, probed_at = self._probe, self._loop.time()
-            silence_seconds = min(
-                max(SILENCE_ROUND_TRIPS * self._round_trip_seconds, SILENCE_SECONDS_MIN),
-                SILENCE_SECONDS_MAX,
-            )
-            await asyncio.wait([probe], timeout=silence_seconds)
+            await asyncio.wait([probe], timeout=self._get_silence_seconds())
             if self._responded_at < probed_at:
                 return
 
@@ -131,9 +129,16 @@ class Endpoint:
                 await self.request("GET", "/v1/health/ready", bytes)
         except (ConsentryError, TimeoutError):
             return
-        # The estimate rises at once and decays slowly, so that a busy node is not suspected twice.
-        self._round_trip_seconds = max(
-            self._loop.time() - started_at, 0.8 * self._round_trip_seconds
+        # A busy or distant node raises its threshold quickly. One pause only doubles it.
+        now, silence_seconds = self._loop.time(), self._get_silence_seconds()
+        target_seconds = min(SILENCE_ROUND_TRIPS * (now - started_at), 2 * silence_seconds)
+        if target_seconds > silence_seconds:
+            self._peak_silence_seconds, self._peak_at = target_seconds, now
+
+    def _get_silence_seconds(self) -> float:
+        decay: float = 0.5 ** ((self._loop.time() - self._peak_at) / SILENCE_HALF_LIFE_SECONDS)
+        return min(
+            max(self._peak_silence_seconds * decay, SILENCE_SECONDS_MIN), SILENCE_SECONDS_MAX
         )
 
     def cancel_probe(self) -> None:
