@@ -26,6 +26,7 @@ _HEAD_LINE_COUNT = 100
 _COPY_CHARACTER_COUNT = 4 << 20
 _DELIMITERS = ",;\t|"
 _VALUE_PATTERN = re.compile(r"[-+(]?\d[\d.,:/ -]*\)?")
+_BLANK_LINE_PATTERN = re.compile(r"\n +(?=\n|\Z)")
 _UNDECODED_PATTERN = re.compile("[\udc80-\udcff]")
 
 _logger = logging.getLogger(__name__)
@@ -49,9 +50,9 @@ def open_csv(workspace: Workspace, path: Path, options: CsvOptions) -> Source:
         names, header_line_count = list(options.column_names), 0
         if not names:
             names, header_line_count = _read_header(head, delimiter, skipped_count, options)
-        rows_file.writelines(head[header_line_count:])
-        while text := file.read(_COPY_CHARACTER_COUNT):
-            rows_file.write(text)
+        rows_file.write(_clear_blank_lines("".join(head[header_line_count:])))
+        while text := file.read(_COPY_CHARACTER_COUNT) + file.readline(LINE_BYTES_MAX):
+            rows_file.write(_clear_blank_lines(text))
             workspace.report_progress(LoadProgress("reading", rows_file.tell()))
     if len(names) > COLUMN_COUNT_MAX:
         raise InvalidRequestError(f"the header has more than {COLUMN_COUNT_MAX} columns")
@@ -178,6 +179,11 @@ def _read_header(
     for line_number, _, title in records[:header_index]:
         _logger.warning("skipped the title on line %d: %.80r", line_number, "".join(title))
     return [normalize_header(cell) for cell in cells], end - line_offset
+
+
+def _clear_blank_lines(text: str) -> str:
+    """Empty each line of only spaces, which the reader would take for a row with one field."""
+    return _BLANK_LINE_PATTERN.sub("\n", f"\n{text}")[1:]
 
 
 def _count_values(cells: list[str]) -> int:

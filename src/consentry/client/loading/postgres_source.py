@@ -7,6 +7,7 @@ import adbc_driver_postgresql.dbapi as postgresql
 from consentry.client.loading.options import CsvOptions, PostgresSource
 from consentry.client.loading.source import Source, Workspace, open_stream
 from consentry.model.errors import InvalidRequestError
+from consentry.model.sql import quote_literal
 
 # The driver returns any other type as raw bytes, so the server converts it to text.
 _NATIVE_TYPES = frozenset(
@@ -20,13 +21,11 @@ _NATIVE_TYPES = frozenset(
         "text",
         "character varying",
         "bytea",
-        "date",
         "time without time zone",
-        "timestamp without time zone",
-        "timestamp with time zone",
         "interval",
     }
 )
+_DATE_TYPES = frozenset({"date", "timestamp without time zone", "timestamp with time zone"})
 _DECIMAL_TYPES = frozenset({"numeric", "money"})
 
 
@@ -34,16 +33,17 @@ def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
     try:
         with postgresql.connect(source.uri) as connection, connection.cursor() as cursor:
             cursor.execute("SET TRANSACTION READ ONLY")
+            cursor.execute("SET LOCAL standard_conforming_strings = on")
             query = _get_query(cursor, source)
             cursor.execute(f"SELECT * FROM {query} AS q LIMIT 0")
             names = cursor.fetch_arrow_table().column_names
             columns = [f"c{index}" for index in range(len(names))]
             relation = f"{query} AS q({', '.join(columns)})"
             types = _get_types(cursor, relation, columns)
-            expressions = map(_get_expression, columns, types)
+            expressions = map(_get_expression, columns, names, types)
             cursor.execute(f"SELECT {', '.join(expressions)} FROM {relation}")
             open_stream(workspace, cursor.fetch_record_batch())
-    except postgresql.Error as error:
+    except (postgresql.Error, OSError) as error:
         raise InvalidRequestError(f"PostgreSQL: {str(error).replace(source.uri, 'URI')}") from None
     indexes = frozenset(index for index, name in enumerate(types) if name in _DECIMAL_TYPES)
     return Source(names, CsvOptions(decimal_separator="."), indexes, indexes)
@@ -66,7 +66,12 @@ def _get_types(cursor: Any, relation: str, columns: list[str]) -> tuple[str, ...
     return tuple(cursor.fetchone())
 
 
-def _get_expression(column: str, type_name: str) -> str:
+def _get_expression(column: str, name: str, type_name: str) -> str:
+    if type_name in _DATE_TYPES:
+        # The driver overflows on infinity and returns a wrong date. The failing cast prevents that.
+        problem = quote_literal(f"column {name} must be finite, but is ")
+        failure = f"({problem} || {column}::text)::{type_name}"
+        return f"CASE WHEN isfinite({column}) THEN {column} ELSE {failure} END AS {column}"
     if type_name in _NATIVE_TYPES:
         return column
     return f"{column}{'::numeric' if type_name in _DECIMAL_TYPES else ''}::text AS {column}"

@@ -10,8 +10,14 @@ from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.options import ColumnMapping
 from consentry.client.loading.source import SOURCE_VIEW, Source, normalize_header
-from consentry.client.loading.text_column import NUMBER_TYPE_IDS, Conversion, TextColumn
-from consentry.client.loading.text_forms import replace_null_values
+from consentry.client.loading.text_column import (
+    NUMBER_TYPE_IDS,
+    Conversion,
+    TextColumn,
+    get_profile_sql,
+    parse_profile,
+)
+from consentry.client.loading.text_forms import clean_text
 from consentry.model.conversion import suggest_name
 from consentry.model.errors import InvalidRequestError
 from consentry.model.plan import Column
@@ -79,7 +85,7 @@ class Projection:
                 failure = f"CASE WHEN {conversion.value} IS NOT NULL THEN error('bad value') END"
                 sql = f"coalesce({conversion.sql}, {failure})"
             elif output.index in self._source.text_indexes:
-                sql = replace_null_values(sql, self._source.text_options.null_values)
+                sql = clean_text(sql, self._source.text_options)
             expressions.append(f"{sql} AS {quote_identifier(output.name)}")
         return f"SELECT {', '.join(expressions)} FROM {SOURCE_VIEW}"
 
@@ -152,14 +158,14 @@ class Projection:
         for index, (_, column) in enumerate(text_columns):
             values.append(f"{column.value} AS v{index}")
             forms.append(f"({column.classify(f'v{index}')})::UTINYINT AS f{index}")
-            aggregates.append(column.get_profile_sql(f"v{index}", f"f{index}"))
+            aggregates.append(get_profile_sql(f"v{index}", f"f{index}"))
         [(row_count, *profiles)] = self._connection.execute(
             f"SELECT {', '.join(aggregates)} FROM (SELECT {', '.join(forms)} "
             f"FROM (SELECT {', '.join(values)} FROM {SOURCE_VIEW}))"
         ).fetchall()
         for (output, column), profile in zip(text_columns, profiles, strict=True):
             output.conversion = column.convert(
-                column.parse_profile(profile),
+                parse_profile(profile),
                 is_declared=output.is_declared,
                 is_decimal=output.index in self._source.decimal_indexes,
             )

@@ -8,6 +8,7 @@ from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.options import CsvOptions
 from consentry.client.loading.text_forms import (
+    CODE_FORMS,
     DATE_FORMS,
     NUMBER_FORMS,
     Form,
@@ -43,10 +44,33 @@ class Conversion:
 class TextProfile:
     form_counts: dict[Form, int]
     has_time: bool
-    # Of the values that are numbers: the most digits overall, and after each separator.
-    digit_count: int
-    point_scale: int
-    comma_scale: int
+    # For each decimal separator, the most characters before it and after it in any number.
+    number_lengths: dict[str, tuple[int, int]]
+
+
+def get_profile_sql(value: str, form: str) -> str:
+    """Return an aggregate whose result is the argument of `parse_profile`."""
+    aggregates = [
+        f"histogram({form})",
+        f"bool_or(CASE WHEN {form} >= {Form.YEAR_FIRST:d} THEN contains({value}, ':') END)",
+    ]
+    is_number = f"{form} BETWEEN {Form.INTEGER:d} AND {Form.POINT_OR_COMMA:d}"
+    length = f"length({value}) - (suffix({value}, '-') OR suffix({value}, ')'))::INTEGER"
+    for separator in ".,":
+        position = f"nullif(instr({value}, '{separator}'), 0)"
+        aggregates += [
+            f"max(CASE WHEN {is_number} THEN coalesce({position} - 1, strlen({value})) END)",
+            f"max(CASE WHEN {is_number} AND {position} > 0 THEN {length} - {position} END)",
+        ]
+    return f"({', '.join(aggregates)})"
+
+
+def parse_profile(result: tuple[dict[int, int] | None, bool, int, int, int, int]) -> TextProfile:
+    histogram, has_time, *lengths = result
+    form_counts = {Form(form): count for form, count in (histogram or {}).items()}
+    point_whole, point_scale, comma_whole, comma_scale = (length or 0 for length in lengths)
+    number_lengths = {".": (point_whole, point_scale), ",": (comma_whole, comma_scale)}
+    return TextProfile(form_counts, bool(has_time), number_lengths)
 
 
 class TextColumn:
@@ -68,26 +92,6 @@ class TextColumn:
     def classify(self, value: str) -> str:
         return classify_text(value, self._options, is_date=self._is_date)
 
-    @staticmethod
-    def get_profile_sql(value: str, form: str) -> str:
-        """Return an aggregate whose result is the argument of `parse_profile`."""
-        is_fractional = f"{form} IN ({Form.POINT:d}, {Form.COMMA:d}, {Form.POINT_OR_COMMA:d})"
-        is_number = f"{form} BETWEEN {Form.INTEGER:d} AND {Form.POINT_OR_COMMA:d}"
-        scales = [
-            f"max(CASE WHEN {is_fractional} AND contains({value}, '{separator}') THEN "
-            f"strlen(rtrim({value}, '-)')) - instr({value}, '{separator}') END)"
-            for separator in ".,"
-        ]
-        has_time = f"bool_or({form} >= {Form.YEAR_FIRST:d} AND contains({value}, ':'))"
-        length = f"max(CASE WHEN {is_number} THEN strlen({value}) END)"
-        return f"(histogram({form}), {has_time}, {length}, {', '.join(scales)})"
-
-    @staticmethod
-    def parse_profile(result: tuple[dict[int, int] | None, bool, int, int, int]) -> TextProfile:
-        histogram, has_time, *sizes = result
-        form_counts = {Form(form): count for form, count in (histogram or {}).items()}
-        return TextProfile(form_counts, bool(has_time), *(size or 0 for size in sizes))
-
     def convert(
         self, profile: TextProfile, *, is_declared: bool, is_decimal: bool
     ) -> Conversion | None:
@@ -100,10 +104,10 @@ class TextColumn:
             if Form.CODE in forms and not is_declared:
                 self._reject_forms(
                     [Form.CODE],
-                    f"would lose its leading zeros or sign as {target_type}. Replace the table "
+                    f"would lose its leading zeros as {target_type}. Replace the table "
                     "with this column as VARCHAR, or declare its type in schema",
                 )
-            return self._convert_number(profile, NUMBER_FORMS | {Form.CODE})
+            return self._convert_number(profile, NUMBER_FORMS | CODE_FORMS)
         if self._is_date:
             return self._convert_date(profile)
         return Conversion(str(target_type), f"TRY_CAST({self.value} AS {target_type})", self.value)
@@ -116,15 +120,27 @@ class TextColumn:
 
         has_fractions = counts.keys() & {Form.POINT, Form.COMMA, Form.POINT_OR_COMMA}
         if is_decimal:
-            return self._convert_number(profile, NUMBER_FORMS | {Form.CODE}, is_decimal=True)
-        if is_majority(NUMBER_FORMS) and (has_fractions or Form.CODE not in counts):
-            if Form.EXPONENT in counts and Form.INTEGER in counts and not has_fractions:
+            return self._convert_number(profile, NUMBER_FORMS | CODE_FORMS, is_decimal=True)
+        valid_forms = NUMBER_FORMS | {Form.PLUS_INTEGER}
+        if is_majority(valid_forms) and (has_fractions or not CODE_FORMS & counts.keys()):
+            is_exact = Form.INTEGER in counts or has_fractions
+            if (
+                Form.EXPONENT in counts
+                and is_exact
+                and profile.number_lengths["."][1] <= _SCALE_MIN
+            ):
                 self._reject_forms(
                     [Form.EXPONENT],
-                    "may be a long integer that a spreadsheet has rounded. Export it again, or "
+                    "may be a number that a spreadsheet has rounded. Export it again, or "
                     "declare the column as DOUBLE in schema",
                 )
-            return self._convert_number(profile, NUMBER_FORMS)
+            return self._convert_number(profile, valid_forms)
+        if is_majority([Form.CURRENCY]):
+            self._reject_forms(
+                [Form.CURRENCY],
+                "has a currency symbol, which a number cannot store. Export the amount without it, "
+                "or declare the column as VARCHAR in schema",
+            )
         if is_majority(DATE_FORMS):
             return self._convert_date(profile)
         if counts.keys() == {Form.BOOLEAN}:
@@ -139,7 +155,7 @@ class TextColumn:
             self._reject_forms(invalid_forms, f"is not a number. {_FORMS_HINT}")
         separator = self._choose_decimal_separator(profile.form_counts)
         number = normalize_number(self.value, separator)
-        scale = profile.point_scale if separator == "." else profile.comma_scale
+        whole_length, scale = profile.number_lengths[separator]
         target_type = self._target_type
         if target_type is not None:
             sql_type = str(target_type)
@@ -152,8 +168,8 @@ class TextColumn:
         elif Form.EXPONENT in forms:
             sql_type = "DOUBLE"
         elif scale or is_decimal:
-            scale = min(max(scale, _SCALE_MIN), _PRECISIONS[-1] + 1)
-            precision = _PRECISIONS[profile.digit_count + scale > _PRECISIONS[0] + _SCALE_MIN]
+            scale = max(scale, _SCALE_MIN)
+            precision = _PRECISIONS[whole_length + scale > _PRECISIONS[0]]
             if scale > precision:
                 self._reject(
                     f"strlen({self.value}) > {precision}",

@@ -1,32 +1,35 @@
 """The written forms of numbers and dates, as SQL that classifies and parses text."""
 
 from collections.abc import Sequence
-from enum import IntEnum
+from enum import IntEnum, auto
 
 from consentry.client.loading.options import CsvOptions
 from consentry.model.sql import quote_literal
 
 
 class Form(IntEnum):
-    TEXT = 0
-    INTEGER = 1
-    CODE = 2  # Digits with a leading zero or plus sign, or too many for BIGINT
-    POINT = 3  # 1,234.5
-    COMMA = 4  # 1.234,5
-    POINT_OR_COMMA = 5  # 1.234 or 1,234
-    EXPONENT = 6
-    BOOLEAN = 7
-    YEAR_FIRST = 8
-    ZONED = 9  # ISO 8601 with a UTC offset
-    DAY_FIRST = 10
-    MONTH_FIRST = 11
-    DAY_OR_MONTH_FIRST = 12
-    SHORT_YEAR = 13
-    MONTH_NAME = 14
-    DATE_FORMAT = 15  # Matches `CsvOptions.date_format`
+    TEXT = auto()
+    INTEGER = auto()
+    PLUS_INTEGER = auto()  # An amount or a telephone number
+    CODE = auto()  # Digits with a leading zero, or too many for BIGINT
+    POINT = auto()  # 1,234.5
+    COMMA = auto()  # 1.234,5
+    POINT_OR_COMMA = auto()  # 1.234 or 1,234
+    EXPONENT = auto()
+    CURRENCY = auto()  # $12.50
+    BOOLEAN = auto()
+    YEAR_FIRST = auto()
+    ZONED = auto()  # ISO 8601 with a UTC offset
+    DAY_FIRST = auto()
+    MONTH_FIRST = auto()
+    DAY_OR_MONTH_FIRST = auto()
+    SHORT_YEAR = auto()
+    MONTH_NAME = auto()
+    DATE_FORMAT = auto()  # Matches `CsvOptions.date_format`
 
 
 NUMBER_FORMS = frozenset({Form.INTEGER, Form.POINT, Form.COMMA, Form.POINT_OR_COMMA, Form.EXPONENT})
+CODE_FORMS = frozenset({Form.PLUS_INTEGER, Form.CODE})
 DATE_FORMS = frozenset(form for form in Form if form >= Form.YEAR_FIRST)
 
 _SPACING = r"[ '\x{2019}\x{a0}\x{202f}]"
@@ -49,6 +52,7 @@ def _create_decimal_pattern(separator: str, groups: str) -> str:
 # The first match wins.
 _PATTERNS = (
     (Form.INTEGER, r"-?(0|[1-9]\d{0,17})"),
+    (Form.PLUS_INTEGER, r"\+(0|[1-9]\d{0,17})"),
     (Form.CODE, r"[-+]?\d+|0\d+[.,]\d+"),
     (Form.YEAR_FIRST, rf"\d{{4}}(-\d\d?-\d\d?|/\d\d?/\d\d?)([T ]{_CLOCK})?"),
     (Form.POINT_OR_COMMA, _add_signs(r"[1-9]\d{0,2}[.,]\d{3}")),
@@ -64,6 +68,7 @@ _PATTERNS = (
     (Form.DAY_OR_MONTH_FIRST, rf"\d\d?[-/]\d\d?[-/]\d{{4}}{_TIME}"),
     (Form.SHORT_YEAR, rf"(\d\d?/\d\d?/|\d\d\.\d\d\.|\d\d?-{_MONTH}-)\d\d{_TIME}"),
     (Form.MONTH_NAME, rf"(\d\d?[- ]{_MONTH}[- ]|{_MONTH} \d\d?, )\d{{4}}{_TIME}"),
+    (Form.CURRENCY, r"[-(]?[$€£¥] ?-?\d[\d.,]*\)?|-?\d[\d.,]*\pZ?[$€£¥]"),
     (Form.BOOLEAN, "(?i:true|false)"),
 )
 
@@ -75,14 +80,8 @@ def clean_text(column: str, options: CsvOptions) -> str:
         f"CASE WHEN prefix({column}, ' ') OR suffix({column}, ' ') THEN trim({column}) "
         f"ELSE {column} END"
     )
-    return replace_null_values(trimmed, ["", *options.null_values])
-
-
-def replace_null_values(value: str, null_values: Sequence[str]) -> str:
-    if not null_values:
-        return value
-    literals = ", ".join(map(quote_literal, null_values))
-    return f"CASE WHEN {value} NOT IN ({literals}) THEN {value} END"
+    null_values = ", ".join(map(quote_literal, ["", *options.null_values]))
+    return f"CASE WHEN {trimmed} NOT IN ({null_values}) THEN {trimmed} END"
 
 
 def classify_text(value: str, options: CsvOptions, *, is_date: bool) -> str:
@@ -95,7 +94,7 @@ def classify_text(value: str, options: CsvOptions, *, is_date: bool) -> str:
         parsed = _parse_formats(value, [options.date_format])
         # `%Y` also accepts one or two digits, which would be a year of the first century.
         case = f"WHEN year({parsed}) >= 1000 THEN {Form.DATE_FORMAT.value}"
-        cases.insert(0 if is_date else 2, case)
+        cases.insert(0 if is_date else 3, case)
     return f"CASE WHEN {value} IS NULL THEN NULL {' '.join(cases)} ELSE {Form.TEXT.value} END"
 
 
@@ -106,9 +105,10 @@ def normalize_number(value: str, decimal_separator: str) -> str:
     plain_pattern = rf"-?\d+([{decimal_separator}]\d+)?"
     if decimal_separator == ".":
         plain_pattern += r"|.*[eE].*"
+    # A group separator cannot follow a leading zero, so such a value is NULL.
     number = (
         f"CASE WHEN regexp_full_match({value}, '{plain_pattern}') THEN {value} "
-        f"ELSE {sign} || {digits} END"
+        f"WHEN NOT regexp_matches({value}, '^0[0-9]') THEN {sign} || {digits} END"
     )
     return number if decimal_separator == "." else f"replace({number}, ',', '.')"
 

@@ -1,0 +1,110 @@
+import os
+import pwd
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import adbc_driver_postgresql.dbapi as postgresql
+import pytest
+
+from consentry import InvalidRequestError, PostgresSource
+from tests.unit.loading.conversion import convert
+
+SETUP_STATEMENTS = [
+    "CREATE SCHEMA core",
+    "CREATE DOMAIN amount AS numeric(20, 2)",
+    "CREATE TYPE channel AS ENUM ('wire', 'card')",
+    """CREATE TABLE core."Transfers" (
+        account_id varchar(8), amount amount, fee money, booked_at timestamptz, booked_on date,
+        channel channel, address inet, reference uuid, note text, sequence integer)""",
+    """INSERT INTO core."Transfers" VALUES
+        ('007', 123456789012345678.91, 1.5, '2026-01-13 10:00+01', '2026-01-13', 'wire',
+         '192.0.2.1', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '', 1),
+        (NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""",
+    "CREATE SEQUENCE counter",
+]
+
+
+def find_program_directory():
+    if program := shutil.which("initdb"):
+        return Path(program).parent
+    return max(Path("/usr/lib/postgresql").glob("*/bin"), default=None)
+
+
+@pytest.fixture(scope="module")
+def uri():
+    program_directory = find_program_directory()
+    if program_directory is None:
+        pytest.skip("the PostgreSQL server is not installed")
+    user = pwd.getpwnam("nobody").pw_uid if os.geteuid() == 0 else None  # It refuses to run as root
+    with tempfile.TemporaryDirectory() as directory:
+        if user is not None:
+            os.chown(directory, user, -1)
+
+        def run_program(name, *arguments):
+            command = [program_directory / name, "-D", "data", *arguments]
+            subprocess.run(command, check=True, user=user, cwd=directory)
+
+        run_program("initdb", "--no-sync", "--locale=C", "--encoding=UTF8", "--username=loader")
+        options = f"-c listen_addresses= -k {directory} -F"
+        run_program("pg_ctl", "start", "--wait", "--log=server.log", "-o", options)
+        try:
+            uri = f"postgresql://loader@/postgres?host={directory}"
+            with postgresql.connect(uri, autocommit=True) as connection:
+                for statement in SETUP_STATEMENTS:
+                    with connection.cursor() as cursor:
+                        cursor.execute(statement)
+            yield uri
+        finally:
+            run_program("pg_ctl", "stop", "--mode=immediate")
+
+
+def test_table_keeps_exact_values(uri):
+    expected = {
+        "account_id": ("VARCHAR", "007"),
+        "amount": ("DECIMAL(38,2)", "123456789012345678.91"),
+        "fee": ("DECIMAL(18,2)", "1.50"),
+        "booked_at": ("TIMESTAMP WITH TIME ZONE", "2026-01-13 09:00:00+00"),
+        "booked_on": ("DATE", "2026-01-13"),
+        "channel": ("VARCHAR", "wire"),
+        "address": ("VARCHAR", "192.0.2.1/32"),
+        "reference": ("VARCHAR", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
+        "note": ("VARCHAR", ""),
+        "sequence": ("INTEGER", "1"),
+    }
+    assert convert(PostgresSource(uri, table='core."Transfers"')) == {
+        name: (sql_type, [value, None]) for name, (sql_type, value) in expected.items()
+    }
+
+
+@pytest.mark.parametrize("row_count", [0, 50_000])
+def test_query_is_read_in_order(uri, row_count):
+    query = f"SELECT n * 1.001 AS total FROM generate_series(1, {row_count}) n ORDER BY n DESC;"
+    source = PostgresSource(uri, query=query)
+    expected = [f"{n * 1001 // 1000}.{n % 1000:03d}" for n in range(row_count, 0, -1)]
+    assert convert(source, schema={"total": "DECIMAL(18,3)"})["total"][1] == expected
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        ({"table": "missing"}, 'relation "missing" does not exist'),
+        ({"query": "SELECT nextval('counter')"}, "read-only"),
+        ({"query": "SELECT 'NaN'::numeric AS total"}, "row 1, column 'total'"),
+        ({"query": "SELECT 1 / (n - 40000) FROM generate_series(1, 50000) n"}, "division by zero"),
+        ({"query": "SELECT 1 AS id, 2 AS id"}, "repeated"),
+        ({"query": "SELECT 'infinity'::timestamp AS valid_until"}, "valid_until"),
+        ({"query": "SELECT 'infinity'::date AS valid_until"}, "valid_until"),
+    ],
+)
+def test_failure_names_its_cause(uri, arguments, expected_message):
+    with pytest.raises(InvalidRequestError, match=expected_message):
+        convert(PostgresSource(uri, **arguments))
+
+
+def test_connection_error_does_not_show_the_password(uri):
+    source = PostgresSource(uri.replace("loader@", "unknown:hunter2@"), table="t")
+    with pytest.raises(InvalidRequestError, match="unknown") as exception_info:
+        convert(source)
+    assert "hunter2" not in f"{exception_info.value} {source}"

@@ -1,0 +1,186 @@
+import asyncio
+import contextlib
+
+import pyarrow as pa
+import pytest
+
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.identity import User
+from consentry.model.records import AUDIT_TOPIC, EventRecord
+from consentry.model.tables import LoadRequest
+from tests.simulation.tables.cluster import ADMIN, DAY_SECONDS, iter_chunks
+
+
+async def list_events(machine):
+    return [decode(r.value, EventRecord) for r in await machine.ledger.list_records(AUDIT_TOPIC)]
+
+
+def advance_clocks(machines, day_count):
+    for machine in machines:
+        machine.clock_offset += day_count * DAY_SECONDS
+
+
+def test_append_replace_and_drop_keep_pinned_snapshots_readable(simulate):
+    async def run_scenario(machines):
+        await machines[0].load({"id": [1, 2], "Name": ["a", "b"]}, name="Transfers")
+        second = await machines[1].load({"name": ["c"], "id": [3]})
+        assert [column.name for column in second.columns] == ["id", "Name"]
+        third = await machines[2].load({"id": ["x"]}, "replace")
+        assert await machines[3].read_values() == ["x"]
+        with pytest.raises(ConflictError):
+            await machines[3].tables.drop_table(ADMIN, "transfers", second.snapshot_id)
+        for _ in range(2):
+            await machines[3].tables.drop_table(ADMIN, "transfers", third.snapshot_id)
+        assert await machines[4].tables.list_tables() == {}
+        assert await machines[4].read_values(second.snapshot_id) == [1, 2, 3]
+        events = await list_events(machines[0])
+        assert [(event.kind, event.user, event.details.get("row_count")) for event in events] == [
+            ("table_load", "admin", 2),
+            ("table_load", "admin", 1),
+            ("table_load", "admin", 1),
+            ("table_drop", "admin", None),
+        ]
+
+    simulate(run_scenario)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_concurrent_retried_loads_apply_once_while_nodes_crash(simulate, seed):
+    async def run_scenario(machines):
+        random = machines[0].world.random
+
+        async def send_request(request):
+            while True:
+                machine = random.choice(machines)
+                if machine.is_up:
+                    load = machine.tables.load_table(ADMIN, "transfers", request)
+                    task = machine.process.create_task(load)
+                    await asyncio.wait([task], timeout=5)
+                    with contextlib.suppress(UnavailableError, asyncio.InvalidStateError):
+                        return task.result()
+                await asyncio.sleep(0.1)
+
+        async def restart_nodes():
+            for _ in range(4):
+                await asyncio.sleep(random.uniform(0, 0.5))
+                await random.choice(machines).restart()
+
+        requests = [LoadRequest((await machines[0].upload({"id": [i]}),)) for i in range(6)]
+        _, *results = await asyncio.gather(restart_nodes(), *map(send_request, requests * 2))
+        assert results[:6] == results[6:]
+        assert sorted(await machines[0].read_values()) == list(range(6))
+        assert len(await list_events(machines[0])) == 6
+
+    simulate(run_scenario, seed=seed)
+
+
+def test_idempotency_key_survives_later_loads_and_rejects_other_data(simulate):
+    async def run_scenario(machines):
+        first = await machines[0].load({"id": [1]}, idempotency_key="monday")
+        await machines[1].load({"id": [2]})
+        assert await machines[2].load({"id": [1]}, idempotency_key="monday") == first
+        with pytest.raises(ConflictError, match="used for another load"):
+            await machines[2].load({"id": [3]}, idempotency_key="monday")
+        assert await machines[0].read_values() == [1, 2]
+
+    simulate(run_scenario)
+
+
+def test_small_appends_are_merged_in_order(simulate):
+    async def run_scenario(machines):
+        for index in range(40):
+            columns = [("id", [index]), ("negated", [-index])]
+            table = await machines[index % 3].load(dict(columns[:: 1 if index % 2 else -1]))
+        _, paths = await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
+        assert len(paths) < 10
+        assert await machines[1].read_values() == list(range(40))
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_conflicting_append_names_every_difference(simulate):
+    async def run_scenario(machines):
+        await machines[0].load({"id": [1], "amount": [2]})
+        with pytest.raises(ConflictError) as exception_info:
+            await machines[0].load({"id": ["1"], "total": [2]})
+        for text in ["'id' is BIGINT in the table but VARCHAR", "'amount' is missing", "'total'"]:
+            assert text in str(exception_info.value)
+        assert await machines[0].read_values() == [1]
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize(
+    ("names", "expected_message"),
+    [(["_Owner"], "reserved"), (["id", "ID"], "repeated"), (["a\x1b"], "printable")],
+)
+def test_part_with_invalid_column_names_is_refused(simulate, names, expected_message):
+    async def run_scenario(machines):
+        with pytest.raises(InvalidRequestError, match=expected_message):
+            await machines[0].upload(pa.table([[{"id": 1}]] * len(names), names))
+        assert machines[0].list_files() == []
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_invalid_requests_are_refused(simulate):
+    async def run_scenario(machines):
+        tables = machines[0].tables
+        part_id = await machines[0].upload({"id": [1]})
+        with pytest.raises(InvalidRequestError, match="not a valid Parquet"):
+            await tables.upload_part(ADMIN, iter_chunks(b"id\n1\n"))
+        with pytest.raises(InvalidRequestError, match="invalid table name"):
+            await tables.load_table(ADMIN, "a/b", LoadRequest((part_id,)))
+        with pytest.raises(InvalidRequestError, match="more than once"):
+            await tables.load_table(ADMIN, "t", LoadRequest((part_id, part_id)))
+        with pytest.raises(NotFoundError):
+            await tables.load_table(ADMIN, "t", LoadRequest(("0" * 32,)))
+        with pytest.raises(PermissionDeniedError):
+            await tables.load_table(User("a", frozenset({"analyst"})), "t", LoadRequest((part_id,)))
+        assert await tables.list_tables() == {}
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_retention_counts_from_when_a_snapshot_was_superseded(simulate):
+    async def run_scenario(machines):
+        old = await machines[0].load({"id": [1]})
+        await machines[0].upload({"id": [99]})
+        advance_clocks(machines, 100)
+        await machines[0].load({"id": [2]}, "replace")
+        advance_clocks(machines, 30.5)
+        await machines[0].tables.apply_retention()
+        assert await machines[1].read_values(old.snapshot_id) == [1]
+        assert len(machines[0].list_files()) == 2
+        advance_clocks(machines, 100)
+        await machines[0].tables.apply_retention()
+        await asyncio.sleep(10)
+        with pytest.raises(RefusedError, match="no longer stores"):
+            await machines[1].read_values(old.snapshot_id)
+        assert await machines[1].read_values() == [2]
+        assert [len(machine.list_files()) for machine in machines] == [1] * 3
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_clock_jump_cannot_delete_a_part_of_a_current_table(simulate):
+    async def run_scenario(machines):
+        await machines[0].load({"id": [1]})
+        part_id = await machines[0].upload({"id": [2]})
+        await asyncio.sleep(1)
+        advance_clocks(machines[1:2], 1000)
+        await machines[1].tables.apply_retention()
+        with pytest.raises(ConflictError, match="upload it again"):
+            await machines[0].tables.load_table(ADMIN, "transfers", LoadRequest((part_id,)))
+        await machines[0].load({"id": [2]})
+        assert await machines[2].read_values() == [1, 2]
+
+    simulate(run_scenario, node_count=3)
