@@ -149,7 +149,12 @@ class Coordinator:
                 return await self._wait_as_driver(run, wait_seconds)
             return await resources.transport.call(node, request, timeout_seconds)
 
-        return await hedge(resources.transport, self._rank_drivers(run), wait_at_node)
+        report = await hedge(resources.transport, self._rank_drivers(run), wait_at_node)
+        if report.status.is_finished:
+            # The outcome may not have reached this replica, and a later call may be answered by
+            # a second driver that has not learned it: the run would appear unfinished again.
+            self._finished.put(run_id, report)
+        return report
 
     def _find_report(self, run: RunRecord) -> RunReport | None:
         report = self._finished.get(run.run_id)

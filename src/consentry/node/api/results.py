@@ -6,7 +6,12 @@ import msgspec
 from aiohttp import HttpVersion11, web
 
 from consentry.model.api import ARROW_STREAM_MEDIA_TYPE, FETCH_ID_HEADER, WaitSeconds
-from consentry.model.errors import ConflictError, ConsentryError, InvalidRequestError
+from consentry.model.errors import (
+    ConflictError,
+    ConsentryError,
+    InvalidRequestError,
+    UnavailableError,
+)
 from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import Call, Router
 from consentry.runs.delivery import Fetch
@@ -72,7 +77,10 @@ async def _open_fetch(
     if not status.is_finished or not connection.is_open:
         raise status.create_pending_error()
     user = await call.authenticator.authenticate(call.request)  # It may have been revoked since
-    return await services.deliveries.open_fetch(user, run_id, fetch_id, connection.reset)
+    try:
+        return await services.deliveries.open_fetch(user, run_id, fetch_id, connection.reset)
+    except ConflictError as error:  # A second driver answered, and has not learned the outcome yet
+        raise UnavailableError(str(error)) from None
 
 
 @router.route("POST", "/v1/fetches/{fetch_id}/receipt", is_rate_limited=False)
