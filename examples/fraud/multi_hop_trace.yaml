@@ -8,9 +8,8 @@ parameters:
   start_date: "2026-10-01"
   end_date: "2026-12-30"
 sql: |
-  WITH RECURSIVE payments AS (
-    SELECT transaction_id, account_id AS payer_id, counterparty_account_id AS payee_id,
-      amount, booked_at
+  WITH RECURSIVE payments (payer_id, payee_id, booked_at) AS (
+    SELECT account_id, counterparty_account_id, booked_at
     FROM alliance.transactions
     WHERE amount >= $min_amount
       AND booked_at >= CAST($start_date AS TIMESTAMP)

@@ -35,7 +35,7 @@ def main() -> None:
     node_directories = [Path(argument) for argument in sys.argv[1:]]
     report_descriptor = os.dup(sys.stdout.fileno())
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    template = start_template(process_count=_get_template_count(len(node_directories)))
+    template = start_template(_get_template_count(len(node_directories)), stderr=None)
     gc.freeze()  # A collection in a node would otherwise write to, and copy, the shared pages.
 
     report_lines = []

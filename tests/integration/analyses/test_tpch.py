@@ -3,7 +3,7 @@ import subprocess
 import sysconfig
 from pathlib import Path
 
-import pyarrow.parquet
+import duckdb
 import pytest
 
 from consentry.devtools.pooled import PooledDatabase, find_difference
@@ -21,12 +21,15 @@ def alliance(create_module_alliance, tmp_path_factory):
         [generator_path, "parquet", "--scale-factor=0.02", f"--output-dir={data_directory}"],
         check=True,
     )
-    for path in data_directory.glob("*.parquet"):
-        table = pyarrow.parquet.read_table(path)
+    with duckdb.connect(config={"threads": 1}) as connection:
         for bank_index in range(BANK_COUNT):
             bank_directory = data_directory / f"bank_{bank_index + 1:02d}"
-            bank_directory.mkdir(exist_ok=True)
-            pyarrow.parquet.write_table(table[bank_index::BANK_COUNT], bank_directory / path.name)
+            bank_directory.mkdir()
+            for path in data_directory.glob("*.parquet"):
+                rows = connection.sql(
+                    f"FROM '{path}' WHERE file_row_number % {BANK_COUNT} = {bank_index}"
+                )
+                rows.write_parquet(str(bank_directory / path.name))
     return create_module_alliance(
         bank_count=BANK_COUNT, nodes_per_bank=1, data_directory=data_directory
     )

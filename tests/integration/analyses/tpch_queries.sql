@@ -1,6 +1,5 @@
 -- The 22 TPC-H queries with the specification's validation parameters, over the alliance's tables.
--- Q11's fraction is scaled for scale factor 0.02, Q15's view is a CTE, and Q18's quantity is 280 so
--- that it selects rows at this size.
+-- Q15's view is a CTE, and Q18's quantity is 280 so that it selects rows at scale factor 0.02.
 
 -- Q1
 SELECT l_returnflag, l_linestatus, sum(l_quantity) AS sum_qty,
@@ -122,7 +121,7 @@ FROM alliance.partsupp, alliance.supplier, alliance.nation
 WHERE ps_suppkey = s_suppkey AND s_nationkey = n_nationkey AND n_name = 'GERMANY'
 GROUP BY ps_partkey
 HAVING sum(ps_supplycost * ps_availqty) > (
-  SELECT sum(ps_supplycost * ps_availqty) * 0.005
+  SELECT sum(ps_supplycost * ps_availqty) * 0.0001
   FROM alliance.partsupp, alliance.supplier, alliance.nation
   WHERE ps_suppkey = s_suppkey AND s_nationkey = n_nationkey AND n_name = 'GERMANY')
 ORDER BY value DESC;

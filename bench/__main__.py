@@ -1,0 +1,157 @@
+"""The command line: `python -m bench COMMAND`."""
+
+import asyncio
+import json
+import os
+import random
+import resource
+import signal
+import subprocess
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from dataclasses import asdict, fields
+from pathlib import Path
+from typing import Any
+
+import click
+import uvloop
+
+from bench import consent, reference, single
+from bench.disturbances import pause_nodes
+from bench.report import Report, format_report
+from bench.testbed import CORE_COUNT, Settings
+from bench.workload import SIZE_CLASSES
+from consentry.devtools.alliance import LocalAlliance
+
+Decorator = Callable[[Callable[..., Any]], Callable[..., Any]]
+_CLASS_NAMES = [size_class.name for size_class in SIZE_CLASSES]
+_directory = click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path)
+
+_COMMON_OPTIONS = (
+    click.option(
+        "--alliance",
+        "alliance_directory",
+        type=_directory,
+        help="Use this running alliance, replacing its policies. Default: start a temporary one.",
+    ),
+    click.option("--banks", "bank_count", type=click.IntRange(min=3), default=40),
+    click.option("--nodes-per-bank", type=click.Choice([1, 3, 5]), default=5),
+    click.option("--scale", default=0.02, help="Factor on the class limits: 0.25, 5 and 50 GB."),
+    click.option(
+        "--size-class",
+        "class_names",
+        type=click.Choice(_CLASS_NAMES),
+        multiple=True,
+        default=_CLASS_NAMES,
+    ),
+    click.option("--seed", type=int, default=lambda: random.randrange(2**31), help="Default: new."),
+    click.option("--json", "is_json", is_flag=True),
+)
+_rate = click.option("--rate", type=float, help="Analyses per second. Default: half of capacity.")
+_duration = click.option("--seconds", "duration_seconds", default=60.0, help="Of arrivals.")
+_wave = click.option("--wave", "wave_size", default=300, help="Analyses that start at once.")
+_trino = click.option(
+    "--trino-home",
+    type=_directory,
+    envvar="TRINO_HOME",
+    help="Conda environment with trino-server. Default: $TRINO_HOME.",
+)
+
+
+def _create_pause_option(default: float) -> Decorator:
+    return click.option("--pause-fraction", type=click.FloatRange(0, 0.5), default=default)
+
+
+def _create_repeats_option(default: int) -> Decorator:
+    return click.option("--repeats", "repeat_count", type=click.IntRange(min=1), default=default)
+
+
+@click.group(context_settings={"show_default": True})
+def main() -> None:
+    """Measure Consentry through its public client. Every result is checked."""
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    # Unwind on SIGTERM as on Ctrl-C, so that paused nodes resume and a temporary alliance stops.
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+
+
+def _add_measurement(
+    name: str, measure: Callable[..., Coroutine[Any, Any, Report]], *options: Decorator
+) -> None:
+    def run_measurement(is_json: bool, **arguments: Any) -> None:
+        settings = Settings(**{field.name: arguments.pop(field.name) for field in fields(Settings)})
+        conditions = {
+            "commit": _describe_commit(),
+            "cores": CORE_COUNT,
+            "load_average_before": os.getloadavg()[0],
+            **asdict(settings),
+        }
+        report = {"conditions": conditions, **uvloop.run(measure(settings, **arguments))}
+        click.echo(json.dumps(report, default=str) if is_json else format_report(report))
+
+    command = run_measurement
+    for option in reversed((*options, *_COMMON_OPTIONS)):
+        command = option(command)
+    main.command(name, help=measure.__doc__)(command)
+
+
+def _describe_commit() -> str:
+    command = ["git", "describe", "--always", "--dirty", "--exclude=*"]
+    directory = Path(__file__).parent
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True).stdout.strip()
+
+
+_add_measurement(
+    "run", reference.measure_reference, _rate, _duration, _create_pause_option(0.0), _wave
+)
+_add_measurement("t1", reference.measure_faults, _rate, _duration, _create_pause_option(0.01))
+_add_measurement("t2", single.measure_fixed_cost, _create_repeats_option(30), _trino)
+_add_measurement("t3", reference.measure_wave, _wave, _trino)
+_add_measurement(
+    "t4",
+    single.measure_large_join,
+    click.option(
+        "--gigabytes",
+        type=float,
+        help="Arrow size of the input. Default: the alliance's own data, else 50 times the scale.",
+    ),
+    _create_repeats_option(3),
+    _trino,
+)
+_add_measurement(
+    "t5",
+    consent.measure_revocation,
+    click.option("--flows", "flow_count", default=200),
+    _create_repeats_option(5),
+)
+_add_measurement(
+    "t6",
+    consent.measure_hot_owner,
+    click.option("--proposals", "proposal_count", default=2000),
+    click.option("--stored-contracts", "stored_count", default=100_000),
+)
+_add_measurement("t7", single.measure_reuse, _create_repeats_option(5))
+_add_measurement(
+    "t8",
+    reference.measure_scale,
+    _rate,
+    _duration,
+    click.option("--larger-banks", "large_bank_count", default=200),
+    click.option("--idle-seconds", default=90.0, help="Rest before idle cost is measured."),
+)
+_add_measurement("t9", single.measure_released_bytes)
+
+
+@main.command("pause")
+@click.argument("directory", type=_directory)
+@_create_pause_option(0.01)
+@_duration
+def pause_local_nodes(directory: Path, pause_fraction: float, duration_seconds: float) -> None:
+    """Pause this host's nodes at random. Run it on every host of an alliance that spans several."""
+    nodes = [node for node in LocalAlliance(directory).nodes if node.is_running]
+    with suppress(TimeoutError):
+        pauses = pause_nodes(nodes, pause_fraction, random.Random())
+        asyncio.run(asyncio.wait_for(pauses, duration_seconds))
+
+
+main()

@@ -1,0 +1,166 @@
+"""Measurements of consent itself: revocation under load, and an owner with many proposals."""
+
+import asyncio
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from itertools import cycle, islice, repeat
+
+import psutil
+
+from bench import driver
+from bench.disturbances import REVOCATION_TIMEOUT_SECONDS, check_fetch_refused, run_in_background
+from bench.reference import warm_up
+from bench.report import Report, summarize_seconds
+from bench.testbed import APPROVAL_RULE, Settings, Testbed, log_progress, open_testbed
+from bench.workload import Analysis, TableSet, Workload, create_analysis
+from consentry.client.runs import AsyncRun
+from consentry.devtools.synthetic.dataset import Dataset
+from consentry.model.errors import RefusalReason
+
+HOT_OWNER = "bank_01"
+_SCREENING_RULE = {
+    "name": "screening",
+    "when": 'contract.purpose == "fraud_screening"',
+    "action": "reject",
+}
+_PROPOSAL_CONCURRENCY = 64
+_FLOOD_CONCURRENCY = 128
+
+
+async def measure_revocation(settings: Settings, flow_count: int, repeat_count: int) -> Report:
+    """T5: time to acknowledge a revocation with many dependent runs, and with one finished run."""
+    async with open_testbed(settings) as testbed:
+        workload = await testbed.create_workload(is_reuse_allowed=False)
+        await warm_up(testbed, workload)
+        idle = [await _time_revocation(testbed, workload, 1) for _ in range(4 * repeat_count)]
+        report = {"idle": summarize_seconds(idle)}
+        for name, is_escrow_paused in (("loaded", False), ("escrow_paused", True)):
+            log_progress(f"Revoking {flow_count} runs, {repeat_count} times ({name})")
+            report[name] = summarize_seconds(
+                [
+                    await _time_revocation(testbed, workload, flow_count, is_escrow_paused)
+                    for _ in range(repeat_count)
+                ]
+            )
+        ratio = report["loaded"]["p99_seconds"] / report["idle"]["p99_seconds"]
+        return {**report, "p99_loaded_over_idle": ratio}
+
+
+async def _time_revocation(
+    testbed: Testbed, workload: Workload, flow_count: int, is_escrow_paused: bool = False
+) -> float:
+    """Start `flow_count` runs, and revoke their purpose once the first tenth of them is ready."""
+    purpose = f"fraud_revocation_{time.time_ns()}"
+    escrow = testbed.banks[-1]
+
+    async def submit_analysis(analysis: Analysis) -> AsyncRun:
+        owners = {HOT_OWNER, *analysis.contract["owners"][1:]}
+        contract = {**analysis.contract, "purpose": purpose}
+        if is_escrow_paused:
+            owners.discard(escrow)
+            contract["escrows"] = [escrow]
+        analyst = testbed.get_client(max(owners))
+        return await analyst.submit({**contract, "owners": sorted(owners)})
+
+    async def wait_until_finished(analysis: Analysis) -> None:
+        runs.append(run := await submit_analysis(analysis))
+        await run.wait(timeout_seconds=driver.ANALYSIS_TIMEOUT_SECONDS)
+
+    runs: list[AsyncRun] = []
+    officer = testbed.get_client(HOT_OWNER, "officer")
+    tasks = [
+        asyncio.create_task(wait_until_finished(a)) for a in workload.draw_analyses(flow_count)
+    ]
+    for finished in islice(asyncio.as_completed(tasks), max(1, flow_count // 10)):
+        await finished
+    paused_indexes = [
+        n.index for n in testbed.alliance.nodes if n.member == escrow and is_escrow_paused
+    ]
+    try:
+        for index in paused_indexes:
+            testbed.alliance.pause_node(escrow, index)
+        started_at = time.monotonic()
+        await officer.revoke(purpose=purpose, timeout_seconds=REVOCATION_TIMEOUT_SECONDS)
+        seconds = time.monotonic() - started_at
+    finally:
+        for index in paused_indexes:
+            testbed.alliance.resume_node(escrow, index)
+    await asyncio.gather(*tasks)
+    await asyncio.gather(*map(check_fetch_refused, runs))
+    return seconds
+
+
+async def measure_hot_owner(settings: Settings, proposal_count: int, stored_count: int) -> Report:
+    """T6: one owner's decision rate, with few and many stored contracts, and during a flood."""
+    async with open_testbed(settings) as testbed:
+        table_set = await testbed.load_dataset("tiny", Dataset(len(testbed.banks), 100))
+        await testbed.apply_rules(HOT_OWNER, [_SCREENING_RULE, APPROVAL_RULE])
+        flooder, *requesters = testbed.banks[1:]
+
+        def create_proposals(purpose: str, count: int) -> Iterator[Analysis]:
+            return islice(
+                cycle([_create_proposal(table_set, b, purpose) for b in requesters]), count
+            )
+
+        async def measure_proposals(purpose: str, count: int, concurrency: int) -> Report:
+            return await _measure_proposals(testbed, create_proposals(purpose, count), concurrency)
+
+        async def flood() -> None:
+            proposals = repeat(_create_proposal(table_set, flooder, "fraud_screening"))
+            await driver.run_closed_loop(testbed, proposals, _FLOOD_CONCURRENCY)
+
+        await measure_proposals("fraud_investigation", 5 * len(requesters), 16)
+        report = {
+            "decisions": await measure_proposals(
+                "fraud_screening", proposal_count, _PROPOSAL_CONCURRENCY
+            ),
+            "whole_runs": await measure_proposals("fraud_investigation", proposal_count // 4, 16),
+            "without_flood": await measure_proposals("fraud_investigation", 200, 2),
+        }
+        async with run_in_background(flood()):
+            report["with_flood"] = await measure_proposals("fraud_investigation", 200, 2)
+        log_progress(f"Storing {stored_count} contracts")
+        await measure_proposals("fraud_screening", stored_count, _PROPOSAL_CONCURRENCY)
+        stored = await measure_proposals("fraud_screening", proposal_count, _PROPOSAL_CONCURRENCY)
+        return {
+            **report,
+            f"decisions_after_{stored_count}_contracts": stored,
+            "cost_stored_over_empty": stored["owner_cpu_ms"] / report["decisions"]["owner_cpu_ms"],
+            "p99_flood_over_quiet": report["with_flood"]["p99_seconds"]
+            / report["without_flood"]["p99_seconds"],
+        }
+
+
+def _create_proposal(table_set: TableSet, requester: str, purpose: str) -> Analysis:
+    template = {
+        "purpose": purpose,
+        "escrows": [requester],
+        "sql": "SELECT count(*) AS account_count FROM alliance.accounts",
+    }
+    return replace(create_analysis(template, table_set, [HOT_OWNER]), requester=requester)
+
+
+async def _measure_proposals(
+    testbed: Testbed, proposals: Iterable[Analysis], concurrency: int
+) -> Report:
+    """Run proposals that the hot owner either rejects by rule, or approves and serves."""
+    nodes = [
+        node for node in testbed.alliance.nodes if node.member == HOT_OWNER and node.is_running
+    ]
+
+    def get_owner_cpu_seconds() -> float:
+        return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in nodes) or float("nan")
+
+    cpu_seconds, started_at = get_owner_cpu_seconds(), time.monotonic()
+    outcomes = await driver.run_closed_loop(testbed, proposals, concurrency)
+    wall_seconds = time.monotonic() - started_at
+    cpu_seconds_each = (get_owner_cpu_seconds() - cpu_seconds) / len(outcomes)
+    served = [o for o in outcomes if getattr(o.error, "reason", None) is not RefusalReason.REJECTED]
+    await asyncio.to_thread(driver.check_results, testbed, served)
+    return {
+        "per_second": len(outcomes) / wall_seconds,
+        "owner_cpu_ms": 1000 * cpu_seconds_each,
+        "per_second_at_5_busy_cores": 5 / cpu_seconds_each,
+        **(summarize_seconds([outcome.seconds for outcome in served]) if served else {}),
+    }

@@ -1,0 +1,74 @@
+"""Summarizes and prints figures."""
+
+import math
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from bench.driver import Outcome
+
+Report = dict[str, Any]
+
+
+def get_percentile(values: Iterable[float], percent: float) -> float:
+    """Return the nearest-rank percentile, which is the maximum for p99 of under 100 values."""
+    ordered = sorted(values)
+    return ordered[math.ceil(len(ordered) * percent / 100) - 1] if ordered else math.nan
+
+
+def summarize_seconds(seconds: Sequence[float]) -> Report:
+    return {
+        "count": len(seconds),
+        "p50_seconds": get_percentile(seconds, 50),
+        "p99_seconds": get_percentile(seconds, 99),
+        "max_seconds": get_percentile(seconds, 100),
+    }
+
+
+def summarize_outcomes(outcomes: Sequence[Outcome]) -> Report:
+    """Return latencies per size class. An analysis without a result counts as infinitely slow."""
+    classes: dict[str, list[Outcome]] = {}
+    for outcome in outcomes:
+        classes.setdefault(outcome.analysis.table_set.name, []).append(outcome)
+    return {
+        name: {
+            **summarize_seconds([outcome.seconds for outcome in group]),
+            "delivered": count_delivered(group),
+            "mean_input_mb": sum(map(_get_input_bytes, group)) / len(group) / 1e6,
+        }
+        for name, group in sorted(classes.items(), reverse=True)
+    }
+
+
+def count_delivered(outcomes: Iterable[Outcome]) -> int:
+    return sum(outcome.result is not None for outcome in outcomes)
+
+
+def summarize_cost(analysis_count: int, cpu_seconds: float, wall_seconds: float) -> Report:
+    return {
+        "wall_seconds": wall_seconds,
+        "cpu_seconds": cpu_seconds,
+        "analyses_per_core_hour": analysis_count * 3600 / cpu_seconds,
+    }
+
+
+def format_report(report: Report, indent: str = "") -> str:
+    """Return one line per entry; a mapping of plain values fits on one line."""
+    lines = []
+    for name, value in report.items():
+        if isinstance(value, dict) and any(isinstance(item, dict) for item in value.values()):
+            lines += [f"{indent}{name}:", format_report(value, indent + "  ")]
+        else:
+            lines.append(f"{indent}{name}: {_format_value(value)}")
+    return "\n".join(lines)
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, dict):
+        return " ".join(f"{name}={_format_value(item)}" for name, item in value.items())
+    if isinstance(value, float):
+        return f"{value:.0f}" if value >= 1000 else f"{value:.3g}"
+    return str(value)
+
+
+def _get_input_bytes(outcome: Outcome) -> int:
+    return outcome.analysis.table_set.get_input_bytes(outcome.analysis.contract["owners"])

@@ -1,0 +1,163 @@
+"""Measurements of one analysis at a time: fixed cost, a large join, reuse and released bytes."""
+
+import asyncio
+import time
+from pathlib import Path
+
+from bench import driver
+from bench.baselines import open_baselines
+from bench.report import Report, get_percentile, summarize_seconds
+from bench.testbed import Settings, Testbed, open_testbed
+from bench.workload import (
+    Analysis,
+    create_analysis,
+    create_dataset,
+    get_largest_banks,
+    load_examples,
+)
+from consentry.devtools.pooled import PooledDatabase
+from consentry.devtools.synthetic.dataset import PERIOD_END, Dataset
+
+# Every row is released and joined: no filter or partial aggregate applies. The date filter only
+# excludes rows that an earlier run on the same alliance has appended.
+LARGE_JOIN = {
+    "title": "Payments that are followed by a payment of the payee within the same hour",
+    "sql": f"""
+        WITH payments AS (
+          SELECT account_id, counterparty_account_id, amount, booked_at, channel
+          FROM alliance.transactions WHERE booked_at < TIMESTAMP '{PERIOD_END}')
+        SELECT incoming.channel, count(*) AS pair_count,
+          sum(least(incoming.amount, outgoing.amount)) AS forwarded_amount
+        FROM payments incoming
+        JOIN payments outgoing ON outgoing.account_id = incoming.counterparty_account_id
+          AND date_trunc('hour', outgoing.booked_at) = date_trunc('hour', incoming.booked_at)
+        WHERE outgoing.booked_at > incoming.booked_at
+        GROUP BY incoming.channel ORDER BY incoming.channel""",
+}
+
+_LARGE_PAYMENT = f"amount >= 2000 AND booked_at < TIMESTAMP '{PERIOD_END}'"
+SELECTIVE_JOIN = {
+    "title": "Large payments to high-risk accounts",
+    "sql": f"""
+        SELECT t.transaction_id, t.amount, a.customer_name
+        FROM alliance.transactions t
+        JOIN alliance.accounts a ON a.account_id = t.counterparty_account_id
+        WHERE {_LARGE_PAYMENT} AND a.risk_score >= 90 ORDER BY t.transaction_id""",
+}
+# What `SELECTIVE_JOIN` needs from its owners, stated independently of the planner.
+SELECTIVE_JOIN_INPUTS = (
+    "SELECT transaction_id, counterparty_account_id, amount FROM alliance.transactions "
+    f"WHERE {_LARGE_PAYMENT}",
+    "SELECT account_id, customer_name FROM alliance.accounts WHERE risk_score >= 90",
+)
+
+
+async def measure_fixed_cost(
+    settings: Settings, repeat_count: int, trino_home: Path | None
+) -> Report:
+    """T2: one analysis over 25 banks of 100,000 rows, beside pooled DuckDB and Trino."""
+    async with open_testbed(settings) as testbed:
+        dataset = Dataset(len(testbed.banks), 100_000, testbed.alliance.dataset.seed, 0)
+        table_set = await testbed.load_dataset("equal_banks", dataset)
+        template = load_examples()["mule_fan_in"]
+        analysis = create_analysis(template, table_set, get_largest_banks(table_set))
+        return await _compare_alternately(testbed, analysis, 30, repeat_count, trino_home)
+
+
+async def measure_large_join(
+    settings: Settings, gigabytes: float | None, repeat_count: int, trino_home: Path | None
+) -> Report:
+    """T4: one large join that no filter reduces, beside pooled DuckDB and Trino."""
+    async with open_testbed(settings) as testbed:
+        dataset = testbed.alliance.dataset
+        if gigabytes is not None or not dataset.mean_row_count:
+            input_bytes = 1e9 * (gigabytes or 50 * settings.scale)
+            dataset = create_dataset(len(testbed.banks), input_bytes, dataset.seed)
+        table_set = await testbed.load_dataset("large_join", dataset)
+        analysis = create_analysis(LARGE_JOIN, table_set, get_largest_banks(table_set))
+        return {
+            "input_gb": table_set.get_input_bytes(analysis.contract["owners"]) / 1e9,
+            **await _compare_alternately(testbed, analysis, 1, repeat_count, trino_home),
+        }
+
+
+async def measure_reuse(settings: Settings, repeat_count: int) -> Report:
+    """T7: an analysis that reuses the saved join of another, and the same one without reuse."""
+    async with open_testbed(settings) as testbed:
+        table_set = await testbed.load_size_class("medium")
+        owners = get_largest_banks(table_set)
+        # A purpose of this run's own, so that joins saved by earlier runs are not usable.
+        purpose = f"fraud_reuse_{time.time_ns()}"
+
+        def create_variant(example_name: str, is_reuse_allowed: bool) -> Analysis:
+            template = load_examples()[example_name]
+            parameters = {**template["parameters"], "min_amount": 1}
+            template = {**template, "purpose": purpose, "parameters": parameters}
+            return create_analysis(template, table_set, owners, is_reuse_allowed=is_reuse_allowed)
+
+        later = create_variant("high_risk_corridors", is_reuse_allowed=False)
+        await _measure_repeats(testbed, later, 1)
+        computed = await _measure_repeats(testbed, later, repeat_count)
+        saving = await _measure_repeats(testbed, create_variant("mule_fan_in", True), 1)
+        reused = await _measure_repeats(testbed, later, repeat_count)
+        return {
+            "input_mb": table_set.get_input_bytes(owners) / 1e6,
+            "without_reuse": computed,
+            "saving": saving,
+            "with_reuse": reused,
+            "speedup": computed["p50_seconds"] / reused["p50_seconds"],
+        }
+
+
+async def measure_released_bytes(settings: Settings) -> Report:
+    """T9: bytes that a selective analysis releases, over the Arrow size of what it needs."""
+    async with open_testbed(settings) as testbed:
+        table_set = await testbed.load_size_class("medium")
+        owners = get_largest_banks(table_set)
+        run = await _measure_repeats(testbed, create_analysis(SELECTIVE_JOIN, table_set, owners), 1)
+        inputs = [create_analysis({"sql": sql}, table_set, owners) for sql in SELECTIVE_JOIN_INPUTS]
+        with PooledDatabase(testbed.data_directory) as database:
+            needed_bytes = sum(database.run_contract(item.contract).nbytes for item in inputs)
+        return {
+            "run": run,
+            "table_bytes": table_set.get_input_bytes(owners),
+            "needed_bytes": needed_bytes,
+            "released_over_needed": run["released_bytes"] / needed_bytes,
+        }
+
+
+async def _measure_repeats(testbed: Testbed, analysis: Analysis, repeat_count: int) -> Report:
+    since = time.time()
+    outcomes = await driver.run_closed_loop(testbed, [analysis] * repeat_count, 1)
+    driver.check_results(testbed, outcomes)
+    released_bytes = await testbed.count_released_bytes(driver.get_contract_ids(outcomes), since)
+    return {
+        **summarize_seconds([outcome.seconds for outcome in outcomes]),
+        "released_bytes": released_bytes // repeat_count,
+    }
+
+
+async def _compare_alternately(
+    testbed: Testbed,
+    analysis: Analysis,
+    warm_up_count: int,
+    repeat_count: int,
+    trino_home: Path | None,
+) -> Report:
+    """Time `analysis` on each system in turn, `repeat_count` times after `warm_up_count`."""
+    with open_baselines(testbed, [analysis.table_set], trino_home) as baselines:
+        outcomes = []
+        seconds: dict[str, list[float]] = {"consentry": [], **{b.name: [] for b in baselines}}
+        for _ in range(warm_up_count + repeat_count):
+            outcomes.append(await driver.run_analysis(testbed, analysis))
+            seconds["consentry"].append(outcomes[-1].seconds)
+            for baseline in baselines:
+                batch = await asyncio.to_thread(baseline.run_batch, [analysis], 1)
+                batch.check_results(outcomes[-1:])
+                seconds[baseline.name] += batch.seconds
+    driver.check_results(testbed, outcomes)
+    medians = {name: get_percentile(values[warm_up_count:], 50) for name, values in seconds.items()}
+    return {
+        **{name: summarize_seconds(values[warm_up_count:]) for name, values in seconds.items()},
+        **{f"time_over_{b.name}": medians["consentry"] / medians[b.name] for b in baselines},
+    }

@@ -1,0 +1,176 @@
+"""A single-process Trino server on loopback, over the banks' Parquet files."""
+
+import json
+import re
+import subprocess
+import tempfile
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import duckdb
+import psutil
+import pyarrow as pa
+
+from bench.testbed import CORE_COUNT
+from bench.workload import Contract
+from consentry.devtools.ports import allocate_ports
+from consentry.devtools.processes import wait_until
+from consentry.devtools.synthetic.generator import TABLE_NAMES
+
+_START_TIMEOUT_SECONDS = 300
+_HEAP_SHARE = 0.4  # Of the machine's memory
+
+# The settings that Trino's deployment guide recommends for Java 17.
+_JVM_OPTIONS = (
+    "-XX:G1HeapRegionSize=32M",
+    "-XX:+ExplicitGCInvokesConcurrent",
+    "-XX:+ExitOnOutOfMemoryError",
+    "-XX:ReservedCodeCacheSize=512M",
+    "-XX:PerMethodRecompilationCutoff=10000",
+    "-XX:PerBytecodeRecompilationCutoff=10000",
+    "-Djdk.attach.allowAttachSelf=true",
+    "-Djdk.nio.maxCachedBufferSize=2000000",
+    "-XX:+UnlockDiagnosticVMOptions",
+    "-XX:+UseAESCTRIntrinsics",
+    "-XX:-G1UsePreventiveGC",
+)
+
+_SERVER_PROPERTIES = """
+coordinator=true
+node-scheduler.include-coordinator=true
+node.environment=bench
+node.bind-ip=127.0.0.1
+node.internal-address=127.0.0.1
+http-server.http.port={port}
+http-server.log.enabled=false
+discovery.uri=http://127.0.0.1:{port}
+plugin.dir={directory}/plugin
+query.max-memory={query_megabytes}MB
+query.max-memory-per-node={query_megabytes}MB
+max-recursion-depth=3
+"""
+
+# Metadata, statistics and file listings are cached, as a warm deployment would have them.
+_CATALOG_PROPERTIES = """
+connector.name=hive
+hive.metastore=file
+hive.metastore.catalog.dir=file://{directory}/metastore
+hive.metastore-cache-ttl=1d
+hive.file-status-cache-tables=*
+hive.file-status-cache-expire-time=1d
+hive.security=allow-all
+"""
+
+
+class TrinoError(Exception):
+    pass
+
+
+class TrinoServer:
+    def __init__(self, directory: Path, port: int, process: psutil.Popen) -> None:
+        self._directory = directory
+        self._port = port
+        self._process = process
+
+    def get_cpu_seconds(self) -> float:
+        times = self._process.cpu_times()
+        return times.user + times.system
+
+    def is_ready(self) -> bool:
+        if self._process.poll() is not None:
+            raise TrinoError((self._directory / "server.log").read_text()[-4000:])
+        try:
+            return self.execute("SELECT node_id FROM system.runtime.nodes").num_rows > 0
+        except (OSError, TrinoError):
+            return False
+
+    def create_tables(self, data_directory: Path, suffixes: Sequence[str]) -> None:
+        """Register each table with one partition per bank, and collect its statistics."""
+
+        def create_table(table: str) -> None:
+            location = self._directory / "tables" / table
+            for path in data_directory.glob(f"*/{table}.parquet"):
+                partition = location / f"owner={path.parent.name}"
+                partition.mkdir(parents=True)
+                (partition / path.name).symlink_to(path)
+            with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
+                relation = connection.read_parquet(str(path))
+                columns = ", ".join(map("{} {}".format, relation.columns, relation.types))
+            self.execute(
+                f"CREATE TABLE {table} ({columns}, owner VARCHAR) WITH (format = 'PARQUET', "
+                f"external_location = 'file://{location}', partitioned_by = ARRAY['owner'])"
+            )
+            self.execute(f"CALL system.sync_partition_metadata('pooled', '{table}', 'ADD')")
+            self.execute(f"ANALYZE {table}")
+
+        self.execute("CREATE SCHEMA pooled")
+        with ThreadPoolExecutor(min(CORE_COUNT, 8)) as executor:
+            tables = [table + suffix for suffix in suffixes for table in TABLE_NAMES]
+            list(executor.map(create_table, tables))
+
+    def run_contract(self, contract: Contract) -> pa.Table:
+        """Run the contract's SQL, with its parameters as literals and its owners as a filter."""
+        owners = ", ".join(map(repr, contract["owners"]))
+        sql = re.sub(
+            r"\balliance\.(\w+)",
+            rf"(SELECT *, owner AS _owner FROM \1 WHERE owner IN ({owners}))",
+            contract["sql"],
+        )
+        return self.execute(re.sub(r"\$(\w+)", lambda m: repr(contract["parameters"][m[1]]), sql))
+
+    def execute(self, sql: str) -> pa.Table:
+        """Return the rows of `sql`. Decimals, dates and timestamps are strings, as Trino sends."""
+        headers = {"X-Trino-User": "bench", "X-Trino-Catalog": "hive", "X-Trino-Schema": "pooled"}
+        names, rows = [], []
+        with closing(HTTPConnection("127.0.0.1", self._port)) as connection:
+            connection.request("POST", "/v1/statement", sql.encode(), headers)
+            while True:
+                response = connection.getresponse()
+                if response.status != 200:
+                    raise TrinoError(f"HTTP {response.status} for {sql}")
+                page = json.load(response)
+                if "error" in page:
+                    raise TrinoError(f"{page['error']['message']} in {sql}")
+                names = [column["name"] for column in page.get("columns", ())] or names
+                rows += page.get("data", ())
+                if "nextUri" not in page:
+                    break
+                connection.request("GET", urlsplit(page["nextUri"]).path, headers=headers)
+        return pa.table({name: [row[i] for row in rows] for i, name in enumerate(names)})
+
+
+@contextmanager
+def start_trino(home: Path) -> Iterator[TrinoServer]:
+    """Run the Trino of the conda environment `home`, with only the Hive connector."""
+    installation = home / "opt" / "trino-server"
+    heap_megabytes = int(psutil.virtual_memory().total * _HEAP_SHARE / 2**20)
+    with tempfile.TemporaryDirectory(prefix="consentry-trino-") as directory_name:
+        directory = Path(directory_name)
+        [port] = allocate_ports(directory, 1)
+        values = {"directory": directory, "port": port, "query_megabytes": heap_megabytes * 6 // 10}
+        (directory / "etc/catalog").mkdir(parents=True)
+        (directory / "etc/config.properties").write_text(_SERVER_PROPERTIES.format(**values))
+        (directory / "etc/catalog/hive.properties").write_text(_CATALOG_PROPERTIES.format(**values))
+        (directory / "plugin").mkdir()
+        (directory / "plugin/hive").symlink_to(installation / "plugin/hive")
+        command = [home / "bin/java", f"-Xmx{heap_megabytes}m", *_JVM_OPTIONS]
+        command += ["-Dconfig=etc/config.properties", "-cp", f"{installation}/lib/*"]
+        with open(directory / "server.log", "wb") as log_file:
+            process = psutil.Popen(
+                [*command, "io.trino.server.TrinoServer"],
+                cwd=directory,
+                stdout=log_file,
+                stderr=subprocess.STDOUT,
+            )
+        try:
+            server = TrinoServer(directory, port, process)
+            wait_until(server.is_ready, _START_TIMEOUT_SECONDS, lambda: "Trino to start")
+            yield server
+        finally:
+            if process.poll() is None:
+                process.kill()
+            process.wait()
