@@ -112,6 +112,9 @@ class TlsIdentity:
             return context
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        if ssl.OPENSSL_VERSION_INFO < (3, 5):  # Later versions default to a post-quantum group
+            # Matches the certificates' strength. A system default of P-384 triples the CPU cost.
+            context.set_ecdh_curve("prime256v1")
         context.check_hostname = False  # `authenticate` checks the node identity instead
         context.verify_mode = ssl.CERT_REQUIRED
         if is_server:
