@@ -150,9 +150,10 @@ class Coordinator:
             return await resources.transport.call(node, request, timeout_seconds)
 
         report = await hedge(resources.transport, self._rank_drivers(run), wait_at_node)
-        if report.status.is_finished:
+        if report.status.is_finished and run_id not in self._active:
             # The outcome may not have reached this replica, and a later call may be answered by
             # a second driver that has not learned it: the run would appear unfinished again.
+            # A local driver is left to `finish_run`, which also stops it.
             self._finished.put(run_id, report)
         return report
 
