@@ -9,7 +9,7 @@ import signal
 import subprocess
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from dataclasses import asdict, fields
+from dataclasses import asdict, fields, replace
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +45,7 @@ _COMMON_OPTIONS = (
         default=_CLASS_NAMES,
     ),
     click.option("--seed", type=int, default=lambda: random.randrange(2**31), help="Default: new."),
+    click.option("--warm-up", "warm_up_count", default=300, help="Untimed analyses, run first."),
     click.option("--json", "is_json", is_flag=True),
 )
 _rate = click.option("--rate", type=float, help="Analyses per second. Default: half of capacity.")
@@ -80,6 +81,11 @@ def _add_measurement(
 ) -> None:
     def run_measurement(is_json: bool, **arguments: Any) -> None:
         settings = Settings(**{field.name: arguments.pop(field.name) for field in fields(Settings)})
+        if settings.alliance_directory is not None:
+            alliance = LocalAlliance(settings.alliance_directory)
+            bank_count = len(alliance.banks)
+            nodes_per_bank = len(alliance.nodes) // bank_count
+            settings = replace(settings, bank_count=bank_count, nodes_per_bank=nodes_per_bank)
         conditions = {
             "commit": _describe_commit(),
             "cores": CORE_COUNT,

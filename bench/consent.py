@@ -63,15 +63,9 @@ async def _time_revocation(
         analyst = testbed.get_client(max(owners))
         return await analyst.submit({**contract, "owners": sorted(owners)})
 
-    async def wait_until_finished(analysis: Analysis) -> None:
-        runs.append(run := await submit_analysis(analysis))
-        await run.wait(timeout_seconds=driver.ANALYSIS_TIMEOUT_SECONDS)
-
-    runs: list[AsyncRun] = []
     officer = testbed.get_client(HOT_OWNER, "officer")
-    tasks = [
-        asyncio.create_task(wait_until_finished(a)) for a in workload.draw_analyses(flow_count)
-    ]
+    runs = await asyncio.gather(*map(submit_analysis, workload.draw_analyses(flow_count)))
+    tasks = [asyncio.create_task(run.wait(driver.ANALYSIS_TIMEOUT_SECONDS)) for run in runs]
     for finished in islice(asyncio.as_completed(tasks), max(1, flow_count // 10)):
         await finished
     paused_indexes = [

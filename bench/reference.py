@@ -16,15 +16,16 @@ from bench.testbed import CORE_COUNT, Settings, Testbed, log_progress, open_test
 from bench.workload import Analysis, Workload
 from consentry.devtools.processes import find_processes
 
-WARM_UP_COUNT = 100
-CAPACITY_SAMPLE_COUNT = 100
+CAPACITY_SAMPLE_COUNT = 200
 CAPACITY_CONCURRENCY = 2 * CORE_COUNT
 
 
 async def warm_up(testbed: Testbed, workload: Workload) -> None:
     """Open connections and start workers, as they are in an alliance that has been running."""
     log_progress("Warming up")
-    analyses = workload.draw_analyses(WARM_UP_COUNT, next(iter(workload.table_sets)))
+    analyses = workload.draw_analyses(
+        testbed.settings.warm_up_count, next(iter(workload.table_sets))
+    )
     driver.check_results(testbed, await driver.run_closed_loop(testbed, analyses, CORE_COUNT))
 
 
@@ -132,7 +133,7 @@ async def measure_wave(settings: Settings, wave_size: int, trino_home: Path | No
         report = {"consentry": own}
         with open_baselines(testbed, list(workload.table_sets.values()), trino_home) as baselines:
             for baseline in baselines:
-                baseline.run_batch(workload.draw_analyses(WARM_UP_COUNT), CORE_COUNT)
+                baseline.run_batch(workload.draw_analyses(settings.warm_up_count), CORE_COUNT)
                 batch = baseline.run_batch(analyses, CORE_COUNT)
                 batch.check_results(outcomes)
                 cost = summarize_cost(wave_size, batch.cpu_seconds, batch.wall_seconds)

@@ -38,6 +38,7 @@ class Settings:
     scale: float
     class_names: tuple[str, ...]
     seed: int
+    warm_up_count: int
 
 
 def log_progress(message: str) -> None:
