@@ -22,6 +22,7 @@ from consentry.model.errors import (
     OverloadedError,
     UnavailableError,
 )
+from consentry.model.tls import create_tls_context
 
 ResultT = TypeVar("ResultT")
 
@@ -70,8 +71,7 @@ class Session:
         self.timeout_seconds = timeout_seconds
         self._background_tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
-        self._ssl_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._ssl_context.minimum_version = ssl.TLSVersion.TLSv1_3
+        self._ssl_context = create_tls_context(is_server=False)
         try:
             self._ssl_context.load_verify_locations(cadata=profile.ca_certificate)
         except (ssl.SSLError, TypeError, ValueError) as error:

@@ -17,6 +17,7 @@ from typing import Any, cast
 
 from consentry.model.errors import AuthenticationError
 from consentry.model.identity import MemberInfo, NodeId
+from consentry.model.tls import create_tls_context
 
 NODE_URI_PREFIX = "consentry:node:"  # Followed by the node index, as a subject alternative name
 
@@ -110,11 +111,7 @@ class TlsIdentity:
         context = self._contexts.get((ca_certificate, is_server))
         if context is not None:
             return context
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        if ssl.OPENSSL_VERSION_INFO < (3, 5):  # Later versions default to a post-quantum group
-            # Matches the certificates' strength. A system default of P-384 triples the CPU cost.
-            context.set_ecdh_curve("prime256v1")
+        context = create_tls_context(is_server=is_server)
         context.check_hostname = False  # `authenticate` checks the node identity instead
         context.verify_mode = ssl.CERT_REQUIRED
         if is_server:

@@ -1,8 +1,12 @@
 import msgspec
 import pytest
+from click.testing import CliRunner
 
 import consentry
+from consentry.cli.main import main
 from consentry.client.profile import load_profile
+from tests.unit.api.http_client import send_request
+from tests.unit.api.stubs import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -64,3 +68,15 @@ def test_stale_policy_version_is_refused(alliance):
     with pytest.raises(consentry.ConflictError):
         officer.apply_policy({}, expected_version=original.version)
     assert officer.get_policy().policy == original.policy
+
+
+def test_recovered_admin_token_reaches_the_other_nodes(alliance):
+    directory = alliance.get_node("bank_02", 0).data_directory
+    result = CliRunner().invoke(main, ["token", "recover", str(directory), "admin_2"])
+    alliance.restart_node("bank_02", 0)
+    profile = msgspec.structs.replace(
+        load_profile(alliance.get_profile_path("bank_02")),
+        urls=(alliance.get_node("bank_02", 2).api_url,),
+        token=result.stdout.strip(),
+    )
+    wait_until(lambda: send_request(profile, "GET", "/v1/tokens").status == 200)

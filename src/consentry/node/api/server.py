@@ -1,7 +1,6 @@
 """Starts and stops the HTTPS server."""
 
 import asyncio
-import ssl
 from functools import cache
 from importlib import import_module
 
@@ -9,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from consentry.model.documents import DOCUMENT_BYTES_MAX
+from consentry.model.tls import create_tls_context
 from consentry.node.api.authenticator import Authenticator
 from consentry.node.api.connection import ClientConnection
 from consentry.node.api.handling import RouteDispatcher, handle_unknown_route
@@ -68,8 +68,7 @@ class ApiServer:
     def __init__(self, context: NodeContext) -> None:
         self._config = context.config
         self._authenticator = Authenticator(context)
-        self._ssl_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        self._ssl_context.minimum_version = ssl.TLSVersion.TLSv1_3
+        self._ssl_context = create_tls_context(is_server=True)
         self._ssl_context.num_tickets = 0
         self.reload_certificate()
         dispatcher = RouteDispatcher(context, self._authenticator)
