@@ -12,7 +12,7 @@ from consentry.model.identity import NodeId
 from consentry.transport.interface import Peer, Transport
 
 # Coordinators send every record to every replica, so this delay matters only after a fault.
-NOTIFY_DELAY_SECONDS = 2.0
+NOTIFY_DELAY_SECONDS = 5.0
 RETRY_SECONDS_MAX = 8.0
 
 

@@ -66,12 +66,12 @@ class Channel:
                 waiting.append(round_)
         self.rounds = waiting
 
-    def send_batch(self) -> None:
+    def send_batch(self, *, are_copies_due: bool = False) -> None:
         """Send what is queued, unless too many batches are in flight."""
         if len(self._send_times) >= IN_FLIGHT_BATCHES_MAX:
             return
         self.remove_finished_rounds()
-        if not self.rounds and not self._copies:
+        if not self.rounds and not (self._copies and are_copies_due):
             return
         byte_count = round_count = 0
         while round_count < len(self.rounds) and byte_count < MESSAGE_BYTES_MAX:

@@ -75,6 +75,9 @@ class Ledger(Protocol):
         in order to share a sync with other writes.
         """
 
+    def publish(self, records: Sequence[Record]) -> None:
+        """Store `records` on every replica in the background. A crash may lose them."""
+
     async def revoke(self, record: Record, group: str) -> list[Record]:
         """Store `record` on a majority, and return the union of their open records in `group`."""
 

@@ -48,7 +48,7 @@ class LogServer:
         if not self._is_boot_recorded:
             raise UnavailableError("the ledger replica has not recorded its boot yet")
 
-    def list_log(self, peer: Peer, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
+    def list_log(self, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
         self.verify_boot_recorded()
         store = self._store
         if request.boot is not None:
@@ -114,7 +114,7 @@ class LogClient:
             "SELECT boot_id, sequence FROM cursors WHERE node_index = ?", (self.node.index,)
         )
         cursor = Cursor(*rows[0]) if rows else Cursor()
-        request = LedgerListLog(cursor, boot)
+        request = LedgerListLog(cursor, boot, store.boot_hash)
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
         held = {entry.key: entry.checksum for entry in store.find_entries(list(page.checksums))}
         keys = [key for key, checksum in page.checksums.items() if held.get(key) != checksum]

@@ -137,6 +137,7 @@ class LedgerListLog(_LedgerRequest[LogPage], frozen=True):
 
     cursor: Cursor
     boot: Record | None
+    boot_hash: int
 
 
 class LedgerFetch(_LedgerRequest[list[Record]], frozen=True):

@@ -10,10 +10,12 @@ from consentry.ledger.replica import Replica
 from consentry.ledger.rounds import Failure, Round
 from consentry.model.errors import UnavailableError
 
-# The period of the timer that sends copies and non-urgent rounds, and hedges. It stops when idle.
+# The period of the timer that sends non-urgent rounds, and hedges. It stops when idle.
 TICK_SECONDS = 0.04
 # A round that is older than this at a tick is sent to all replicas.
 HEDGE_SECONDS = 0.02
+# Copies join the next batch. Alone they wait this long, since every message wakes a peer.
+COPY_DELAY_SECONDS = 0.25
 
 
 class Quorum:
@@ -28,6 +30,7 @@ class Quorum:
         self._spares: dict[Round, tuple[float, list[Channel]]] = {}
         self._is_flush_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
+        self._copy_timer: asyncio.TimerHandle | None = None
 
     def are_all_peers_responsive(self) -> bool:
         now = asyncio.get_running_loop().time()
@@ -69,7 +72,7 @@ class Quorum:
         """Store `records` on all replicas in the background, without acknowledgment."""
         for channel in self._channels:
             channel.add_copies(records)
-        self._start_timer()
+        self._start_copy_timer()
         try:
             self._store.store_records(records)
         except UnavailableError:
@@ -82,6 +85,7 @@ class Quorum:
         if self._timer is not None:
             self._timer.cancel()
         self._tick()
+        self._send_copies()
 
     def _create_round(self, operation: Operation, needs_all: bool) -> Round:
         self._replica.verify_active()
@@ -155,3 +159,14 @@ class Quorum:
         for channel in self._channels:
             channel.remove_finished_rounds()  # Bounds the queue towards a paused peer
             channel.send_batch()
+        self._start_copy_timer()
+
+    def _start_copy_timer(self) -> None:
+        if self._copy_timer is None and self._replica.is_active:
+            loop = asyncio.get_running_loop()
+            self._copy_timer = loop.call_later(COPY_DELAY_SECONDS, self._send_copies)
+
+    def _send_copies(self) -> None:
+        self._copy_timer = None
+        for channel in self._channels:
+            channel.send_batch(are_copies_due=True)

@@ -23,6 +23,7 @@ from consentry.ledger.messages import (
     LedgerNotify,
     ListOpen,
     ListTopic,
+    LogPage,
     Query,
     ReadKeys,
     ReadLast,
@@ -65,7 +66,7 @@ class ReplicatedLedger:
     def start(self) -> None:
         """Serve the peers and start recovery."""
         self._transport.register(LedgerBatch, self._execute_batch)
-        self._transport.register(LedgerListLog, self._log_server.list_log)
+        self._transport.register(LedgerListLog, self._list_log)
         self._transport.register(LedgerFetch, self._log_server.fetch_records)
         self._transport.register(LedgerNotify, self._anti_entropy.handle_notify)
         self._recovery_task = asyncio.create_task(self._recover())
@@ -112,6 +113,10 @@ class ReplicatedLedger:
     ) -> None:
         if records or guard:
             await self._finish_append(self._start_append(records, guard, is_urgent))
+
+    def publish(self, records: Sequence[Record]) -> None:
+        self._replica.verify_active()
+        self._quorum.distribute_copies(records)
 
     async def revoke(self, record: Record, group: str) -> list[Record]:
         records, _ = await self._run_query(ListOpen({}, group, record))
@@ -211,6 +216,12 @@ class ReplicatedLedger:
             for prefix, listener in self._listeners:
                 if record.key.startswith(prefix):
                     asyncio.get_running_loop().call_soon(listener, record)
+
+    def _list_log(self, peer: Peer, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
+        page = self._log_server.list_log(request)
+        if request.boot is not None:  # It may be the only node that knows some other boot id.
+            self._anti_entropy.compare_boot_hash(peer.node, request.boot_hash)
+        return page
 
     def _execute_batch(self, peer: Peer, batch: LedgerBatch) -> BatchReply | Awaitable[BatchReply]:
         self._replica.verify_active()

@@ -1,0 +1,125 @@
+"""Seeded fault injection within the fault model: at most a minority of disks is rolled back."""
+
+from tests.simulation.loop import NO_PROCESS
+from tests.simulation.network import NetworkFaults
+
+
+class FaultInjector:
+    """Enables a random subset of the fault kinds, so that schedules differ in character."""
+
+    def __init__(self, world, mean_gap_steps):
+        self._world = world
+        self._random = random = world.random
+        self._mean_gap_steps = mean_gap_steps
+        self._is_stopped = False
+        self._active_count = 0
+        self._overlap = random.choice([0.1, 0.3, 0.6])
+        kinds = [
+            self._pause,
+            self._crash,
+            self._crash_member,
+            self._roll_back,
+            self._partition,
+            self._cut_link,
+            self._fill_disk,
+            self._jump_clock,
+        ]
+        self._kinds = random.sample(kinds, random.randint(1, len(kinds)))
+        self._duration_max = random.choice([0.02, 0.3, 3.0, 12.0])
+        world.slow_sync_probability = random.choice([0, 0, 0.05, 0.3])
+        world.network.faults = NetworkFaults(
+            loss_probability=random.choice([0, 0, 0.005, 0.05]),
+            duplicate_probability=random.choice([0, 0.05]),
+            delay_probability=random.choice([0, 0.02, 0.2]),
+            delay_seconds_max=random.choice([0.05, 0.5, 3.0]),
+            false_suspicion_probability=random.choice([0, 0.3]),
+        )
+        self._schedule_next()
+
+    def stop(self):
+        """End all faults. Crashed machines stay down until `World.boot_all`."""
+        world = self._world
+        world.loop.trace("faults stop")
+        self._is_stopped = True
+        world.slow_sync_probability = 0.0
+        world.network.faults = NetworkFaults()
+        world.network.cut_links.clear()
+        for machine in world.machines.values():
+            machine.disk.is_full = False
+            machine.resume()
+
+    def _schedule_next(self):
+        # Counting callbacks instead of seconds places faults at arbitrary awaits of busy nodes.
+        step_count = 1 + int(self._random.expovariate(1 / self._mean_gap_steps))
+        self._world.loop.call_after_steps(step_count, self._inject)
+
+    def _inject(self, process):
+        if self._is_stopped:
+            return
+        machines = self._world.machines
+        machine = machines[process.name]
+        machine.backups.append(machine.disk.image)
+        if self._random.random() < 0.3:
+            machine = self._random.choice(list(machines.values()))
+        # Recovery runs many callbacks, so without this limit faults would sustain each other.
+        impaired_count = sum(not (m.is_up and m.ledger.is_active) for m in machines.values())
+        if self._random.random() < self._overlap ** max(impaired_count, self._active_count):
+            self._random.choice(self._kinds)(machine)
+        self._schedule_next()
+
+    def _undo_later(self, undo, *arguments):
+        delay = self._duration_max * self._random.random() ** 2
+        self._active_count += 1
+        self._world.loop.call_later(delay, self._undo, undo, arguments, context=NO_PROCESS)
+
+    def _undo(self, undo, arguments):
+        self._active_count -= 1
+        undo(*arguments)
+
+    def _pause(self, machine):
+        machine.pause()
+        self._undo_later(machine.resume)
+
+    def _crash(self, machine):
+        machine.crash(is_power_loss=self._random.random() < 0.3)
+        self._undo_later(machine.boot)
+
+    def _crash_member(self, machine):
+        for peer in self._world.list_machines(machine.node.member):
+            self._crash(peer)
+
+    def _roll_back(self, machine):
+        peers = self._world.list_machines(machine.node.member)
+        if sum(peer.has_lost_data or peer is machine for peer in peers) <= len(peers) // 2:
+            machine.restore(self._random.choice([None, *machine.backups]))
+            self._undo_later(machine.boot)
+
+    def _partition(self, machine):
+        nodes = list(self._world.machines)
+        members = [peer.node for peer in self._world.list_machines(machine.node.member)]
+        side = self._random.choice(
+            [[machine.node], members, self._random.sample(nodes, len(nodes) // 2)]
+        )
+        outgoing = [(node, other) for node in side for other in nodes if other not in side]
+        incoming = [(other, node) for node, other in outgoing]
+        self._cut_links(self._random.choice([outgoing, incoming, outgoing + incoming]))
+
+    def _cut_link(self, machine):
+        other = self._random.choice(list(self._world.machines))
+        if other != machine.node:
+            self._cut_links([(machine.node, other)])
+
+    def _cut_links(self, links):
+        network = self._world.network
+        self._world.loop.trace("cut", *(f"{source}>{target}" for source, target in links))
+        network.cut_links.update(links)
+        network.report_change()
+        self._undo_later(network.cut_links.difference_update, links)
+
+    def _fill_disk(self, machine):
+        self._world.loop.trace("disk full", machine.node)
+        machine.disk.is_full = True
+        self._undo_later(setattr, machine.disk, "is_full", False)
+
+    def _jump_clock(self, machine):
+        machine.clock_offset += self._random.uniform(-20, 20)

@@ -1,0 +1,102 @@
+"""Each entry removes one safety rule of the ledger."""
+
+from tests.simulation.mutation import Edit
+
+_APPEND = "ledger.replica:Replica._append"
+_ACCEPT = "ledger.replica:Replica._accept"
+_LEDGER = "ledger.replicated:ReplicatedLedger"
+_RECOVERY = "ledger.recovery:Recovery"
+
+MUTATIONS = {
+    "guard_ignored": [Edit(_APPEND, "if operation.guard and", "if False and")],
+    "duplicate_checked_before_guard": [
+        Edit(
+            _APPEND,
+            "if operation.guard and",
+            "if operation.guard and not self.store.get_record(operation.records[0].key) and",
+        )
+    ],
+    "minority_quorum": [
+        Edit("ledger.quorum:Quorum.__init__", "_count // 2 + 1", "_count // 2 or 1")
+    ],
+    "revoke_returns_local_records": [
+        Edit(f"{_LEDGER}.revoke", "list(records.values())", "self.list_open_local(group)")
+    ],
+    "write_acknowledged_before_sync": [
+        Edit(
+            "ledger.replica:Replica.execute",
+            "self._append(operation), True",
+            "self._append(operation), False",
+        )
+    ],
+    "read_answered_before_sync": [
+        Edit("ledger.replica:Replica.select_entries", "entry.sequence > synced_sequence", "False")
+    ],
+    "vote_acknowledged_before_sync": [
+        Edit(
+            "ledger.replica:Replica.execute",
+            "self._accept(operation), True",
+            "self._accept(operation), False",
+        )
+    ],
+    "failed_commit_acknowledged": [
+        Edit(
+            "ledger.group_commit:GroupCommit._roll_back",
+            "callback(self._create_error())",
+            "callback(None)",
+        )
+    ],
+    "no_write_back": [Edit(f"{_LEDGER}._write_back", "record.key in disputed_keys", "False")],
+    "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised or", "")],
+    "second_fast_vote": [Edit(_ACCEPT, "or is_second_fast_vote", "")],
+    "fast_quorum_is_majority": [
+        Edit("ledger.paxos:Proposer.start_fast_round", "needs_all=True", "needs_all=False")
+    ],
+    "accepted_value_ignored": [
+        Edit(
+            "ledger.paxos:Proposer.run_classic_rounds", "merge_registers(promises).proposal or", ""
+        )
+    ],
+    "ballot_reused": [
+        Edit(
+            "ledger.paxos:Proposer.run_classic_rounds",
+            "self._environment.boot_id, next(self._counter)",
+            "str(self._environment.node), 0",
+        )
+    ],
+    "no_recovery": [Edit(f"{_RECOVERY}._is_sufficient", ">= self._majority:", ">= 0:")],
+    "recovering_peers_count_as_active": [
+        Edit(
+            f"{_RECOVERY}._is_sufficient", "sum(state.is_active for state in states)", "len(states)"
+        )
+    ],
+    "recovering_replica_answers": [
+        Edit(
+            f"{_LEDGER}._execute_batch",
+            "self._replica.verify_active()",
+            "self._log_server.verify_boot_recorded()",
+        )
+    ],
+    "blank_majority_recovers": [
+        Edit(f"{_RECOVERY}._is_sufficient", "and initialized_count >= self._majority", "")
+    ],
+    "registers_not_recovered": [
+        Edit(f"{_RECOVERY}._try_finish", "store.store_register(key, merged)", "pass")
+    ],
+    "fast_votes_not_counted": [
+        Edit("ledger.paxos:merge_registers", "(vote[0], votes[vote])", "vote[0]")
+    ],
+    "quorum_ignores_boot_hash": [
+        Edit("ledger.rounds:Round.add_reply", "setdefault(boot_hash,", "setdefault(0,")
+    ],
+    "recovery_ignores_boot_hash": [
+        Edit(f"{_RECOVERY}._find_quorum", "setdefault(report.state.boot_hash,", "setdefault(0,")
+    ],
+    "cursor_ignores_rollback": [
+        Edit(
+            "ledger.log:LogServer.list_log",
+            "self._resolve_cursor(request.cursor)",
+            "request.cursor.sequence",
+        )
+    ],
+}

@@ -1,0 +1,207 @@
+"""Directed schedules for races that random schedules rarely reach."""
+
+import asyncio
+import contextlib
+
+from consentry.ledger.interface import Record
+from consentry.ledger.messages import LedgerBatch, LedgerFetch
+from consentry.model.errors import UnavailableError
+from tests.simulation.ledger.history import CheckedHistory, get_revocation_key
+from tests.simulation.ledger.schedule import verify_final_state
+from tests.simulation.world import World
+
+HOLD_SECONDS = 30.0  # Longer than any call timeout
+REVOCATION_KEY = get_revocation_key("contract")
+
+
+class Scenario:
+    """One member, whose nodes are addressed by index."""
+
+    def __init__(self, seed, node_count):
+        self.world = World(seed, {"bank": node_count})
+        self.machines = list(self.world.machines.values())
+        self.history = CheckedHistory(self.world.require)
+        self.delays = {}  # (source index, destination index, request type or None) -> seconds
+        self.world.network.get_extra_delay = self._get_extra_delay
+
+    @classmethod
+    async def start(cls, seed, node_count):
+        scenario = cls(seed, node_count)
+        await scenario.world.boot_all()
+        await asyncio.sleep(10)
+        for machine in scenario.machines:
+            machine.backups.append(machine.disk.image)
+        return scenario
+
+    def start_operation(self, index, operation, *arguments):
+        """Run `operation(ledger, *arguments)` on a node. The task yields whether it succeeded."""
+        machine = self.machines[index]
+
+        async def run():
+            with contextlib.suppress(UnavailableError):
+                await operation(machine.ledger, *arguments)
+                return True
+            return False
+
+        return machine.process.create_task(run())
+
+    def isolate(self, *indexes):
+        """Cut `indexes` off from the other nodes, and heal all other links."""
+        side = [self.machines[index].node for index in indexes]
+        links = [
+            (node, other) for node in side for other in self.world.machines if other not in side
+        ]
+        self.world.network.cut_links = {*links, *((other, node) for node, other in links)}
+
+    def restore(self, *indexes):
+        for index in indexes:
+            self.machines[index].restore(self.machines[index].backups[-1])
+        for index in indexes:
+            self.machines[index].boot()
+
+    async def revoke_on_first_three(self):
+        self.isolate(3, 4)
+        assert await self.start_operation(0, self.history.revoke, "contract")
+        await asyncio.sleep(0.2)
+
+    async def read_revocation(self, index):
+        return await self.start_operation(index, self.history.read, [REVOCATION_KEY])
+
+    async def finish(self):
+        self.isolate()
+        self.delays.clear()
+        await verify_final_state(self.world, self.history)
+
+    def _get_extra_delay(self, source, destination, request, is_reply):
+        if is_reply:
+            return 0.0
+        link = (source.index, destination.index)
+        return self.delays.get((*link, type(request)), self.delays.get((*link, None), 0.0))
+
+
+async def return_with_old_disk_beside_uninformed_nodes(seed):
+    """Nodes 0, 1 and 2 acknowledge a revocation and crash; 2 returns with an old disk."""
+    scenario = await Scenario.start(seed, 5)
+    await scenario.revoke_on_first_three()
+    scenario.machines[0].crash()
+    scenario.machines[1].crash()
+    scenario.restore(2)
+    scenario.isolate()
+    await asyncio.sleep(10)
+    assert not await scenario.read_revocation(3)
+    await scenario.finish()
+
+
+async def restore_two_disks_at_once(seed):
+    """Two rolled-back nodes must not vouch for each other while the last copy is down."""
+    scenario = await Scenario.start(seed, 5)
+    await scenario.revoke_on_first_three()
+    scenario.machines[0].crash()
+    scenario.restore(1, 2)
+    scenario.isolate()
+    await asyncio.sleep(10)
+    assert not await scenario.read_revocation(3)
+    await scenario.finish()
+
+
+async def wipe_majority(seed):
+    """Beyond the fault model, the member must wait for an operator instead of forgetting."""
+    scenario = await Scenario.start(seed, 3)
+    scenario.isolate(2)
+    assert await scenario.start_operation(0, scenario.history.revoke, "contract")
+    for machine in scenario.machines[:2]:
+        machine.restore()
+        machine.boot()
+    scenario.isolate()
+    await asyncio.sleep(10)
+    assert not await scenario.read_revocation(2)
+
+
+async def lose_acknowledgment_before_quorum(seed):
+    """Node 1 acknowledges, loses its disk and recovers before node 2 completes the quorum."""
+    scenario = await Scenario.start(seed, 5)
+    scenario.delays = {(0, 2, LedgerBatch): 0.5, (1, 0, None): HOLD_SECONDS}
+    scenario.delays |= {(0, index, None): HOLD_SECONDS for index in (3, 4)}
+    revocation = scenario.start_operation(0, scenario.history.revoke, "contract")
+    await asyncio.sleep(0.1)
+    scenario.restore(1)
+    await asyncio.wait([revocation], timeout=1.5)
+    scenario.isolate(0, 2)
+    assert await scenario.read_revocation(3)
+    await scenario.finish()
+
+
+async def recover_from_successively_restored_peers(seed):
+    """Node 1 hears from 2 and later from 0, each at a time when that peer had lost the record."""
+    scenario = await Scenario.start(seed, 5)
+    delays = scenario.delays
+    delays |= {(i, j, LedgerFetch): HOLD_SECONDS for i in (3, 4) for j in range(3)}
+    await scenario.revoke_on_first_three()
+    delays |= {(1, 0, None): HOLD_SECONDS, (2, 0, None): 0.3}
+    delays |= {(0, index, None): HOLD_SECONDS for index in (3, 4)}
+    scenario.isolate()
+    scenario.restore(1, 2)
+    await asyncio.sleep(0.25)
+    delays[1, 2, None] = HOLD_SECONDS
+    await scenario.machines[2].ledger.wait_until_active()
+    del delays[1, 0, None], delays[0, 3, None], delays[0, 4, None]
+    delays[0, 2, None] = HOLD_SECONDS
+    scenario.restore(0)
+    await asyncio.sleep(1)
+    await scenario.read_revocation(1)
+    await scenario.finish()
+
+
+async def restore_conflicting_fast_vote(seed):
+    """A backup holds a fast vote that its node lost before it voted for the chosen value."""
+    scenario = await Scenario.start(seed, 3)
+    first, second, _ = scenario.machines
+    decide = scenario.history.decide
+    scenario.isolate(0)
+    scenario.start_operation(0, decide, ["decision"], b"lost", "side/0")
+    await asyncio.sleep(0.1)
+    first.backups.append(first.disk.image)
+    first.restore()
+    scenario.isolate()
+    await scenario.world.boot_all()
+    await asyncio.sleep(10)
+    assert await scenario.start_operation(1, decide, ["decision"], b"chosen", "side/1")
+    second.crash()  # Before it has stored or sent the chosen record
+    scenario.restore(0)
+    await scenario.world.boot_all()
+    await scenario.start_operation(0, decide, ["decision"], b"late", "side/2")
+    await scenario.finish()
+
+
+async def pull_from_shortened_log(seed):
+    """Node 1's backup has a cursor beyond the end of the log that node 2 has since rebuilt."""
+    scenario = await Scenario.start(seed, 5)
+    _, second, third, *_ = scenario.machines
+    for time in range(20, 0, -1):  # Each replacement takes a new log sequence.
+        await third.process.create_task(third.ledger.append([Record("key", b"", float(time))]))
+    await asyncio.sleep(10)
+    second.backups.append(second.disk.image)
+    third.restore()
+    await scenario.world.boot_all()
+    await asyncio.sleep(10)
+    scenario.delays |= {(i, j, LedgerFetch): HOLD_SECONDS for i in (3, 4) for j in range(3)}
+    await scenario.revoke_on_first_three()
+    scenario.machines[0].crash()
+    scenario.isolate()
+    scenario.restore(1)
+    await second.ledger.wait_until_active()
+    scenario.isolate(2)
+    assert await scenario.read_revocation(1)
+    await scenario.finish()
+
+
+# The scenario that detects each mutation, where random schedules are too slow to.
+SCENARIOS = {
+    "recovering_replica_answers": return_with_old_disk_beside_uninformed_nodes,
+    "recovering_peers_count_as_active": restore_two_disks_at_once,
+    "blank_majority_recovers": wipe_majority,
+    "quorum_ignores_boot_hash": lose_acknowledgment_before_quorum,
+    "recovery_ignores_boot_hash": recover_from_successively_restored_peers,
+    "cursor_ignores_rollback": pull_from_shortened_log,
+    "fast_votes_not_counted": restore_conflicting_fast_vote,
+}
