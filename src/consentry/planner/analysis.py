@@ -9,9 +9,9 @@ from consentry.model.errors import InvalidContractError
 from consentry.model.plan import Column, ColumnUsage, ColumnUse, PlanRequest, TableSchema
 from consentry.planner.binding import BoundStatement, bind_statement, report_sql_errors
 from consentry.planner.database import RESERVED_PREFIX, normalize_type
-from consentry.planner.lineage import demand_columns, trace_columns
+from consentry.planner.lineage import OUTPUT, demand_columns, trace_columns
 from consentry.planner.pushdown import push_down_filters
-from consentry.planner.relations import OWNER_COLUMN, Relation, Saved, list_relations, list_scans
+from consentry.planner.relations import OWNER_COLUMN, Opaque, Relation, Saved, list_relations, list_scans
 from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
@@ -56,7 +56,7 @@ def find_column_usage(queries: Sequence[AnalyzedQuery]) -> tuple[ColumnUsage, ..
     uses: dict[tuple[TableKey, str], set[ColumnUse]] = defaultdict(set)
     for query in queries:
         root = query.bound.root
-        demands = trace_columns({root: demand_columns(range(len(root.types)))})
+        demands = trace_columns({root: demand_columns(range(len(root.types)), OUTPUT)})
         for scan in list_scans(root):
             for index, column_uses in sorted(demands[scan].items()):
                 if index < len(scan.table.columns):
@@ -83,13 +83,20 @@ def _normalize_schema(table: TableSchema) -> TableSchema:
 
 
 def _check_parameters_are_used(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -> None:
-    used = {node["identifier"].lower() for query in queries for node in query.statement.parameters}
+    used = {
+        node["identifier"].lower() for query in queries for node in query.statement.parameters.nodes
+    }
     if unused := [f"${name}" for name, _ in request.parameter_types if name.lower() not in used]:
         raise InvalidContractError(f"parameters: no query uses {', '.join(unused)}")
 
 
 def _check_steps_exist(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -> None:
     relations = list_relations(query.root for query in queries)
+    if request.saved_steps and any(isinstance(query.root, Opaque) for query in queries):
+        raise InvalidContractError(
+            "reuse.save: the plan of this query cannot be divided into steps; replace parameters "
+            "that DuckDB evaluates while binding, as in round(x, $digits), by literals"
+        )
     labels = {relation.label for relation in relations if isinstance(relation, Saved)}
     for label in request.saved_steps:
         if label.lower() not in labels:

@@ -1,10 +1,10 @@
 """The planner's entry points. They share one DuckDB instance, so calls must not overlap."""
 
-from consentry.model.plan import Column, Plan, PlanRequest, ReuseRequest, TableSchema
+from consentry.model.plan import Column, PlanRequest, TableSchema
 from consentry.planner.analysis import check_query_count
 from consentry.planner.binding import report_sql_errors
 from consentry.planner.database import SESSION_SQL
-from consentry.planner.planning import create_plan
+from consentry.planner.planning import create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
 from consentry.planner.statements import find_table_reads
 from consentry.planner.validation import parse_select
@@ -27,10 +27,6 @@ def find_tables(queries: tuple[tuple[str, str], ...]) -> list[tuple[str | None, 
         with report_sql_errors(name, sql):
             keys |= {key for _, key in find_table_reads(parse_select(sql))}
     return sorted(keys, key=lambda key: (key[0] or "", key[1]))
-
-
-def create_reuse_plan(request: ReuseRequest) -> Plan | None:
-    return None
 
 
 def warm_up() -> None:

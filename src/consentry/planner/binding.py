@@ -8,9 +8,21 @@ from dataclasses import dataclass
 
 from consentry.model.errors import InvalidContractError
 from consentry.model.plan import Column, TableSchema
-from consentry.planner.bound_plans import CONJUNCT_PREFIX, READ_TABLE_PREFIX, convert_plan
-from consentry.planner.database import Json, SqlError, bind_query, declare_tables, describe_query
-from consentry.planner.expressions import UNKNOWN_TYPE_PREFIX
+from consentry.planner.bound_plans import (
+    CONJUNCT_PREFIX,
+    READ_TABLE_PREFIX,
+    convert_opaque_plan,
+    convert_plan,
+)
+from consentry.planner.database import (
+    RESERVED_PREFIX,
+    Json,
+    SqlError,
+    bind_query,
+    declare_tables,
+    describe_query,
+)
+from consentry.planner.expressions import UNKNOWN_TYPE_PREFIX, UnsupportedError
 from consentry.planner.lineage import demand_columns, trace_columns
 from consentry.planner.relations import Relation, get_readable_columns, list_scans
 from consentry.planner.statements import ALLIANCE_SCHEMA, Statement, TableKey
@@ -25,7 +37,7 @@ class BoundStatement:
     root: Relation
     columns: tuple[Column, ...]
     tables: list[TableSchema]  # One per table reference
-    conjunct_counts: Counter[int]  # How often the binder emitted each conjunct
+    conjunct_counts: list[int]  # How often the binder emitted each conjunct
 
 
 @contextmanager
@@ -63,42 +75,45 @@ def bind_statement(
     }
     try:
         with declare_tables(read_tables):
-            plan, columns = _bind_variants(statement, saved_labels)
+            plan, columns, sample_sites = _bind_variants(statement, saved_labels)
     except SqlError as error:
         raise _locate_error(error, sql, schemas) from None
     check_bound_plan(plan)
-    root = convert_plan(plan, tables, [column.type for column in columns])
+    markers = Counter(
+        value
+        for node in iter_nodes(plan)
+        if isinstance(value := node.get("value"), str) and value.startswith(RESERVED_PREFIX)
+    )
+    try:
+        statement.parameters.check_samples_are_visible(sample_sites, markers)
+        root = convert_plan(plan, tables)
+    except UnsupportedError:
+        root = convert_opaque_plan(plan, tables, [column.type for column in columns])
     _check_row_ids(statement, root)
     # DESCRIBE ran with NULL parameters, which can erase a type that the plan has.
     columns = tuple(
         column if UNKNOWN_TYPE_PREFIX in type_name else Column(column.name, type_name)
         for column, type_name in zip(columns, root.types, strict=True)
     )
-    conjunct_counts = Counter(
-        int(value.removeprefix(CONJUNCT_PREFIX))
-        for node in iter_nodes(plan)
-        if isinstance(value := node.get("value"), str) and value.startswith(CONJUNCT_PREFIX)
-    )
+    conjunct_counts = [markers[f"{CONJUNCT_PREFIX}{i}"] for i in range(len(statement.conjuncts))]
     return BoundStatement(root, columns, tables, conjunct_counts)
 
 
 def _bind_variants(
     statement: Statement, saved_labels: Collection[str]
-) -> tuple[Json, tuple[Column, ...]]:
-    """Bind the most informative form of `statement` that DuckDB accepts."""
+) -> tuple[Json, tuple[Column, ...], list[Json]]:
+    """Return the plan, columns and sample sites of the most informative form that binds."""
     errors = []
     # A lateral outer join refuses a marked condition, and some calls refuse an unknown argument.
     for marks_conjuncts in (True, False):
-        for uses_samples in (False, True)[: 1 + bool(statement.parameters)]:
+        for sample_sites in statement.parameters.iter_sample_sites():
             sql = statement.format_for_binding(
-                saved_labels, marks_conjuncts=marks_conjuncts, uses_samples=uses_samples
+                saved_labels, marks_conjuncts=marks_conjuncts, sample_sites=sample_sites
             )
             try:
-                plan = bind_query(sql)
+                return bind_query(sql), describe_query(sql), sample_sites
             except SqlError as error:
                 errors.append(error)
-                continue
-            return plan, describe_query(sql)
     raise errors[-1]
 
 

@@ -1,6 +1,8 @@
 """Converts the types and expressions of DuckDB's serialized plan."""
 
+import datetime
 from collections.abc import Sequence
+from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
@@ -21,7 +23,10 @@ from consentry.planner.expressions import (
     create_null,
 )
 
-STRING_PARAMETER_PREFIX = f"{RESERVED_PREFIX}_parameter_"
+# Ends the name of a parameter whose type DuckDB must infer separately at each use.
+PARAMETER_SUFFIX = f"{RESERVED_PREFIX}_use_"
+
+_EPOCH = datetime.datetime(1970, 1, 1)
 
 _OPERATOR_KEYWORDS = {
     "CONJUNCTION_AND": "AND",
@@ -82,7 +87,9 @@ def convert_expression(node: Json, input_types: Sequence[str]) -> Expression:
         case "BOUND_REF":
             return _convert_column(node["index"], type_name, input_types)
         case "BOUND_PARAMETER":
-            return Expression("parameter", type_name, node["identifier"].lower())
+            return Expression(
+                "parameter", type_name, node["identifier"].partition(PARAMETER_SUFFIX)[0]
+            )
         case "BOUND_FUNCTION":
             return _convert_function(node, type_name, children)
         case "BOUND_CONJUNCTION" | "BOUND_OPERATOR":
@@ -149,13 +156,24 @@ def _convert_constant(node: Json) -> Expression:
         return Expression("constant", type_name, f"{value}{'' if 'e' in str(value) else 'e0'}")
     if type_name == "BOOLEAN":
         return Expression("constant", type_name, str(value).lower())
-    if type_name == "VARCHAR" and value.startswith(STRING_PARAMETER_PREFIX):
-        return Expression(
-            "string_parameter", type_name, value.removeprefix(STRING_PARAMETER_PREFIX)
-        )
+    if text := _format_temporal_value(type_name, value):  # The binder folds some arguments
+        return create_cast(Expression("constant", "VARCHAR", quote_string(text)), type_name)
     if type_name == "VARCHAR" and RESERVED_PREFIX not in value and PLACEHOLDER not in value:
         return Expression("constant", type_name, quote_string(value))
     return Expression("opaque", type_name)
+
+
+def _format_temporal_value(type_name: str, value: Any) -> str:
+    """Return the text of a date, timestamp or interval, or "" for any other value."""
+    with suppress(OverflowError):
+        if type_name == "DATE":
+            return str(_EPOCH.date() + datetime.timedelta(days=value))
+        if type_name in ("TIMESTAMP", "TIMESTAMP WITH TIME ZONE"):
+            return str(_EPOCH + datetime.timedelta(microseconds=value))
+    if type_name != "INTERVAL":
+        return ""
+    units = {"months": "months", "days": "days", "micros": "microseconds"}
+    return " ".join(f"{value[k]} {unit}" for k, unit in units.items() if value.get(k)) or "0 days"
 
 
 def _convert_function(node: Json, type_name: str, children: tuple[Expression, ...]) -> Expression:

@@ -16,7 +16,6 @@ from consentry.planner.expressions import (
     PLACEHOLDER,
     Expression,
     UnsupportedError,
-    create_generated,
     create_integer,
     create_null,
     shift_columns,
@@ -62,18 +61,19 @@ _COMPARISON_OPERATORS = {
 _NO_POSITION = 2**64 - 1
 
 
-def convert_plan(
-    plan: Json, tables: Sequence[TableSchema], output_types: Sequence[str]
-) -> Relation:
+def convert_plan(plan: Json, tables: Sequence[TableSchema]) -> Relation:
     """Convert `plan`, in which the table `READ_TABLE_PREFIX + str(i)` stands for `tables[i]`.
 
-    If a part of the plan is not understood, every column that the binder resolved is an input of
-    one `Opaque` relation with `output_types`.
+    Raises `UnsupportedError` if a part of the plan is not understood.
     """
-    try:
-        return _Converter(tables).convert(plan)
-    except UnsupportedError:
-        return Opaque(_Converter(tables).convert_leaves(plan), tuple(output_types))
+    return _Converter(tables).convert(plan)
+
+
+def convert_opaque_plan(
+    plan: Json, tables: Sequence[TableSchema], output_types: Sequence[str]
+) -> Relation:
+    """Return a relation whose every output depends on every column that the binder resolved."""
+    return Opaque(_Converter(tables).convert_leaves(plan), tuple(output_types))
 
 
 @dataclass
@@ -214,6 +214,8 @@ def _convert_operator(operator: str, node: Json, inputs: tuple[Relation, ...]) -
             return DistinctOn(inputs, keys, convert_sort_keys(orders, types))
         case "UNION" | "EXCEPT" | "INTERSECT" if all(item.types == types for item in inputs):
             return SetOperation(inputs, operator + (" ALL" if node.get("setop_all") else ""))
+        case "PIVOT":
+            return Opaque(inputs, tuple(map(convert_type, node["bound_pivot"]["types"])))
         case "CROSS_PRODUCT":
             return Join(inputs, "INNER")
         case "POSITIONAL_JOIN":
@@ -285,9 +287,8 @@ def _convert_join_conditions(node: Json, left: Relation, right: Relation) -> tup
 def _convert_aggregate(node: Json, inputs: tuple[Relation, ...]) -> Aggregate:
     keys = convert_expressions(node.get("groups", ()), inputs[0].types)
     aggregates = convert_expressions(node.get("expressions", ()), inputs[0].types)
-    for indexes in node.get("grouping_functions", ()):
-        template = f"grouping({', '.join(['{}'] * len(indexes))})"
-        aggregates += (create_generated("BIGINT", template, *(keys[i] for i in indexes)),)
+    # GROUPING depends on the grouping set, not on the values of its arguments.
+    aggregates += (Expression("opaque", "BIGINT"),) * len(node.get("grouping_functions", ()))
     grouping_sets = tuple(map(tuple, node.get("grouping_sets", ())))
     is_plain = grouping_sets == (tuple(range(len(keys))),)
     return Aggregate(inputs, keys, aggregates, () if is_plain else grouping_sets)

@@ -93,9 +93,18 @@ def bind_query(sql: str) -> Json:
 
 def describe_query(sql: str) -> tuple[Column, ...]:
     """Return the output columns of `sql`, with NULL bound to each parameter."""
-    names = get_connection().extract_statements(sql)[0].named_parameters
-    rows = _fetch_rows(f"DESCRIBE {sql}", dict.fromkeys(names))
+    rows = _fetch_rows(f"DESCRIBE {sql}", dict.fromkeys(_get_parameter_names(sql)))
     return tuple(Column(row[0], row[1]) for row in rows)
+
+
+def evaluate_expression(sql: str, values: Mapping[str, Any]) -> Any:
+    """Return the value of a constant expression. `values` may hold unused parameters."""
+    query = f"SELECT {sql}"
+    return fetch_value(query, {name: values[name] for name in _get_parameter_names(query)})
+
+
+def _get_parameter_names(sql: str) -> set[str]:
+    return set(get_connection().extract_statements(sql)[0].named_parameters)
 
 
 @contextmanager
@@ -109,7 +118,6 @@ def declare_tables(tables: Mapping[tuple[str, str], Iterable[Column]]) -> Iterat
             f"CREATE TABLE {quote_identifier(schema)}.{quote_identifier(name)} "
             f"({', '.join(definitions)})"
         )
-    # An error must not abort the transaction: the caller may retry with another statement.
     _fetch_rows("BEGIN")
     try:
         if statements:

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
-from consentry.planner.bound_expressions import STRING_PARAMETER_PREFIX
 from consentry.planner.bound_plans import convert_plan
 from consentry.planner.database import SqlError, bind_query, quote_identifier
 from consentry.planner.expressions import (
@@ -63,12 +62,12 @@ def _choose_casts(expression: Expression) -> bool | None:
     types = {part.index: part.type for part in parts if part.kind == "column"}
     columns = ", ".join(f"CAST(NULL AS {types[i]}) AS c{i}" for i in range(len(types))) or "1"
     for has_all_casts in (False, True):
-        formatter = _Formatter("c{}".format, has_all_casts, is_for_binding=True)
+        formatter = _Formatter("c{}".format, has_all_casts)
         try:
             plan = bind_query(f"SELECT {formatter.format(expression)} FROM (SELECT {columns})")
-        except SqlError:
+            root = convert_plan(plan, ())
+        except (SqlError, UnsupportedError):
             continue
-        root = convert_plan(plan, (), ())
         if not isinstance(root, Project):
             continue
         match root.inputs[0]:
@@ -86,7 +85,6 @@ class _Formatter:
     get_column_sql: Callable[[int], str]
     has_all_casts: bool
     is_readable: bool = False
-    is_for_binding: bool = False
 
     def format(self, expression: Expression) -> str:
         name = expression.name
@@ -95,8 +93,6 @@ class _Formatter:
                 return self.get_column_sql(expression.index)
             case "constant":
                 return name
-            case "string_parameter":
-                return f"'{STRING_PARAMETER_PREFIX}{name}'" if self.is_for_binding else f"${name}"
             case "parameter":
                 return f"${name}" if self.is_readable else f"CAST(${name} AS {expression.type})"
             case "cast":
@@ -124,7 +120,7 @@ class _Formatter:
         if self.has_all_casts or (expression.kind, expression.name) != ("cast", "CAST"):
             return expression
         operand = expression.children[0]
-        is_literal = operand.kind in ("constant", "string_parameter")
+        is_literal = operand.kind == "constant"
         is_numeric = _is_numeric(operand.type) and _is_numeric(expression.type)
         return operand if is_literal or is_numeric else expression
 

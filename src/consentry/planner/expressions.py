@@ -11,7 +11,6 @@ Kind = Literal[
     "column",
     "constant",  # `name` is the SQL literal
     "parameter",
-    "string_parameter",  # A VARCHAR parameter that adopts the type of its context, like a literal
     "cast",  # `name` is CAST or TRY_CAST
     "function",  # Includes the operators that DuckDB binds as functions, such as = and +
     "operator",  # AND, OR, NOT, IN, IS NULL, CASE and similar; `name` is the keyword

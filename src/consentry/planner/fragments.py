@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from consentry.model.plan import Column, Fragment, TableSchema
 from consentry.planner.database import quote_identifier
@@ -12,7 +13,7 @@ from consentry.planner.expressions import (
     combine_predicates,
     get_column_indexes,
 )
-from consentry.planner.relations import OWNER_COLUMN, Scan
+from consentry.planner.relations import OWNER_COLUMN, Scan, get_readable_columns
 
 _CONSTANT_COLUMN = Column("_row", "BOOLEAN")  # The content of a fragment that is only counted
 
@@ -29,7 +30,7 @@ class _Selection:
 class ScanFragments:
     """The fragments that serve `demands`, which pairs each scan with its required columns."""
 
-    def __init__(self, demands: Iterable[tuple[Scan, Collection[int]]]) -> None:
+    def __init__(self, demands: Iterable[tuple[Scan, Collection[int]]], first_index: int) -> None:
         requested: dict[tuple[TableSchema, frozenset[Expression]], _Selection] = {}
         for scan, indexes in demands:
             selection = requested.setdefault(_get_key(scan), _Selection(scan))
@@ -41,34 +42,43 @@ class ScanFragments:
             provider = next((item for item in released if _contains(item, selection)), selection)
             self._providers[key] = provider
             if provider is selection:
-                selection.name = get_fragment_name(len(released))
+                selection.name = get_fragment_name(first_index + len(released))
                 released.append(selection)
                 self.fragments.append(_create_row_fragment(selection))
 
     def get_name(self, scan: Scan) -> str:
         return self._providers[_get_key(scan)].name
 
-    def format_read(self, scan: Scan, outputs: Sequence[tuple[int, str]]) -> str:
-        """Return a query for the rows of `scan`. `outputs` holds (column index, alias) pairs.
+    def format_read(self, scan: Scan, indexes: Iterable[int]) -> str:
+        """Return a query for the released columns `indexes` of `scan`, named `c<index>`."""
+        return self._format_query(
+            scan, (f"{self._format_column(scan, i)} AS c{i}" for i in indexes)
+        )
 
-        A column that is not released reads as NULL.
-        """
+    def format_table(self, scan: Scan) -> str:
+        """Return a query with all columns of the table. Those that are not released are NULL."""
+        released = self._providers[_get_key(scan)].indexes
+        items = (
+            f"{self._format_column(scan, index)} AS {quote_identifier(column.name)}"
+            if index in released or column == OWNER_COLUMN
+            else format_null_column(column)
+            for index, column in enumerate(get_readable_columns(scan.table))
+        )
+        return self._format_query(scan, items)
+
+    def _format_column(self, scan: Scan, index: int) -> str:
+        if index == scan.row_id_index:
+            return "row_number() OVER ()"
+        return format_stored_column(
+            Column(scan.names[index], scan.types[index]), self.get_name(scan)
+        )
+
+    def _format_query(self, scan: Scan, items: Iterable[str]) -> str:
         provider = self._providers[_get_key(scan)]
-        items = []
-        for index, alias in outputs:
-            if index == scan.row_id_index:
-                sql = "row_number() OVER ()"
-            elif index in provider.indexes or index >= len(scan.table.columns):
-                sql = format_stored_column(Column(scan.names[index], scan.types[index]))
-            else:
-                sql = f"CAST(NULL AS {scan.table.columns[index].type})"
-            items.append(f"{sql} AS {quote_identifier(alias)}")
         sql = f"SELECT {', '.join(items) or 1} FROM {provider.name}"
         if filters := [item for item in scan.filters if item not in provider.scan.filters]:
             predicate = combine_predicates("AND", filters)
-            sql += " WHERE " + format_expression(
-                predicate, lambda i: format_stored_column(Column(scan.names[i], scan.types[i]))
-            )
+            sql += " WHERE " + format_expression(predicate, partial(self._format_column, scan))
         return sql
 
 
@@ -76,10 +86,14 @@ def get_fragment_name(index: int) -> str:
     return f"_fragment_{index}"
 
 
-def format_stored_column(column: Column) -> str:
+def format_stored_column(column: Column, relation_name: str) -> str:
     """Return SQL that reads `column` with its bound type, which storage may have widened."""
-    name = quote_identifier(column.name)
+    name = f"{relation_name}.{quote_identifier(column.name)}"
     return name if UNKNOWN_TYPE_PREFIX in column.type else f"CAST({name} AS {column.type})"
+
+
+def format_null_column(column: Column) -> str:
+    return f"CAST(NULL AS {column.type}) AS {quote_identifier(column.name)}"
 
 
 def format_at_owner(scan: Scan, expression: Expression, *, is_readable: bool = False) -> str:

@@ -1,7 +1,7 @@
 """Traces which columns each relation must produce, and what the statement uses them for."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from consentry.model.plan import ColumnUse
 from consentry.planner.expressions import (
@@ -16,7 +16,6 @@ from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
     Domain,
-    Extend,
     Filter,
     Join,
     Limit,
@@ -45,7 +44,7 @@ _GROUP: Uses = frozenset(["group"])
 _AGGREGATE: Uses = frozenset(["aggregate"])
 
 # Aggregates that combine their inputs. Any other one may return a cell, like `min` or `list`.
-_SUMMARIZING_AGGREGATES = frozenset(
+SUMMARIZING_AGGREGATES = frozenset(
     """approx_count_distinct avg corr count count_if count_star countif covar_pop covar_samp entropy
     favg fsum kahan_sum kurtosis kurtosis_pop mean product regr_avgx regr_avgy regr_count
     regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy sem skewness stddev stddev_pop
@@ -53,22 +52,23 @@ _SUMMARIZING_AGGREGATES = frozenset(
 )
 
 
-def trace_columns(
-    roots: Mapping[Relation, Demand], is_boundary: Callable[[Relation], bool] = lambda _: False
-) -> dict[Relation, Demand]:
-    """Return the demand on each relation under `roots`, down to the boundaries."""
+def trace_columns(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
+    """Return the demand on each relation under `roots`."""
     tracer = _Tracer(roots)
-    relations = [item for item in list_relations(roots, is_boundary) if not is_boundary(item)]
-    has_recursion = any(isinstance(relation, Recursion) for relation in relations)
+    relations = list_relations(roots)
+    # Only a recursion, or an output use that crosses an equality, flows towards the roots.
+    repeats = any(isinstance(relation, Recursion) for relation in relations) or any(
+        uses for demand in roots.values() for uses in demand.values()
+    )
     while tracer.has_changed:
         tracer.has_changed = False
         for relation in reversed(relations):
             tracer.visit(relation)
-        tracer.has_changed &= has_recursion  # Otherwise one pass reaches the fixed point
+        tracer.has_changed &= repeats
     return tracer.demands
 
 
-def demand_columns(indexes: Iterable[int], uses: Uses = OUTPUT) -> Demand:
+def demand_columns(indexes: Iterable[int], uses: Uses = NO_USES) -> Demand:
     return dict.fromkeys(indexes, uses)
 
 
@@ -150,7 +150,7 @@ class _Tracer:
 
     def _require_keys(self, child: Relation, keys: Iterable[Expression]) -> None:
         for key in keys:
-            self._require(child, [key], NO_USES if _is_correlation_key(child, key) else _GROUP)
+            self._require(child, [key], NO_USES if is_correlation_key(child, key) else _GROUP)
 
     def _visit_window_call(self, child: Relation, call: Expression, uses: Uses) -> None:
         # A frame can hold one row, so even a sum returns a cell.
@@ -164,16 +164,16 @@ class _Tracer:
         child = relation.inputs[0]
         for index, key in enumerate(relation.keys):
             uses = demand.get(index, NO_USES)
-            if not _is_correlation_key(child, key):
+            if not is_correlation_key(child, key):
                 uses = (uses or _GROUP) if relation.is_distinct else (uses - OUTPUT) | _GROUP
             self._require(child, [key], uses)
         for index, call in enumerate(relation.aggregates, len(relation.keys)):
             if index not in demand:
                 continue
-            if call.kind != "aggregate":  # GROUPING reads only keys
-                self._require(child, [call], NO_USES if call.kind == "clause" else demand[index])
+            if call.kind != "aggregate":
+                self._require(child, [call], demand[index])
                 continue
-            uses = _AGGREGATE if call.name in _SUMMARIZING_AGGREGATES else demand[index]
+            uses = _AGGREGATE if call.name in SUMMARIZING_AGGREGATES else demand[index]
             self._require(child, call.children[: CallClause.FILTER], uses)
             self._require(child, [call.children[CallClause.FILTER]], _FILTER)
 
@@ -205,7 +205,7 @@ class _Tracer:
             if index < width or join.outputs_right:
                 require([pairs.columns[index]], uses)
         for condition in join.conditions:
-            if is_comparison(condition, [NOT_DISTINCT]) and _is_correlation_key(
+            if is_comparison(condition, [NOT_DISTINCT]) and is_correlation_key(
                 pairs, condition.children[1]
             ):
                 require([condition], NO_USES)
@@ -219,7 +219,7 @@ class _Tracer:
         require: Callable[[Iterable[Expression], Uses], None],
         keeps_matches: bool = True,
     ) -> None:
-        paths = {_find_origin(source, index)[0] for index in get_column_indexes(predicate)}
+        paths = {_find_join_sides(source, index) for index in get_column_indexes(predicate)}
         require([predicate], _JOIN if len(paths) > 1 else _FILTER)
         if not keeps_matches or not is_comparison(predicate, ("=", NOT_DISTINCT)):
             return
@@ -229,40 +229,37 @@ class _Tracer:
                 require([other], OUTPUT)
 
     def _is_output(self, source: Relation, index: int) -> bool:
-        if isinstance(source, Join) and source not in self.demands:  # The pairs of a join
-            left, right = source.inputs
-            source, index = (
-                (left, index) if index < len(left.types) else (right, index - len(left.types))
-            )
-        return "output" in self.demands[source].get(index, NO_USES)
+        steps = _trace_origin(source, index)
+        return any("output" in self.demands.get(item, {}).get(i, NO_USES) for item, i in steps)
 
 
-def _find_origin(relation: Relation, index: int) -> tuple[tuple[int, ...], Relation]:
-    """Return the relation that computes a column, and the side of each join on the way to it."""
-    path: list[int] = []
+def _trace_origin(relation: Relation, index: int) -> Iterator[tuple[Relation, int]]:
+    """Yield each relation that forwards a column, down to the one that computes it."""
+    yield relation, index
     while relation.inputs and not isinstance(relation, Domain):
         child = relation.inputs[0]
         if isinstance(relation, Project | Aggregate):
             outputs = relation.keys if isinstance(relation, Aggregate) else relation.expressions
             if index >= len(outputs) or outputs[index].kind != "column":
-                break
+                return
             index = outputs[index].index
-        elif isinstance(relation, Join):
-            path.append(index >= len(child.types))
-            if path[-1]:
-                if not relation.outputs_right:
-                    break
-                child, index = relation.inputs[1], index - len(child.types)
-        elif (
-            len(relation.inputs) > 1
-            or isinstance(relation, Opaque)
-            or (isinstance(relation, Extend) and index >= len(child.types))
-        ):
-            break
+        elif isinstance(relation, Opaque | SetOperation | Recursion):
+            return
+        elif index >= len(child.types):
+            if not (isinstance(relation, Join) and relation.outputs_right):
+                return
+            child, index = relation.inputs[1], index - len(child.types)
         relation = child
-    return tuple(path), relation
+        yield relation, index
 
 
-def _is_correlation_key(relation: Relation, key: Expression) -> bool:
+def _find_join_sides(relation: Relation, index: int) -> tuple[bool, ...]:
+    """Return, for each join that forwards a column, whether it comes from the right input."""
+    steps = _trace_origin(relation, index)
+    return tuple(i >= len(item.inputs[0].types) for item, i in steps if isinstance(item, Join))
+
+
+def is_correlation_key(relation: Relation, key: Expression) -> bool:
     """Return whether `key` carries an outer row's value through a decorrelated subquery."""
-    return key.kind == "column" and isinstance(_find_origin(relation, key.index)[1], Domain)
+    steps = _trace_origin(relation, key.index) if key.kind == "column" else ()
+    return any(isinstance(item, Domain) for item, _ in steps)

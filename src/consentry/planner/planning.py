@@ -1,32 +1,231 @@
-"""Assembles a `Plan` from analyzed queries."""
+"""Assembles a contract's plan, and the plan that replaces parts of it by saved steps.
 
-from consentry.model.plan import Plan, PlanRequest, Query
-from consentry.planner.analysis import analyze_request, find_column_usage
-from consentry.planner.database import quote_identifier
-from consentry.planner.fragments import ScanFragments
-from consentry.planner.lineage import demand_columns, trace_columns
-from consentry.planner.relations import get_readable_columns, list_scans
+A query runs as its author wrote it, with only its table references, removed conjuncts and saved
+CTEs replaced. Where an owner aggregates or a step is reused, it is generated from its relations.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+
+from msgspec import structs
+
+from consentry.model.plan import (
+    Column,
+    Plan,
+    PlanRequest,
+    Query,
+    ReusedStep,
+    ReuseRequest,
+    Step,
+    TableSchema,
+)
+from consentry.planner.analysis import AnalyzedQuery, analyze_request, find_column_usage
+from consentry.planner.blocks import encode_descriptor
+from consentry.planner.database import RESERVED_PREFIX, quote_identifier
+from consentry.planner.expressions import Expression
+from consentry.planner.fragments import ScanFragments, format_null_column, format_stored_column
+from consentry.planner.group_sizes import create_size_query, measure_groups
+from consentry.planner.lineage import Demand, demand_columns, trace_columns
+from consentry.planner.partial_aggregation import find_partial_aggregations
+from consentry.planner.relation_sql import can_format_relation, format_relation
+from consentry.planner.relations import (
+    Aggregate,
+    Relation,
+    Saved,
+    Stored,
+    get_readable_columns,
+    list_relations,
+    list_scans,
+    rewrite_relations,
+)
+from consentry.planner.reuse import StepMatcher
+
+
+@dataclass(frozen=True)
+class _Draft:
+    query: AnalyzedQuery
+    root: Relation  # The query's columns, then hidden ones
+    size: Expression | None  # Over `root`: the smallest group behind a row
+    steps: Mapping[str, Step]  # By label; their `sql` is not written yet
+    has_generated_steps: bool
+    is_generated: bool = False
+
+    @property
+    def can_be_generated(self) -> bool:
+        column_count = len(self.query.bound.columns)
+        return self.has_generated_steps and can_format_relation(self.root, column_count)
 
 
 def create_plan(request: PlanRequest) -> Plan:
-    queries = analyze_request(request)
-    demands = trace_columns({q.root: demand_columns(range(len(q.root.types))) for q in queries})
-    fragments = ScanFragments((s, demands[s]) for s in list_scans(*(q.root for q in queries)))
-    planned = []
-    for query in queries:
-        scans = {scan.read_index: scan for scan in list_scans(query.root)}
-        reads = []
-        for index, table in enumerate(query.bound.tables):
-            columns = get_readable_columns(table)
-            if index in scans:
-                reads.append(
-                    fragments.format_read(
-                        scans[index], [(i, c.name) for i, c in enumerate(columns)]
-                    )
-                )
+    """Raises `InvalidContractError`."""
+    planner = _Planner(request)
+    return planner.assemble_plan(planner.aggregated_drafts)
+
+
+def create_reuse_plan(request: ReuseRequest) -> Plan | None:
+    """Return None if no candidate is usable."""
+    planner = _Planner(request.request)
+    matcher = StepMatcher(request.candidates, request.parameters, planner.demands, planner.merges)
+    drafts = []
+    for draft, aggregated_draft in zip(planner.drafts, planner.aggregated_drafts, strict=True):
+        reusing = replace(draft, root=matcher.rewrite(draft.root), is_generated=True)
+        is_reusing = _find_stored_names([reusing]) & {step.name for step in matcher.reused_steps}
+        is_usable = is_reusing and draft.can_be_generated and _can_generate_all(reusing)
+        drafts.append(reusing if is_usable else aggregated_draft)
+    names = _find_stored_names(drafts)
+    reused_steps = tuple(step for step in matcher.reused_steps if step.name in names)
+    return planner.assemble_plan(drafts, reused_steps) if reused_steps else None
+
+
+class _Planner:
+    """Derives a request's fragments, which both of its plans read."""
+
+    def __init__(self, request: PlanRequest) -> None:
+        self._queries = analyze_request(request)
+        self.drafts: list[_Draft] = []
+        for query in self._queries:
+            self.drafts.append(_create_draft(query, sum(len(d.steps) for d in self.drafts)))
+        self.demands = _trace_drafts(self.drafts)
+        roots = [draft.root for draft in self.drafts]
+        aggregations = find_partial_aggregations(
+            [
+                draft.root
+                for draft in self.drafts
+                if _has_aggregate(draft) and draft.can_be_generated
+            ],
+            roots,
+            self.demands,
+        )
+        self.merges = {aggregate: item.merge for aggregate, item in aggregations.items()}
+        self.aggregated_drafts = [_apply_merges(draft, self.merges) for draft in self.drafts]
+        scans = list_scans(*(draft.root for draft in self.aggregated_drafts))
+        demands = _trace_drafts(self.aggregated_drafts)
+        self._scan_fragments = ScanFragments(
+            ((scan, demands[scan]) for scan in scans), first_index=len(aggregations)
+        )
+        self._fragments = [item.fragment for item in aggregations.values()]
+        self._fragments += self._scan_fragments.fragments
+
+    def assemble_plan(
+        self, drafts: Sequence[_Draft], reused_steps: tuple[ReusedStep, ...] = ()
+    ) -> Plan:
+        steps: list[Step] = []
+        queries = tuple(self._format_query(draft, steps) for draft in drafts)
+        scans = list_scans(*(draft.root for draft in drafts))
+        names = _find_stored_names(drafts) | set(map(self._scan_fragments.get_name, scans))
+        fragments = tuple(fragment for fragment in self._fragments if fragment.name in names)
+        return Plan(
+            fragments, queries, find_column_usage(self._queries), tuple(steps), reused_steps
+        )
+
+    def _format_query(self, draft: _Draft, steps: list[Step]) -> Query:
+        """Return the query of `draft`, and append its steps to `steps`."""
+        format_scan = self._scan_fragments.format_read
+        step_queries: dict[str, str] = {}
+
+        def store_step(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
+            if not isinstance(relation, Saved):
+                return replace(relation, inputs=inputs)
+            step = draft.steps[relation.label]
+            if draft.has_generated_steps:
+                sql = format_relation(inputs[0], [c.name for c in step.columns], format_scan)
             else:
-                items = (f"CAST(NULL AS {c.type}) AS {quote_identifier(c.name)}" for c in columns)
-                reads.append(f"SELECT {', '.join(items)} WHERE false")
-        sql = query.statement.format_for_execution(reads, query.removed_conjuncts, {})
-        planned.append(Query(query.name, sql, query.bound.columns))
-    return Plan(tuple(fragments.fragments), tuple(planned), find_column_usage(queries))
+                sql = self._format_statement(draft, step_queries, relation.label)
+            steps.append(structs.replace(step, sql=sql))
+            items = (
+                f"{format_stored_column(column, step.name)} AS {quote_identifier(column.name)}"
+                for column in step.columns[: len(relation.names)]
+            )
+            step_queries[relation.label] = f"SELECT {', '.join(items)} FROM {step.name}"
+            return Stored((), step.name, step.columns)
+
+        root = rewrite_relations(draft.root, store_step)
+        columns = draft.query.bound.columns
+        if draft.is_generated:
+            sql = format_relation(root, [column.name for column in columns], format_scan)
+        else:
+            sql = self._format_statement(draft, step_queries)
+        size_sql = None
+        if draft.size is not None:
+            size_sql = format_relation(create_size_query(root, draft.size), ["size"], format_scan)
+        return Query(draft.query.name, sql, columns, size_sql)
+
+    def _format_statement(
+        self, draft: _Draft, step_queries: Mapping[str, str], output_label: str | None = None
+    ) -> str:
+        query = draft.query
+        reads = list(map(_format_empty_read, query.bound.tables))  # For the CTEs that nothing reads
+        for scan in list_scans(draft.root):
+            reads[scan.read_index] = self._scan_fragments.format_table(scan)
+        return query.statement.format_for_execution(
+            reads, query.removed_conjuncts, step_queries, output_label
+        )
+
+
+def _create_draft(query: AnalyzedQuery, first_step_index: int) -> _Draft:
+    root, size = measure_groups(query.root)
+    has_generated_steps = all(can_format_relation(s, len(s.types)) for s in _list_saved(root))
+    if not has_generated_steps:  # A step that runs as written has no hidden columns
+        root, size = query.root, None
+    if size is not None and not can_format_relation(create_size_query(root, size), 1):
+        size = None
+    steps = {}
+    for index, saved in enumerate(_list_saved(root), first_step_index):
+        names = [
+            *saved.names,
+            *(f"{RESERVED_PREFIX}_{i}" for i in range(len(saved.names), len(saved.types))),
+        ]
+        steps[saved.label] = Step(
+            name=f"_step_{index}",
+            label=saved.label,
+            sql="",
+            columns=tuple(map(Column, names, saved.types)),
+            tables=tuple(dict.fromkeys((s.table.owner, s.table.table) for s in list_scans(saved))),
+            descriptor=encode_descriptor(saved if has_generated_steps else None),
+        )
+    return _Draft(query, root, size, steps, has_generated_steps)
+
+
+def _list_saved(root: Relation) -> list[Saved]:
+    return [relation for relation in list_relations([root]) if isinstance(relation, Saved)]
+
+
+def _list_outputs(draft: _Draft) -> list[tuple[Relation, int]]:
+    """Return each relation that the escrow evaluates for `draft`, with its column count."""
+    outputs = [(draft.root, len(draft.query.bound.columns))]
+    outputs += [(saved, len(saved.types)) for saved in _list_saved(draft.root)]
+    if draft.size is not None:
+        outputs.append((create_size_query(draft.root, draft.size), 1))
+    return outputs
+
+
+def _trace_drafts(drafts: Sequence[_Draft]) -> dict[Relation, Demand]:
+    outputs = (output for draft in drafts for output in _list_outputs(draft))
+    return trace_columns({relation: demand_columns(range(count)) for relation, count in outputs})
+
+
+def _can_generate_all(draft: _Draft) -> bool:
+    return all(can_format_relation(*output) for output in _list_outputs(draft))
+
+
+def _has_aggregate(draft: _Draft) -> bool:
+    return any(isinstance(relation, Aggregate) for relation in list_relations([draft.root]))
+
+
+def _apply_merges(draft: _Draft, merges: Mapping[Relation, Relation]) -> _Draft:
+    if merges.keys().isdisjoint(list_relations([draft.root])):
+        return draft
+    root = rewrite_relations(
+        draft.root,
+        lambda relation, inputs: merges.get(relation) or replace(relation, inputs=inputs),
+    )
+    return replace(draft, root=root, is_generated=True)
+
+
+def _find_stored_names(drafts: Sequence[_Draft]) -> set[str]:
+    relations = list_relations(draft.root for draft in drafts)
+    return {relation.name for relation in relations if isinstance(relation, Stored)}
+
+
+def _format_empty_read(table: TableSchema) -> str:
+    return f"SELECT {', '.join(map(format_null_column, get_readable_columns(table)))} WHERE false"

@@ -58,7 +58,7 @@ Predicates = dict[Expression, frozenset[int]]
 _DERIVED_PREDICATE_COUNT_MAX = 256  # Per relation; bounds the work for large joins
 
 
-def push_down_filters(root: Relation, conjunct_counts: Counter[int]) -> tuple[Relation, set[int]]:
+def push_down_filters(root: Relation, conjunct_counts: Sequence[int]) -> tuple[Relation, set[int]]:
     """Return the plan with filters on its scans, and the conjuncts that it no longer evaluates."""
     pushdown = _Pushdown(root)
     removed = {

@@ -212,15 +212,13 @@ class SetOperation(Relation):
     keyword: str  # UNION ALL, EXCEPT, INTERSECT ALL and so on
 
 
-def list_relations(
-    roots: Iterable[Relation], is_boundary: Callable[[Relation], bool] = lambda _: False
-) -> list[Relation]:
-    """Return each relation under `roots` once, after its inputs, down to the boundaries."""
+def list_relations(roots: Iterable[Relation]) -> list[Relation]:
+    """Return each relation under `roots` once, after its inputs."""
     visited: dict[Relation, None] = {}
 
     def visit(relation: Relation) -> None:
         if relation not in visited:
-            for child in () if is_boundary(relation) else relation.inputs:
+            for child in relation.inputs:
                 visit(child)
             visited[relation] = None
 

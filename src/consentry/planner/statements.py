@@ -1,20 +1,18 @@
 """A contract's SELECT statement: its table references, and the forms that are bound and run."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from consentry.planner.bound_expressions import STRING_PARAMETER_PREFIX
 from consentry.planner.bound_plans import CONJUNCT_PREFIX, READ_TABLE_PREFIX, SAVED_CTE_PREFIX
 from consentry.planner.database import (
-    RESERVED_PREFIX,
     Json,
     SqlError,
     format_query,
     quote_identifier,
 )
-from consentry.planner.expressions import NULL_TYPE
+from consentry.planner.parameters import ParameterUses
 from consentry.planner.syntax import (
     contains_class,
     format_expression,
@@ -32,7 +30,6 @@ ALLIANCE_SCHEMA = "alliance"
 TABLE_READ_COUNT_MAX = 1024
 
 TableKey = tuple[str | None, str]  # (owner, table); the owner is None for `alliance.<table>`
-Replacements = dict[int, Callable[[Json], Json]]
 
 
 def find_table_reads(root: Json) -> list[tuple[Json, TableKey]]:
@@ -62,23 +59,16 @@ class Statement:
     root: Json
     reads: list[tuple[Json, TableKey]]
     conjuncts: list[Json]  # Terms of WHERE and ON clauses that an owner might evaluate
-    parameters: list[Json]
-    parameter_types: Mapping[str, str]
-
-    @property
-    def ctes(self) -> list[Json]:
-        """The entries of the outermost WITH clause."""
-        entries: list[Json] = self.root["cte_map"]["map"]
-        return entries
+    parameters: ParameterUses
 
     def format_for_binding(
-        self, saved_labels: Collection[str], *, marks_conjuncts: bool, uses_samples: bool
+        self, saved_labels: Collection[str], *, marks_conjuncts: bool, sample_sites: Sequence[Json]
     ) -> str:
         """Return SQL whose bound plan identifies each table reference, conjunct and saved CTE.
 
-        Where DuckDB must know a parameter's value to bind, `uses_samples` supplies one.
+        Where DuckDB must know a parameter's value to bind, `sample_sites` lists its uses.
         """
-        replacements = self._replace_parameters(is_for_binding=True, uses_samples=uses_samples)
+        replacements = self.parameters.create_replacements(sample_sites, is_for_binding=True)
         for index, (node, _) in enumerate(self.reads):
             table = parse_table_reference("placeholder") | {
                 "table_name": f"{READ_TABLE_PREFIX}{index}",
@@ -104,7 +94,7 @@ class Statement:
 
         `step_queries` replaces CTEs by label. With `output_label`, the output is that CTE.
         """
-        replacements = self._replace_parameters(is_for_binding=False, uses_samples=False)
+        replacements = self.parameters.create_replacements((), is_for_binding=False)
         for (node, _), sql in zip(self.reads, read_queries, strict=True):
             replacements[id(node)] = partial(_replace_table, parse_table_reference(f"({sql})"))
         for index in removed_conjuncts:
@@ -121,41 +111,15 @@ class Statement:
             entries.append(_create_cte(entry["key"], step_queries[label]) if is_stored else entry)
         return format_query(root | {"cte_map": {"map": entries}})
 
-    def _replace_parameters(self, *, is_for_binding: bool, uses_samples: bool) -> Replacements:
-        if not self.parameters:
-            return {}
-        operands = _find_coerced_operands(self.root)
-        constants = _find_constant_arguments(self.root) if uses_samples else {}
-        replacements: Replacements = {}
-        for node in self.parameters:
-            name = node["identifier"].lower()
-            type_name = self.parameter_types[name]
-            if type_name == NULL_TYPE:
-                sql = "NULL"
-            elif id(node) in constants and (type_name != "VARCHAR" or constants[id(node)]):
-                sql = _format_sample(type_name)
-            elif type_name == "VARCHAR" and id(node) in operands:
-                sql = f"'{STRING_PARAMETER_PREFIX}{name}'" if is_for_binding else f"${name}"
-            else:
-                sql = f"CAST(${name} AS {type_name})"
-            replacements[id(node)] = partial(_replace_expression, parse_expression(sql))
-        return replacements
-
 
 def create_statement(root: Json, parameter_types: Mapping[str, str]) -> Statement:
     """Take ownership of the validated tree `root`. Keys of `parameter_types` are in lower case."""
     reads = find_table_reads(root)
-    parameters = [node for node in iter_nodes(root) if node.get("class") == "PARAMETER"]
-    for node in parameters:
-        if (name := node["identifier"]).lower() not in parameter_types:
-            problem = (
-                "is positional; write $name" if name.isdigit() else "has no value in `parameters`"
-            )
-            raise SqlError(f"the parameter ${name} {problem}", get_position(node))
+    parameters = ParameterUses(root, parameter_types)
     qualified_columns = _find_qualified_columns(root, reads)
     _pin_column_names(root, {id(node) for node in qualified_columns})
     _assign_aliases(root, reads, qualified_columns)
-    return Statement(root, reads, _find_conjuncts(root), parameters, parameter_types)
+    return Statement(root, reads, _find_conjuncts(root), parameters)
 
 
 def _get_qualifier(path: Sequence[str]) -> str:
@@ -243,48 +207,8 @@ def _is_join_key_comparison(node: Json) -> bool:
     return bool(left and right and left != right)
 
 
-def _find_coerced_operands(root: Json) -> set[int]:
-    """Return the ids of the expressions that DuckDB casts to the type of a sibling operand."""
-    operands: list[Json] = []
-    for node in iter_nodes(root):
-        if node.get("class") == "COMPARISON":
-            operands += (node["left"], node["right"])
-        elif node.get("class") == "BETWEEN":
-            operands += (node["input"], node["lower"], node["upper"])
-        elif node.get("type") in ("COMPARE_IN", "COMPARE_NOT_IN", "OPERATOR_COALESCE"):
-            operands += node["children"]
-        elif node.get("class") == "CASE":
-            operands += (node["else_expr"], *(check["then_expr"] for check in node["case_checks"]))
-    return set(map(id, operands))
-
-
-def _find_constant_arguments(root: Json) -> dict[int, bool]:
-    """Map the id of each node that DuckDB may evaluate to whether a table function receives it."""
-    arguments: dict[int, bool] = {}
-    for node in iter_nodes(root):
-        if node.get("type") == "TABLE_FUNCTION":
-            parts = iter_nodes(node["function"], lambda part: "cte_map" in part)
-            arguments.update(dict.fromkeys(map(id, parts), True))
-        elif node.get("class") in ("FUNCTION", "WINDOW") and not node.get("is_operator"):
-            for argument in node.get("arguments", ())[1:]:
-                if not contains_class(argument, "COLUMN_REF", "SUBQUERY"):
-                    arguments = dict.fromkeys(map(id, iter_nodes(argument)), False) | arguments
-    return arguments
-
-
-def _format_sample(type_name: str) -> str:
-    """Return a constant of `type_name` that is not NULL and converts to an opaque expression."""
-    text = "2000-01-01" if type_name.startswith(("DATE", "TIMESTAMP", "VARCHAR")) else "1"
-    text = "[]" if type_name.endswith("[]") else "0" if type_name.startswith("DECIMAL") else text
-    return f"CAST(coalesce('{text}', '{RESERVED_PREFIX}_sample') AS {type_name})"
-
-
 def _replace_table(replacement: Json, node: Json) -> Json:
     return replacement | {key: node[key] for key in ("alias", "column_name_alias")}
-
-
-def _replace_expression(replacement: Json, node: Json) -> Json:
-    return replacement | {"alias": node["alias"]}
 
 
 def _mark_conjunct(index: int, node: Json) -> Json:

@@ -6,6 +6,9 @@ from typing import Any
 
 from consentry.planner.database import Json, format_query, parse_statements
 
+# Maps the id of a node to a function that receives a copy of it and returns its substitute.
+Replacements = dict[int, Callable[[Json], Json]]
+
 
 def iter_nodes(root: Any, is_boundary: Callable[[Json], bool] | None = None) -> Iterator[Json]:
     """Yield every JSON object under `root` in preorder, without descending below a boundary."""
@@ -24,8 +27,8 @@ def contains_class(root: Any, *class_names: str) -> bool:
     return any(node.get("class") in class_names for node in iter_nodes(root))
 
 
-def replace_nodes(root: Any, replacements: dict[int, Callable[[Json], Json]]) -> Any:
-    """Return a copy of `root`. `replacements[id(node)]` maps a copied `node` to its substitute."""
+def replace_nodes(root: Any, replacements: Replacements) -> Any:
+    """Return a copy of `root` with the replacements applied, innermost first."""
     if isinstance(root, list):
         return [replace_nodes(item, replacements) for item in root]
     if not isinstance(root, dict):

@@ -1,0 +1,408 @@
+"""Appends hidden columns to each relation that measure the groups behind its values.
+
+A size counts distinct subjects or distinct table rows, never joined rows, so a join or a union
+that repeats a row does not enlarge a group. docs/sql.md states the rules.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+from itertools import combinations
+
+from consentry.model.plan import TableSchema
+from consentry.planner.expressions import (
+    CallClause,
+    Expression,
+    create_column,
+    create_generated,
+    create_integer,
+    create_list_clause,
+    create_null,
+    get_column_indexes,
+    renumber_columns,
+    shift_columns,
+)
+from consentry.planner.lineage import SUMMARIZING_AGGREGATES, is_correlation_key
+from consentry.planner.relations import (
+    Aggregate,
+    DistinctOn,
+    Domain,
+    Extend,
+    Filter,
+    Join,
+    Limit,
+    Project,
+    Relation,
+    Saved,
+    Scan,
+    SetOperation,
+    Sort,
+    Unnest,
+    Window,
+    WorkingTable,
+    list_relations,
+)
+
+DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
+REPRESENTATIVE_TEMPLATE = "min({})"
+
+_SIZE_TYPE = "BIGINT"
+_SOURCE_COUNT_MAX = 32  # A chain of self-joins doubles the count at each level
+
+Feeds = list[frozenset[int]]
+
+
+@dataclass(frozen=True)
+class _Source:
+    """The table rows, or subjects, behind some of a relation's values."""
+
+    tables: frozenset[TableSchema]
+    # Each identifies one of them. Values of different expressions may denote the same one.
+    ids: tuple[Expression, ...] = ()
+    size: Expression | None = None  # None until the rows are aggregated
+
+    @property
+    def has_subject(self) -> bool:
+        return any(table.subject for table in self.tables)
+
+
+@dataclass(frozen=True)
+class _Measured:
+    relation: Relation  # The original columns, then hidden ones
+    sources: list[_Source]
+    feeds: Feeds  # Per original column: the indexes of the sources behind it
+
+    @property
+    def visible_columns(self) -> tuple[Expression, ...]:
+        return self.relation.columns[: len(self.feeds)]
+
+    def find_sources(self, *expressions: Expression) -> frozenset[int]:
+        return frozenset().union(*(self.feeds[i] for i in get_column_indexes(*expressions)))
+
+
+def measure_groups(root: Relation) -> tuple[Relation, Expression | None]:
+    """Return `root` with hidden columns, and the size of the smallest group behind each row.
+
+    The size is None if some output column is not provably derived from aggregates alone.
+    """
+    relations = list_relations([root])
+    truncated = {_find_ordering(item) for item in relations if isinstance(item, Limit)}
+    results: dict[Relation, _Measured] = {}
+    for relation in relations:
+        inputs = [results[child] for child in relation.inputs]
+        result = _measure_relation(relation, inputs, relation in truncated)
+        if result is None or len(result.sources) > _SOURCE_COUNT_MAX:
+            result = _skip_relation(relation, inputs)
+        results[relation] = result
+    result = results[root]
+    sizes = [result.sources[i].size for i in sorted(result.find_sources(*result.visible_columns))]
+    known_sizes = [size for size in sizes if size is not None]
+    is_provable = sizes and len(known_sizes) == len(sizes)
+    return result.relation, _combine_sizes("least", known_sizes) if is_provable else None
+
+
+def create_size_query(relation: Relation, size: Expression) -> Relation:
+    # A row can have no size, if its values come from the unmatched side of an outer join.
+    return Aggregate((relation,), (), (create_generated(_SIZE_TYPE, "min({})", size),))
+
+
+def _find_ordering(limit: Limit) -> Relation:
+    """Return the sort that decides which rows pass `limit`, or else `limit` itself."""
+    child = limit.inputs[0]
+    while isinstance(child, Project | Filter | Saved | Limit):
+        child = child.inputs[0]
+    return child if isinstance(child, Sort) else limit
+
+
+def _measure_relation(
+    relation: Relation, inputs: list[_Measured], is_truncated: bool
+) -> _Measured | None:
+    match relation, inputs:
+        case Scan(table=table), []:
+            index = relation.names.index(table.subject) if table.subject else relation.row_id_index
+            source = _Source(frozenset([table]), (relation.columns[index],))
+            return _Measured(relation, [source], [frozenset([0])] * len(relation.types))
+        case Domain(), _:
+            return None
+        case Project(expressions=expressions), [child]:
+            feeds = [child.find_sources(expression) for expression in expressions]
+            return _project(child.relation, expressions, child.sources, feeds)
+        case Filter() | Saved() | Sort() | Limit() | DistinctOn(), [child]:
+            # The size query runs apart from the result query, and may break ties differently.
+            if isinstance(relation, DistinctOn):
+                child = _share_sizes(child, relation.keys)
+            elif is_truncated:
+                keys = relation.keys if isinstance(relation, Sort) else ()
+                child = _share_sizes(child, [key.children[0] for key in keys])
+            return replace(child, relation=replace(relation, inputs=(child.relation,)))
+        case Extend(), [child]:
+            return _measure_extension(relation, child)
+        case Join(), [left, right]:
+            return _measure_join(relation, left, right)
+        case Aggregate(), [child]:
+            return _measure_aggregate(relation, child)
+        case SetOperation(keyword="UNION ALL"), _:
+            return _measure_union(relation, inputs)
+    return None
+
+
+def _skip_relation(relation: Relation, inputs: list[_Measured]) -> _Measured:
+    """Treat every value of `relation` as the value of one unidentified row."""
+    tables = frozenset(table for item in inputs for s in item.sources for table in s.tables)
+    if isinstance(relation, Domain):  # Its input is shared with a join, which counts those rows
+        return _Measured(
+            replace(relation, inputs=(inputs[0].relation,)),
+            [_Source(frozenset())],
+            [frozenset([0])] * len(relation.types),
+        )
+    sources = [_Source(tables)] if tables or isinstance(relation, WorkingTable) else []
+    children = tuple(Project((item.relation,), item.visible_columns) for item in inputs)
+    feeds = [frozenset(range(len(sources)))] * len(relation.types)
+    return _Measured(replace(relation, inputs=children), sources, feeds)
+
+
+def _project(
+    relation: Relation, visible: Sequence[Expression], sources: list[_Source], feeds: Feeds
+) -> _Measured:
+    """Output `visible`, then the expressions of `sources`."""
+    outputs = list(visible)
+
+    def append(expression: Expression) -> Expression:
+        outputs.append(expression)
+        return create_column(len(outputs) - 1, expression.type)
+
+    sources = [
+        _Source(s.tables, tuple(map(append, s.ids)), s.size and append(s.size)) for s in sources
+    ]
+    return _Measured(Project((relation,), tuple(outputs)), sources, feeds)
+
+
+def _combine_sizes(function: str, sizes: Sequence[Expression]) -> Expression:
+    if len(sizes) == 1:
+        return sizes[0]
+    return create_generated(_SIZE_TYPE, f"{function}({{}})", create_list_clause("", sizes))
+
+
+def _find_partition_minimum(size: Expression, keys: Sequence[Expression]) -> Expression:
+    partition = create_list_clause("PARTITION BY " if keys else "", keys)
+    return create_generated(_SIZE_TYPE, "min({}) OVER ({})", size, partition)
+
+
+class _Outputs:
+    """Collects the expressions that a relation appends after `offset` other columns."""
+
+    def __init__(self, offset: int, expressions: Iterable[Expression] = ()) -> None:
+        self.offset = offset
+        self.expressions = list(expressions)
+
+    def append(self, expression: Expression) -> Expression:
+        if expression not in self.expressions:
+            self.expressions.append(expression)
+        return create_column(self.offset + self.expressions.index(expression), expression.type)
+
+
+def _share_sizes(child: _Measured, keys: Sequence[Expression]) -> _Measured:
+    """Give all rows with equal `keys` the smallest of their sizes."""
+    outputs = _Outputs(len(child.relation.types))
+    sources = [
+        replace(source, size=outputs.append(_find_partition_minimum(source.size, keys)))
+        if source.size
+        else source
+        for source in child.sources
+    ]
+    if not outputs.expressions:
+        return child
+    return _Measured(Window((child.relation,), tuple(outputs.expressions)), sources, child.feeds)
+
+
+def _measure_extension(relation: Extend, child: _Measured) -> _Measured:
+    outputs = _Outputs(len(child.relation.types), relation.expressions)
+    sources, feeds = list(child.sources), list(child.feeds)
+    for call in relation.expressions:
+        indexes = set(child.find_sources(call))
+        if not isinstance(relation, Unnest):  # A window call can return another row's aggregate
+            partition = call.children[CallClause.PARTITION].children
+            for index in sorted(child.find_sources(call.children[CallClause.ARGUMENTS])):
+                if size := sources[index].size:
+                    indexes.add(len(sources))
+                    minimum = outputs.append(_find_partition_minimum(size, partition))
+                    sources.append(replace(sources[index], size=minimum))
+        feeds.append(frozenset(indexes))
+    extended = replace(relation, inputs=(child.relation,), expressions=tuple(outputs.expressions))
+    added = extended.columns[outputs.offset :][: len(relation.expressions)]
+    return _project(extended, child.visible_columns + added, sources, feeds)
+
+
+def _measure_join(join: Join, left: _Measured, right: _Measured) -> _Measured:
+    width, offset = len(left.feeds), len(left.relation.types)
+    conditions = tuple(
+        renumber_columns(item, lambda index: index if index < width else index - width + offset)
+        for item in join.conditions
+    )
+    joined = replace(join, inputs=(left.relation, right.relation), conditions=conditions)
+    visible = left.visible_columns + joined.columns[offset:][: len(join.types) - width]
+    if not join.outputs_right:
+        mark_feeds: Feeds = []
+        if join.kind == "MARK":
+            indexes = (i for i in get_column_indexes(*join.conditions) if i < width)
+            mark_feeds = [frozenset().union(*(left.feeds[i] for i in indexes))]
+        return _project(joined, visible, left.sources, left.feeds + mark_feeds)
+    sources = [
+        _Source(
+            s.tables,
+            tuple(shift_columns(i, offset) for i in s.ids),
+            s.size and shift_columns(s.size, offset),
+        )
+        for s in right.sources
+    ]
+    feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
+    return _project(joined, visible, left.sources + sources, left.feeds + feeds)
+
+
+def _measure_aggregate(relation: Aggregate, child: _Measured) -> _Measured:
+    outputs = _Outputs(len(relation.keys), relation.aggregates)
+    sources = [_aggregate_source(source, outputs) for source in child.sources]
+
+    def add_source(source: _Source) -> frozenset[int]:
+        if source not in sources:
+            sources.append(source)
+        return frozenset([sources.index(source)])
+
+    group_sources = _find_group_sources(relation, child)
+    if len(group_sources) > 1 and not any(sources[i].has_subject for i in group_sources):
+        tables = frozenset(table for i in group_sources for table in sources[i].tables)
+        sizes = [size for i in sorted(group_sources) if (size := sources[i].size)]
+        ids = tuple(item for i in sorted(group_sources) for item in sources[i].ids)
+        group_sources = add_source(_Source(tables, ids, _combine_sizes("greatest", sizes)))
+    feeds = [
+        add_source(_Source(frozenset()))
+        if is_correlation_key(relation.inputs[0], key)
+        else group_sources
+        for key in relation.keys
+    ]
+    for call in relation.aggregates:
+        indexes = child.find_sources(*call.children[:1])
+        if call.name not in SUMMARIZING_AGGREGATES:
+            for index in sorted(indexes):
+                source = child.sources[index]
+                if source.size:  # Returns a value of one inner group, which may be the smallest
+                    size = outputs.append(create_generated(_SIZE_TYPE, "min({})", source.size))
+                    indexes |= add_source(replace(sources[index], size=size))
+                elif _collects_values(call):
+                    indexes |= add_source(_Source(source.tables))
+        feeds.append(indexes | group_sources)
+    grouped = replace(relation, inputs=(child.relation,), aggregates=tuple(outputs.expressions))
+    return _drop_unused_sources(
+        grouped, grouped.columns[: len(relation.types)], sources, feeds, group_sources
+    )
+
+
+def _drop_unused_sources(
+    relation: Relation,
+    visible: Sequence[Expression],
+    sources: list[_Source],
+    feeds: Feeds,
+    kept: frozenset[int],
+) -> _Measured:
+    indexes = sorted(kept.union(*feeds))
+    feeds = [frozenset(map(indexes.index, item)) for item in feeds]
+    return _project(relation, visible, [sources[index] for index in indexes], feeds)
+
+
+def _aggregate_source(source: _Source, outputs: _Outputs) -> _Source:
+    """Return a lower bound on the distinct rows of `source` in a group, and one of their ids."""
+    bounds = [create_generated(_SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in source.ids]
+    if source.size:
+        bounds.append(create_generated(_SIZE_TYPE, "max({})", source.size))
+    bounds = bounds or [create_generated(_SIZE_TYPE, "least(count(*), 1)")]
+    ids = (create_generated(item.type, REPRESENTATIVE_TEMPLATE, item) for item in source.ids)
+    size = _combine_sizes("greatest", list(map(outputs.append, bounds)))
+    return _Source(source.tables, tuple(map(outputs.append, ids)), size)
+
+
+def _find_group_sources(relation: Aggregate, child: _Measured) -> frozenset[int]:
+    """Return the sources that measure the keys and `count(*)`: those with a subject, if any."""
+    key_sources = child.find_sources(*relation.keys)
+    read_sources = key_sources | child.find_sources(*relation.aggregates)
+    if subjects := frozenset(
+        index
+        for index, source in enumerate(child.sources)
+        if source.has_subject and (source.size is None or index in read_sources)
+    ):
+        return subjects
+    # A second read of the table that supplies a key must not enlarge the group.
+    key_tables = {table.table for index in key_sources for table in child.sources[index].tables}
+    return key_sources | {
+        index
+        for index, source in enumerate(child.sources)
+        if not source.has_subject and key_tables.isdisjoint(t.table for t in source.tables)
+    } or frozenset(range(len(child.sources)))
+
+
+def _collects_values(call: Expression) -> bool:
+    """Return whether an aggregate's value can hold the values of many rows, like `list`."""
+    arguments = call.children[CallClause.ARGUMENTS].children
+    is_concatenation = call.name in ("string_agg", "group_concat", "listagg", "bitstring_agg")
+    is_nested = call.type.endswith("]") or call.type.startswith(("MAP", "VARIANT", "?"))
+    return is_concatenation or (is_nested and all(item.type != call.type for item in arguments))
+
+
+def _measure_union(relation: SetOperation, branches: list[_Measured]) -> _Measured:
+    """Merge the branches' sources by position."""
+    outputs = [list(branch.visible_columns) for branch in branches]
+
+    def append(values: Sequence[Expression | None]) -> Expression:
+        type_name = next(value.type for value in values if value)
+        for branch_outputs, value in zip(outputs, values, strict=True):
+            branch_outputs.append(value or create_null(type_name))
+        return create_column(len(outputs[0]) - 1, type_name)
+
+    sources = []
+    for position in range(max(len(branch.sources) for branch in branches)):
+        parts = [b.sources[position] if position < len(b.sources) else None for b in branches]
+        size = None
+        if any(part and part.size for part in parts):
+            size = append(
+                [(part.size or create_integer(1, _SIZE_TYPE)) if part else None for part in parts]
+            )
+        tables = frozenset(table for part in parts if part for table in part.tables)
+        sources.append(_Source(tables, tuple(map(append, _merge_ids(parts))), size))
+    children = (
+        Project((b.relation,), tuple(items)) for b, items in zip(branches, outputs, strict=True)
+    )
+    feeds = [frozenset().union(*items) for items in zip(*(b.feeds for b in branches), strict=True)]
+    return _Measured(replace(relation, inputs=tuple(children)), sources, feeds)
+
+
+def _merge_ids(parts: list[_Source | None]) -> list[list[Expression | None]]:
+    """Return the id columns of a union, each as its value in every branch."""
+    present = [part for part in parts if part]
+    if all(len(part.ids) == 1 for part in present):
+        ids = [part.ids[0] if part else None for part in parts]
+        has_subjects = [table.subject is not None for part in present for table in part.tables]
+        if all(has_subjects) and len({part.ids[0].type for part in present}) == 1:
+            return [ids]
+        if not any(has_subjects) and not any(
+            _may_overlap(*pair) for pair in combinations(present, 2)
+        ):
+            template = f"({{}} * {len(parts)} + %d)"
+            return [
+                [
+                    item and create_generated(item.type, template % i, item)
+                    for i, item in enumerate(ids)
+                ]
+            ]
+    # Two reads of one table number its rows differently, so their ids are counted separately.
+    return [
+        [item if other == index else None for other in range(len(parts))]
+        for index, part in enumerate(parts)
+        if part
+        for item in part.ids
+    ][:_SOURCE_COUNT_MAX]
+
+
+def _may_overlap(first: _Source, second: _Source) -> bool:
+    return any(
+        a.table == b.table and (a.owner == b.owner or None in (a.owner, b.owner))
+        for a in first.tables
+        for b in second.tables
+    )

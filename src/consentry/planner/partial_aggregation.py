@@ -1,0 +1,196 @@
+"""Lets owners aggregate their own rows, where merging the partial results is exact."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.model.plan import Column, Fragment
+from consentry.planner.expressions import (
+    INTEGER_TYPES,
+    CallClause,
+    Expression,
+    UnsupportedError,
+    create_column,
+    create_generated,
+    create_null,
+    get_column_indexes,
+    has_exact_equality,
+    substitute_columns,
+)
+from consentry.planner.fragments import create_fragment, format_at_owner, get_fragment_name
+from consentry.planner.group_sizes import DISTINCT_COUNT_TEMPLATE, REPRESENTATIVE_TEMPLATE
+from consentry.planner.lineage import Demand
+from consentry.planner.relations import (
+    OWNER_COLUMN,
+    Aggregate,
+    Project,
+    Relation,
+    Saved,
+    Scan,
+    Stored,
+    Window,
+    list_relations,
+    list_scans,
+)
+
+# Without statistics, more keys or a continuous key suggest almost one group per row.
+_KEY_COUNT_MAX = 2
+_CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
+
+_ROW_COUNT = create_generated("BIGINT", "count(*)")
+
+
+@dataclass(frozen=True)
+class PartialAggregation:
+    fragment: Fragment
+    merge: Relation  # Reads `fragment` and has the output of the original aggregate
+
+
+def find_partial_aggregations(
+    rewritable_roots: Sequence[Relation],
+    roots: Sequence[Relation],
+    demands: Mapping[Relation, Demand],
+) -> dict[Relation, PartialAggregation]:
+    """Return a replacement for each suitable aggregate under `rewritable_roots`."""
+    relations = list_relations(roots)
+    consumer_counts = Counter(child for relation in relations for child in relation.inputs)
+    saved = set(list_relations(item for item in relations if isinstance(item, Saved)))
+    candidates: dict[Scan, _Splitter] = {}
+    for relation in list_relations(rewritable_roots):
+        if isinstance(relation, Aggregate) and not relation.grouping_sets and relation not in saved:
+            try:
+                splitter = _Splitter(relation, demands[relation], consumer_counts)
+            except UnsupportedError:
+                continue
+            candidates[splitter.scan] = splitter
+    row_scans = [scan for scan in list_scans(*roots) if scan not in candidates]
+    results: dict[Relation, PartialAggregation] = {}
+    for scan, splitter in candidates.items():
+        # If these rows are released anyway, sharing that fragment is cheaper than a second one.
+        if not any(
+            s.table == scan.table and set(s.filters) <= set(scan.filters) for s in row_scans
+        ):
+            results[splitter.aggregate] = splitter.split(get_fragment_name(len(results)))
+    return results
+
+
+class _Splitter:
+    """Raises `UnsupportedError` unless `aggregate` can and should be split."""
+
+    def __init__(
+        self, aggregate: Aggregate, demand: Demand, consumer_counts: Counter[Relation]
+    ) -> None:
+        self.aggregate = aggregate
+        self._keys: list[Expression] = []  # Over the scan, like `_partials`
+        self._partials: list[Expression] = []
+        # The merge reads the row id, `_owner`, then the fragment's columns in order of first use.
+        self._stored: list[Expression] = []
+        child, outputs = aggregate.inputs[0], aggregate.keys + aggregate.aggregates
+        key_count = len(aggregate.keys)
+        expressions = {i: e for i, e in enumerate(outputs) if i < key_count or i in demand}
+        while type(child) is Project and consumer_counts[child] == 1:
+            expressions = {
+                i: substitute_columns(e, child.expressions) for i, e in expressions.items()
+            }
+            child = child.inputs[0]
+        if not isinstance(child, Scan) or consumer_counts[child] != 1:
+            raise UnsupportedError("the aggregate does not read one table alone")
+        self.scan = child
+        self._merged_keys = tuple(self._add_key(expressions[i]) for i in range(key_count))
+        self._merged_calls = tuple(
+            self._split_call(expressions[i]) if i in expressions else create_null(outputs[i].type)
+            for i in range(key_count, len(outputs))
+        )
+        if not self._partials or len(self._keys) > _KEY_COUNT_MAX:
+            raise UnsupportedError("partial aggregates would not shrink the fragment")
+
+    def split(self, name: str) -> PartialAggregation:
+        scan = self.scan
+        columns = [Column(f"_{self._get_role(e)}_{i}", e.type) for i, e in enumerate(self._stored)]
+        outputs = [
+            (c, format_at_owner(scan, e)) for c, e in zip(columns, self._stored, strict=True)
+        ]
+        positions = ", ".join(str(self._stored.index(key) + 1) for key in self._keys)
+        # An owner without rows must not contribute a group.
+        suffix = f" GROUP BY {positions}" if positions else " HAVING count(*) > 0"
+        fragment = replace(
+            create_fragment(name, scan, outputs, get_column_indexes(*self._stored), suffix),
+            aggregates=tuple(
+                format_at_owner(scan, _strip_cast(e), is_readable=True) for e in self._partials
+            ),
+            group_by=tuple(format_at_owner(scan, key, is_readable=True) for key in self._keys),
+        )
+        stored = Stored((), name, (*columns, OWNER_COLUMN))
+        numbered = Window((stored,), (create_generated("BIGINT", "row_number() OVER ()"),))
+        source = Project(
+            (numbered,), (numbered.columns[-1], stored.columns[-1], *stored.columns[:-1])
+        )
+        return PartialAggregation(
+            fragment, Aggregate((source,), self._merged_keys, self._merged_calls)
+        )
+
+    def _get_role(self, expression: Expression) -> str:
+        return "key" if expression in self._keys else "aggregate"
+
+    def _store(self, expression: Expression, role: list[Expression]) -> Expression:
+        if expression not in role:
+            role.append(expression)
+            self._stored.append(expression)
+        return create_column(2 + self._stored.index(expression), expression.type)
+
+    def _add_key(self, key: Expression) -> Expression:
+        if key.kind == "column" and key.index >= len(self.scan.table.columns):
+            return create_column(1, OWNER_COLUMN.type)
+        if key.kind == "column" and key.type.startswith(_CONTINUOUS_TYPES):
+            raise UnsupportedError("a key is continuous")
+        if not has_exact_equality(key.type) or not get_column_indexes(key):
+            raise UnsupportedError("a key is constant or has an inexact type")
+        return self._store(key, self._keys)
+
+    def _split_call(self, call: Expression) -> Expression:
+        """Add the partial aggregates for `call`, and return the aggregate that merges them."""
+        if call.kind == "clause":
+            return self._split_group_size(call)
+        arguments = call.children[CallClause.ARGUMENTS]
+        if call.kind != "aggregate" or len(arguments.children) > 1:
+            raise UnsupportedError(f"{call.name} is not decomposable")
+        if arguments.name.startswith("DISTINCT"):
+            if call.name != "count" or call.children[CallClause.FILTER].children:
+                raise UnsupportedError(f"{call.name}(DISTINCT) is not decomposable")
+            return create_generated(
+                call.type, DISTINCT_COUNT_TEMPLATE, self._add_key(arguments.children[0])
+            )
+        if call.name in ("count", "count_star"):
+            is_row_count = not any(clause.children for clause in call.children)
+            return self._merge_counts(_ROW_COUNT if is_row_count else call)
+        if call.name in ("min", "max") and has_exact_equality(call.type):
+            return create_generated(
+                call.type, f"{call.name}({{}})", self._store(call, self._partials)
+            )
+        if call.name == "sum" and call.type.startswith("DECIMAL"):
+            return create_generated(call.type, "sum({})", self._store(call, self._partials))
+        if call.name == "sum" and arguments.children[0].type in INTEGER_TYPES[:-2]:
+            # Arrow has no 128-bit integer. 38 digits hold the sum of 10^18 64-bit values.
+            partial = create_generated("DECIMAL(38,0)", "CAST({} AS DECIMAL(38,0))", call)
+            template = f"CAST(sum({{}}) AS {call.type})"
+            return create_generated(call.type, template, self._store(partial, self._partials))
+        # Floating-point sums, and the division in an average, would round differently.
+        raise UnsupportedError(f"{call.name} is not exactly decomposable")
+
+    def _merge_counts(self, call: Expression) -> Expression:
+        template = "CAST(coalesce(sum({}), 0) AS BIGINT)"
+        return create_generated("BIGINT", template, self._store(call, self._partials))
+
+    def _split_group_size(self, call: Expression) -> Expression:
+        (identifier,) = call.children
+        if identifier.index != self.scan.row_id_index:  # A subject
+            return replace(call, children=(self._add_key(identifier),))
+        if call == create_generated(call.type, REPRESENTATIVE_TEMPLATE, identifier):
+            return replace(call, children=(create_column(0, call.type),))
+        return self._merge_counts(_ROW_COUNT)
+
+
+def _strip_cast(partial: Expression) -> Expression:
+    return partial.children[0] if partial.kind == "clause" and partial.children else partial

@@ -1,0 +1,216 @@
+"""Writes relations as SQL. Output column `i` of each relation is named `c<i>`."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+
+from consentry.planner.database import quote_identifier
+from consentry.planner.expression_sql import format_expression
+from consentry.planner.expressions import (
+    NOT_DISTINCT,
+    Expression,
+    UnsupportedError,
+    is_comparison,
+)
+from consentry.planner.fragments import format_stored_column
+from consentry.planner.lineage import demand_columns, trace_columns
+from consentry.planner.predicates import is_within
+from consentry.planner.relations import (
+    Aggregate,
+    DistinctOn,
+    Domain,
+    Extend,
+    Filter,
+    Join,
+    Limit,
+    Project,
+    Recursion,
+    Relation,
+    Saved,
+    Scan,
+    SetOperation,
+    Sort,
+    Stored,
+    Unnest,
+    Values,
+    WorkingTable,
+    list_relations,
+)
+
+# Returns a query for the given columns of a scan.
+ScanFormatter = Callable[[Scan, Sequence[int]], str]
+
+_RELATION_DEPTH_MAX = 200  # Keeps nested subqueries within the limit of DuckDB's parser
+
+
+def format_relation(root: Relation, names: Sequence[str], format_scan: ScanFormatter) -> str:
+    """Return a query for the first `len(names)` columns of `root`, or raise `UnsupportedError`."""
+    formatter = _Formatter(root, len(names), format_scan)
+    items = (f"c{index} AS {quote_identifier(name)}" for index, name in enumerate(names))
+    sql = f"SELECT {', '.join(items)} FROM {formatter.sources[root]}"
+    return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
+
+
+def can_format_relation(root: Relation, column_count: int) -> bool:
+    try:
+        _Formatter(root, column_count, lambda scan, indexes: "")
+    except UnsupportedError:
+        return False
+    return True
+
+
+class _Formatter:
+    def __init__(self, root: Relation, column_count: int, format_scan: ScanFormatter) -> None:
+        self.ctes: list[str] = []
+        self.sources: dict[Relation, str] = {}  # A CTE name or a parenthesized query
+        self._format_scan = format_scan
+        self._demands = trace_columns({root: demand_columns(range(column_count))})
+        relations = list_relations([root])
+        consumer_counts = Counter(child for relation in relations for child in relation.inputs)
+        depths: dict[Relation, int] = {}
+        open_recursions: dict[Relation, set[int]] = {}  # Whose working tables a relation reads
+        for relation in relations:
+            depths[relation] = 1 + max((depths[child] for child in relation.inputs), default=0)
+            recursions = set().union(*(open_recursions[child] for child in relation.inputs))
+            open_recursions[relation] = recursions
+            if depths[relation] > _RELATION_DEPTH_MAX:
+                raise UnsupportedError(f"the plan is deeper than {_RELATION_DEPTH_MAX} relations")
+            if isinstance(relation, WorkingTable):
+                recursions.add(relation.cte_index)
+                self.sources[relation] = f"_recursion_{relation.cte_index}"
+                continue
+            sql, name = self._format_query(relation), f"_shared_{len(self.ctes)}"
+            if isinstance(relation, Recursion):
+                recursions.discard(relation.cte_index)
+                name = f"_recursion_{relation.cte_index}"
+            elif consumer_counts[relation] < 2:
+                self.sources[relation] = f"({sql})"
+                continue
+            if recursions:
+                raise UnsupportedError("a shared relation depends on a recursive term")
+            self.ctes.append(f"{name} AS MATERIALIZED ({sql})")
+            self.sources[relation] = name
+
+    def _format_items(self, relation: Relation, get_sql: Callable[[int], str]) -> str:
+        items = [f"{get_sql(index)} AS c{index}" for index in sorted(self._demands[relation])]
+        return ", ".join(items) or "1"
+
+    def _format_query(self, relation: Relation) -> str:
+        match relation:
+            case Scan():
+                return self._format_scan(relation, sorted(self._demands[relation]))
+            case Stored(name=name, schema=schema):
+                items = self._format_items(
+                    relation, lambda i: format_stored_column(schema[i], name)
+                )
+                return f"SELECT {items} FROM {name}"
+            case Values():
+                return _format_values(relation)
+            case Join():
+                return self._format_join(relation)
+            case Aggregate():
+                return self._format_aggregate(relation)
+            case SetOperation(keyword=keyword) | Recursion(keyword=str(keyword)):
+                items = self._format_items(relation, "c{}".format)
+                terms = (f"(SELECT {items} FROM {self.sources[c]})" for c in relation.inputs)
+                return f" {keyword} ".join(terms)
+            case Project() | Extend() | Filter() | Sort() | Limit() | DistinctOn() | Saved():
+                return self._format_row_operator(relation)
+        raise UnsupportedError(f"{type(relation).__name__} has no SQL form")
+
+    def _format_row_operator(self, relation: Relation) -> str:
+        child = relation.inputs[0]
+        outputs, prefix, suffix = child.columns, "", ""
+        match relation:
+            case Domain():
+                outputs, prefix = relation.expressions, "DISTINCT "
+            case Project():
+                outputs = relation.expressions
+            case Extend():
+                outputs += relation.expressions
+            case Filter():
+                suffix = f" WHERE {_format_conjunction(relation.predicates)}"
+            case Sort():
+                suffix = f" ORDER BY {_format_list(relation.keys)}"
+            case Limit():
+                suffix = "".join(f" {_format(clause)}" for clause in relation.clauses)
+            case DistinctOn():
+                prefix = f"DISTINCT ON ({_format_list(relation.keys)}) "
+                suffix = f" ORDER BY {_format_list(relation.sort_keys)}" * bool(relation.sort_keys)
+        if isinstance(relation, Unnest):  # Every list determines the row count
+            self._demands[relation] |= demand_columns(range(len(child.types), len(outputs)))
+        items = self._format_items(relation, lambda index: _format(outputs[index]))
+        return f"SELECT {prefix}{items} FROM {self.sources[child]} l{suffix}"
+
+    def _format_aggregate(self, relation: Aggregate) -> str:
+        source, suffix = self.sources[relation.inputs[0]], ""
+        keys = [f"k{index}" for index in range(len(relation.keys))]
+        if keys:
+            definitions = (f"{_format(e)} AS {k}" for e, k in zip(relation.keys, keys, strict=True))
+            source = f"(SELECT *, {', '.join(definitions)} FROM {source} l)"
+            suffix = f" GROUP BY {', '.join(keys)}"
+        if relation.grouping_sets:
+            sets = (f"({', '.join(keys[i] for i in items)})" for items in relation.grouping_sets)
+            suffix = f" GROUP BY GROUPING SETS ({', '.join(sets)})"
+        items = self._format_items(
+            relation,
+            lambda i: keys[i] if i < len(keys) else _format(relation.aggregates[i - len(keys)]),
+        )
+        return f"SELECT {items if self._demands[relation] else 'count(*)'} FROM {source} l{suffix}"
+
+    def _format_join(self, join: Join) -> str:
+        left, right = (self.sources[child] for child in join.inputs)
+        width = len(join.inputs[0].types)
+
+        def get_column_sql(index: int) -> str:
+            return f"l.c{index}" if index < width else f"r.c{index - width}"
+
+        def get_output_sql(index: int) -> str:
+            if index < width:
+                return get_column_sql(index)
+            if join.kind == "MARK":
+                return _format_mark(join, right, get_column_sql)
+            return f"(SELECT {get_column_sql(index)} FROM {right} r WHERE {condition})"
+
+        condition = _format_conjunction(join.conditions, get_column_sql)
+        if join.kind in ("MARK", "SINGLE"):
+            return f"SELECT {self._format_items(join, get_output_sql)} FROM {left} l"
+        keyword = f"ASOF {join.kind}" if join.is_asof else join.kind
+        suffix = "" if join.kind == "POSITIONAL" else f" ON {condition}"
+        items = self._format_items(join, get_column_sql)
+        return f"SELECT {items} FROM {left} l {keyword} JOIN {right} r{suffix}"
+
+
+def _format(expression: Expression) -> str:
+    return format_expression(expression, "l.c{}".format)
+
+
+def _format_list(expressions: Iterable[Expression]) -> str:
+    return ", ".join(map(_format, expressions))
+
+
+def _format_conjunction(
+    predicates: Iterable[Expression], get_column_sql: Callable[[int], str] = "l.c{}".format
+) -> str:
+    return " AND ".join(f"({format_expression(p, get_column_sql)})" for p in predicates) or "true"
+
+
+def _format_values(relation: Values) -> str:
+    rows = [_format_list(row) for row in relation.rows]
+    nulls = ", ".join(f"CAST(NULL AS {type_name})" for type_name in relation.types)
+    names = ", ".join(f"c{index}" for index in range(len(relation.types)))
+    sql = f"SELECT * FROM (VALUES ({'), ('.join(rows) or nulls})) v({names})"
+    return sql if rows else f"{sql} WHERE false"
+
+
+def _format_mark(join: Join, right: str, get_column_sql: Callable[[int], str]) -> str:
+    """Return the EXISTS or ANY expression whose value the join appends."""
+    width = len(join.inputs[0].types)
+    keys = [item for item in join.conditions if is_comparison(item, [NOT_DISTINCT])]
+    source = f"FROM {right} r WHERE {_format_conjunction(keys, get_column_sql)}"
+    match [item for item in join.conditions if item not in keys]:
+        case []:
+            return f"EXISTS (SELECT 1 {source})"
+        case [item] if is_comparison(item) and is_within(item.children[0], range(width)):
+            operand, value = (format_expression(child, get_column_sql) for child in item.children)
+            return f"(({operand}) {item.name} ANY (SELECT {value} {source}))"
+    raise UnsupportedError("a MARK join compares several columns")
