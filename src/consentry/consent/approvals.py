@@ -7,7 +7,12 @@ from consentry.consent.decisions import (
     check_unrevoked,
     get_guard_keys,
 )
-from consentry.consent.messages import DecisionPreview, PreviewDecision, RequestApproval
+from consentry.consent.messages import (
+    ApprovalReply,
+    DecisionPreview,
+    PreviewDecision,
+    RequestApproval,
+)
 from consentry.consent.refusals import check_expiry, create_revoked_error
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
@@ -28,6 +33,7 @@ from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"
 _CLOCK_SKEW_SECONDS_MAX = 3600.0
+_BUSY_PROPOSAL_COUNT = 16
 
 
 def get_review_key(contract_id: str) -> str:
@@ -43,12 +49,22 @@ class Approvals:
         self._resources = resources
         self._contracts = contracts
         self._decisions = decisions
+        self._proposal_count = 0
 
     def start(self) -> None:
         self._resources.transport.register(RequestApproval, self._handle_proposal)
         self._resources.transport.register(PreviewDecision, self._handle_preview)
 
-    async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> Signed | None:
+    async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> ApprovalReply:
+        self._proposal_count += 1
+        try:
+            approval = await self._approve_run(peer, request)
+        finally:
+            self._proposal_count -= 1
+        is_busy = self._proposal_count >= _BUSY_PROPOSAL_COUNT
+        return ApprovalReply(approval, self._resources.environment.node.index, is_busy)
+
+    async def _approve_run(self, peer: Peer, request: RequestApproval) -> Signed | None:
         resources, member = self._resources, self._resources.member
         entry = await self._accept_contract(peer, request.contract)
         if request.slot is None and peer.member != member:

@@ -18,15 +18,16 @@ from consentry.consent.resources import Resources
 from consentry.model.consent import Attempt, Permit
 from consentry.model.encoding import decode
 from consentry.model.errors import PermissionDeniedError, UnavailableError
+from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
 from consentry.model.signing import Signed
 from consentry.model.tasks import gather_or_cancel
-from consentry.transport.hedging import call_member
+from consentry.transport.hedging import call_from_node
 from consentry.transport.interface import Peer, Request, ResponseT
 
 # A permit request may include counting rows for a precondition.
 _PERMIT_TIMEOUT_SECONDS = 120.0
-_RETURN_DELAY_SECONDS = 0.05
+_RETURN_DELAY_SECONDS = 0.2
 
 
 class MemberUnavailableError(UnavailableError):
@@ -38,21 +39,19 @@ class MemberUnavailableError(UnavailableError):
 
 
 async def call_approver(
-    resources: Resources, approver: str, request: Request[ResponseT], timeout_seconds: float
+    resources: Resources, approver: NodeId, request: Request[ResponseT], timeout_seconds: float
 ) -> ResponseT:
     try:
-        return await call_member(
-            resources.transport, approver, request, timeout_seconds=timeout_seconds
-        )
+        return await call_from_node(resources.transport, approver, request, timeout_seconds)
     except UnavailableError as error:
-        raise MemberUnavailableError(str(error), approver) from None
+        raise MemberUnavailableError(str(error), approver.member) from None
 
 
 @dataclass(slots=True)
 class HeldAttempt:
     attempt: Attempt
     attempt_id: str
-    approvers: Sequence[str]
+    approvers: dict[str, NodeId]  # The node to ask first, for each approver
     stop: Callable[[], Awaitable[None]]  # Returns once the attempt can move no more bytes
     grants: dict[str, PermitGrant] = field(default_factory=dict)
 
@@ -67,14 +66,14 @@ class Attempts:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._attempts: dict[str, HeldAttempt] = {}
-        self._unreturned: dict[str, list[FinishedAttempt]] = {}
+        self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
 
     def start(self) -> None:
         self._resources.transport.register(StopAttempt, self._handle_stop)
         self._resources.transport.register(Ping, lambda peer, request: None)
 
     def register_attempt(
-        self, approvers: Sequence[str], stop: Callable[[], Awaitable[None]], **fields: Any
+        self, approvers: Sequence[NodeId], stop: Callable[[], Awaitable[None]], **fields: Any
     ) -> HeldAttempt:
         """Create an attempt that this node holds, from the remaining `Attempt` fields."""
         environment = self._resources.environment
@@ -84,7 +83,7 @@ class Attempts:
             nonce=environment.create_id(),
             **fields,
         )
-        held = HeldAttempt(attempt, attempt.attempt_id, approvers, stop)
+        held = HeldAttempt(attempt, attempt.attempt_id, {n.member: n for n in approvers}, stop)
         self._attempts[held.attempt_id] = held
         return held
 
@@ -92,13 +91,13 @@ class Attempts:
         """Ask every approver. The first refusal or unreachable approver ends the wait."""
         request = RequestPermit(held.attempt)
 
-        async def acquire_permit(approver: str) -> None:
-            held.grants[approver] = await call_approver(
+        async def acquire_permit(approver: NodeId) -> None:
+            held.grants[approver.member] = await call_approver(
                 self._resources, approver, request, _PERMIT_TIMEOUT_SECONDS
             )
 
-        await gather_or_cancel(map(acquire_permit, held.approvers))
-        return verify_permit_set(self._resources.signer, held.permit_set, held.approvers)
+        await gather_or_cancel(map(acquire_permit, held.approvers.values()))
+        return verify_permit_set(self._resources.signer, held.permit_set, list(held.approvers))
 
     def remove_attempt(self, held: HeldAttempt) -> None:
         """Call this only once the attempt can move no more bytes."""
@@ -107,7 +106,8 @@ class Attempts:
     def return_permits(self, held: HeldAttempt, fence_receipt: Signed | None = None) -> None:
         """Tell the issuers that a removed attempt has ended. They sweep what this misses."""
         assert held.attempt_id not in self._attempts
-        for issuer, grant in held.grants.items():
+        for member, grant in held.grants.items():
+            issuer = held.approvers[member]
             if issuer not in self._unreturned:
                 self._resources.tasks.start(self._send_returns(issuer))
             variant = decode(grant.permit.payload, Permit).variant
@@ -115,10 +115,10 @@ class Attempts:
                 FinishedAttempt(held.attempt_id, variant, fence_receipt)
             )
 
-    async def _send_returns(self, issuer: str) -> None:
+    async def _send_returns(self, issuer: NodeId) -> None:
         await asyncio.sleep(_RETURN_DELAY_SECONDS)
         request = ReturnPermits(tuple(self._unreturned.pop(issuer)))
-        await call_member(self._resources.transport, issuer, request)
+        await call_from_node(self._resources.transport, issuer, request)
 
     async def _handle_stop(self, peer: Peer, request: StopAttempt) -> bool:
         held = self._attempts.get(request.attempt_id)

@@ -182,7 +182,8 @@ class IssuedPermits:
             if record is not None:
                 self._verify_return(peer, decode(record.value, PermitRecord).attempt, finished)
                 closures.append(resources.create_closure(key, PermitClosure("holder")))
-        await resources.ledger.append(closures, is_urgent=False)
+        # A lost closure only makes the sweep or a revocation ask the holder again.
+        resources.ledger.publish(closures)
 
     def _verify_return(self, peer: Peer, attempt: Attempt, finished: FinishedAttempt) -> None:
         check_holder(peer.node, attempt)
@@ -207,5 +208,4 @@ class IssuedPermits:
         with suppress(TimeoutError):
             async with asyncio.timeout(_SWEEP_INTERVAL_SECONDS):
                 if is_forced or await closer.has_ended():
-                    closure = await closer.close_permit()
-                    await self._resources.ledger.append([closure], is_urgent=False)
+                    self._resources.ledger.publish([await closer.close_permit()])

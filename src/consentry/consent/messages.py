@@ -15,8 +15,14 @@ class GetCatalog(Request[Catalog], frozen=True):
     pass
 
 
-class RequestApproval(Request[Signed | None], frozen=True):
-    """Requester to approver. Returns an `Approval`, or None while an officer has not decided."""
+class ApprovalReply(Struct, frozen=True):
+    approval: Signed | None  # An `Approval`, or None while an officer has not decided
+    node_index: int  # The answering node, which has the contract and the decision at hand
+    is_busy: bool  # Asks the caller to spread its requests over the member's nodes
+
+
+class RequestApproval(Request[ApprovalReply], frozen=True):
+    """Requester to approver."""
 
     contract: Signed
     run_id: str

@@ -29,8 +29,12 @@ class FairQueue:
     """A weighted semaphore whose bounded queues, one for each member, take turns."""
 
     def __init__(self, capacity: int) -> None:
-        self._available = capacity
+        self._capacity = self._available = capacity
         self._queues: dict[str, deque[_Waiter]] = {}
+
+    @property
+    def is_in_use(self) -> bool:
+        return self._available < self._capacity
 
     async def acquire(self, member: str, weight: int, *, may_queue: bool = True) -> None:
         if not self._queues and weight <= self._available:
@@ -65,13 +69,17 @@ class FairQueue:
 class Reservation:
     """One job's share of the node. A job holds a job slot until it turns out to be large."""
 
-    def __init__(self, admission: "Admission", member: str) -> None:
+    def __init__(self, admission: "Admission", member: str, may_queue: bool) -> None:
         self._admission = admission
+        self._may_queue = may_queue
         self._member = member
         self._held: tuple[FairQueue, int] | None = None
 
-    async def acquire_slot(self, *, may_queue: bool) -> None:
-        await self._acquire(self._admission.slots, 1, may_queue)
+    async def acquire_slot(self) -> None:
+        # A large job fills the node's link and cores, so a job with a choice goes elsewhere.
+        if not self._may_queue and self._admission.large_jobs.is_in_use:
+            raise OverloadedError("the escrow node is running a large job")
+        await self._acquire(self._admission.slots, 1)
 
     async def reserve_memory(self, estimated_bytes: int) -> int:
         """Return the job's memory limit. A large job gives its slot to small ones, and queues."""
@@ -79,7 +87,7 @@ class Reservation:
         if estimated_bytes > admission.slot_bytes:
             self.release()
             estimated_bytes = min(estimated_bytes, admission.large_bytes)
-            await self._acquire(admission.large_jobs, estimated_bytes, True)
+            await self._acquire(admission.large_jobs, estimated_bytes)
         # The estimate knows nothing of join fan-out, so small jobs get room to exceed it.
         return max(estimated_bytes, min(_JOB_MEMORY_BYTES_MIN, admission.large_bytes))
 
@@ -89,8 +97,8 @@ class Reservation:
             self._held = None
             queue.release(weight)
 
-    async def _acquire(self, queue: FairQueue, weight: int, may_queue: bool) -> None:
-        await queue.acquire(self._member, weight, may_queue=may_queue)
+    async def _acquire(self, queue: FairQueue, weight: int) -> None:
+        await queue.acquire(self._member, weight, may_queue=self._may_queue)
         self._held = queue, weight
 
 
@@ -104,8 +112,8 @@ class Admission:
         self.large_jobs = FairQueue(self.large_bytes)
 
     @contextmanager
-    def create_reservation(self, member: str) -> Iterator[Reservation]:
-        reservation = Reservation(self, member)
+    def create_reservation(self, member: str, may_queue: bool) -> Iterator[Reservation]:
+        reservation = Reservation(self, member, may_queue)
         try:
             yield reservation
         finally:

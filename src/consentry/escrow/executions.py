@@ -114,10 +114,10 @@ class Executions:
     async def _run_job(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None
     ) -> ExecutionReply:
-        with self._admission.create_reservation(entry.contract.requester) as reservation:
-            # Queueing here costs less than recomputing the intermediate on an idle node.
-            may_queue = request.may_queue or reuse is not None or entry.contract.reuse is not None
-            await reservation.acquire_slot(may_queue=may_queue)
+        # Queueing here costs less than recomputing the intermediate on an idle node.
+        may_queue = request.may_queue or reuse is not None
+        with self._admission.create_reservation(entry.contract.requester, may_queue) as reservation:
+            await reservation.acquire_slot()
             try:
                 return await self._run_attempt(entry, request, reuse, reservation)
             except MemberUnavailableError as error:
@@ -144,7 +144,7 @@ class Executions:
             self._attempts.return_permits(held)
 
         held = self._attempts.register_attempt(
-            entry.contract.approvers,
+            [NodeId(name, request.node_indexes.get(name, 0)) for name in entry.contract.approvers],
             stop_attempt,
             kind="execution",
             contract_id=entry.contract_id,
@@ -241,7 +241,7 @@ class Executions:
             result_id,
             resources.environment.node.index,
             attempt.slot,
-            contract.approvers,
+            tuple(held.approvers.values()),
             tuple(origin.origin_id for origin in result.origins),
             reuse.labels if reuse else (),
         )

@@ -28,6 +28,7 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     run_id: str
     slot: int
     snapshots: Snapshots
+    node_indexes: dict[str, int]  # For each approver, the node that approved
     may_queue: bool  # Otherwise a busy node answers `OverloadedError` at once
     is_forwarded: bool = False
 

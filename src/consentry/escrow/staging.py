@@ -13,7 +13,7 @@ from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.plan import Fragment, Plan
 from consentry.model.tasks import gather_or_cancel, wait_for_first
-from consentry.transport.hedging import hedge
+from consentry.transport.hedging import hedge, rank_from_node
 
 _SLICE_BYTES = 64 << 20
 _SLICES_PER_FRAGMENT_MAX = 10
@@ -54,7 +54,7 @@ async def stage_inputs(
 
     async def pull_slice(fragment: Fragment, owner: str, index: int, count: int) -> StagedInput:
         request = encode(ReleaseRequest(permit_set, fragment.name, index, count))
-        nodes = transport.rank_nodes(owner)
+        nodes = rank_from_node(transport, held.approvers[owner])
         start = index % len(nodes)  # Slices are read from different replicas
         try:
             part = await hedge(
@@ -78,7 +78,7 @@ async def stage_inputs(
             await asyncio.sleep(_HEARTBEAT_INTERVAL_SECONDS)
             await gather_or_cancel(
                 call_approver(resources, approver, Ping(), _HEARTBEAT_TIMEOUT_SECONDS)
-                for approver in held.approvers
+                for approver in held.approvers.values()
             )
 
     return await wait_for_first([pull_slices(), watch_approvers()])

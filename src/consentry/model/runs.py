@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from consentry.model.errors import ErrorInfo
+from consentry.model.identity import NodeId
 from consentry.model.signing import Signed
 from consentry.model.views import RunEvent
 
@@ -39,7 +40,7 @@ class ResultReference(Struct, frozen=True):
     result_id: str
     node_index: int  # The node that computed it, and so has a local copy
     slot: int
-    approvers: tuple[str, ...]
+    approvers: tuple[NodeId, ...]  # For each approver, the node to ask first
     origin_ids: tuple[str, ...]
     reused_labels: tuple[str, ...]
 

@@ -25,7 +25,9 @@ from consentry.model.signing import Signer
 from consentry.owner.fragments import FragmentSender
 from consentry.runs.coordination import Coordinator
 from consentry.runs.delivery import Deliveries
+from consentry.runs.drafting import Drafter
 from consentry.runs.gateway import Gateway
+from consentry.runs.routing import Router
 from consentry.tables.interface import BlobStore, Tables
 from consentry.transport.interface import Transport
 
@@ -52,12 +54,14 @@ class Services:
         issued_permits = IssuedPermits(resources, contracts)
         intermediates = Intermediates(resources, limits.intermediate_bytes)
         retention = Retention(resources, intermediates)
-        coordinator = Coordinator(resources, contracts, issued_permits)
+        router = Router(resources)
+        drafter = Drafter(resources, contracts, router)
+        coordinator = Coordinator(resources, contracts, router, issued_permits)
 
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
         self.revocations = Revocations(resources, contracts, self.holdings)
-        self.gateway = Gateway(resources, contracts, coordinator)
+        self.gateway = Gateway(resources, contracts, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self._start_functions = [
             CatalogPublisher(resources, self.policies).start,

@@ -32,6 +32,7 @@ from consentry.model.runs import (
 )
 from consentry.model.views import RunStatus
 from consentry.runs.driver import Driver
+from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
@@ -78,7 +79,10 @@ class _ActiveRun:
 
 
 class Coordinator:
-    def __init__(self, resources: Resources, contracts: Contracts, permits: IssuedPermits) -> None:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, router: Router, permits: IssuedPermits
+    ) -> None:
+        self._router = router
         self._resources = resources
         self._contracts = contracts
         self._permits = permits
@@ -96,7 +100,7 @@ class Coordinator:
 
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:
-            driver = Driver(self._resources, self._contracts, run)
+            driver = Driver(self._resources, self._contracts, self._router, run)
 
             async def drive_to_outcome() -> None:
                 self.finish_run(run, await driver.drive_run())

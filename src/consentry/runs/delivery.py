@@ -24,7 +24,7 @@ from consentry.model.runs import ResultReference
 from consentry.model.tasks import Backoff, wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator, create_not_recipient_error
-from consentry.transport.hedging import hedge
+from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import Peer, Request
 
 _RECEIPT_PREFIX = "receipt/"
@@ -179,9 +179,7 @@ class Fetch:
         async def open_at_node(node: NodeId) -> tuple[NodeId, ResultChunk]:
             return node, await self._request_chunk(delivery, node, request)
 
-        nodes = transport.rank_nodes(result.escrow)
-        if len(self._deliveries) == 1:
-            nodes.sort(key=lambda node: node.index != result.node_index)
+        nodes = rank_from_node(transport, NodeId(result.escrow, result.node_index))
         delivery.sender, chunk = await hedge(transport, nodes, open_at_node)
         delivery.stream_key = chunk.stream_key
         return chunk
@@ -205,11 +203,9 @@ class Fetch:
 
     async def _return_permits(self, delivery: _Delivery) -> None:
         """Obtain the escrow's word that the attempt can release nothing more, for the issuers."""
-        transport = self._resources.transport
-        nodes = transport.rank_nodes(self._result.escrow)
-        nodes.sort(key=lambda node: node != delivery.sender)
+        sender = delivery.sender or NodeId(self._result.escrow, self._result.node_index)
         request = FenceAttempt(delivery.held.attempt_id, is_received=True)
-        receipt = await hedge(transport, nodes, lambda node: transport.call(node, request))
+        receipt = await call_from_node(self._resources.transport, sender, request)
         self._attempts.return_permits(delivery.held, receipt)
 
 

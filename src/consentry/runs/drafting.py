@@ -17,14 +17,15 @@ from consentry.model.parameters import create_parameters
 from consentry.model.plan import RESULT_QUERY, PlanRequest, TableSchema
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.policy.document import matches_member
-from consentry.transport.hedging import call_member
+from consentry.runs.routing import Router
 
 _DEFAULT_ESCROW_COUNT = 2
 _STALE_CATALOG_DELAY_SECONDS = 1.0
 
 
 class Drafter:
-    def __init__(self, resources: Resources, contracts: Contracts) -> None:
+    def __init__(self, resources: Resources, contracts: Contracts, router: Router) -> None:
+        self._router = router
         self._resources = resources
         self._contracts = contracts
         self._catalogs: dict[str, Catalog] = {}
@@ -38,7 +39,7 @@ class Drafter:
         resources = self._resources
 
         async def refresh_catalog(member: str) -> None:
-            self._catalogs[member] = await call_member(resources.transport, member, GetCatalog())
+            self._catalogs[member] = await self._router.call_approver(member, GetCatalog())
 
         requests = {member: resources.tasks.start(refresh_catalog(member)) for member in members}
         await asyncio.wait(requests.values(), timeout=_STALE_CATALOG_DELAY_SECONDS)

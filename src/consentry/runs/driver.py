@@ -11,7 +11,7 @@ from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun, ExecutionReply
 from consentry.model.consent import Approval
-from consentry.model.encoding import compute_digest, decode
+from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
     OverloadedError,
@@ -25,8 +25,9 @@ from consentry.model.runs import Outcome, ResultReference, RunRecord, get_outcom
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable, wait_for_first
 from consentry.model.views import RunEvent, RunState, RunStatus
+from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.status import create_status
-from consentry.transport.hedging import call_member, hedge
+from consentry.transport.hedging import hedge
 
 _POLL_INTERVAL_SECONDS_MAX = 30.0
 _APPROVAL_TIMEOUT_SECONDS = 30.0
@@ -43,7 +44,10 @@ async def commit_outcome(resources: Resources, run_id: str, proposal: Outcome) -
 
 
 class Driver:
-    def __init__(self, resources: Resources, contracts: Contracts, run: RunRecord) -> None:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, router: Router, run: RunRecord
+    ) -> None:
+        self._router = router
         self.run = run
         self._resources = resources
         self._contracts = contracts
@@ -51,6 +55,7 @@ class Driver:
         self._waiting_for: dict[str, None] = {resources.member: None}
         self._events: dict[tuple[str, str | None], RunEvent] = {}
         self._approvals: dict[str, tuple[Signed, Approval]] = {}
+        self._node_indexes: dict[str, int] = {}
         self._declined_escrows: dict[str, RefusedError] = {}
         self._changed = asyncio.Event()
 
@@ -153,14 +158,14 @@ class Driver:
         while True:
             changed = self._changed
             try:
-                signed = await call_member(
-                    resources.transport,
-                    approver,
-                    request,
-                    timeout_seconds=_APPROVAL_TIMEOUT_SECONDS,
+                reply = await self._router.call_approver(
+                    approver, request, _APPROVAL_TIMEOUT_SECONDS
                 )
-                if signed is not None:
-                    self._accept_approval(approver, signed, slot)
+                if reply.is_busy:
+                    self._router.report_busy(approver)
+                if reply.approval is not None:
+                    self._node_indexes[approver] = reply.node_index
+                    self._accept_approval(approver, reply.approval, slot)
                     return
                 delay_seconds = poll_backoff.get_next_delay()
             except UnavailableError:
@@ -199,9 +204,10 @@ class Driver:
         hosts = [escrow for escrow in escrows if escrow not in self._declined_escrows]
         if not hosts:
             raise self._declined_escrows[escrows[0]]
-        # Runs over the same owners meet on one node: its connections and saved steps serve both.
-        affinity = compute_digest(sorted(contract.owners))
-        return [node for host in hosts for node in resources.transport.rank_nodes(host, affinity)]
+        # Runs meet on one node until it is full: its workers and saved steps serve them all.
+        return [
+            node for host in hosts for node in resources.transport.rank_nodes(host, ESCROW_AFFINITY)
+        ]
 
     async def _execute(self, entry: SignedContract, stall_count: int) -> ExecutionReply:
         transport = self._resources.transport
@@ -219,7 +225,14 @@ class Driver:
             if escrow in self._declined_escrows:
                 raise UnavailableError(f"{escrow} has declined the run")
             self._waiting_for = {escrow: None}
-            request = ExecuteRun(entry.signed, self.run.run_id, slot, snapshots, node in busy_nodes)
+            request = ExecuteRun(
+                entry.signed,
+                self.run.run_id,
+                slot,
+                snapshots,
+                self._node_indexes,
+                node in busy_nodes,
+            )
             try:
                 return await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
             except OverloadedError:

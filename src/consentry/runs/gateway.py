@@ -29,12 +29,12 @@ _RUN_TOPIC = "run"
 
 class Gateway:
     def __init__(
-        self, resources: Resources, contracts: Contracts, coordinator: Coordinator
+        self, resources: Resources, contracts: Contracts, drafter: Drafter, coordinator: Coordinator
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._coordinator = coordinator
-        self._drafter = Drafter(resources, contracts)
+        self._drafter = drafter
 
     async def list_catalogs(self, members: Sequence[str] | None = None) -> list[Catalog]:
         roster = self._resources.environment.roster

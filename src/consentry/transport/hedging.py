@@ -118,3 +118,22 @@ async def call_member(
         transport.rank_nodes(member, affinity),
         lambda node: transport.call(node, request, timeout_seconds),
     )
+
+
+def rank_from_node(transport: Transport, first: NodeId) -> list[NodeId]:
+    """Return the nodes of a member, starting with one that is known to hold relevant state."""
+    return sorted(transport.rank_nodes(first.member), key=first.__ne__)
+
+
+async def call_from_node(
+    transport: Transport,
+    first: NodeId,
+    request: Request[ResultT],
+    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+) -> ResultT:
+    """Like `call_member`, in the order of `rank_from_node`."""
+    return await hedge(
+        transport,
+        rank_from_node(transport, first),
+        lambda node: transport.call(node, request, timeout_seconds),
+    )

@@ -58,19 +58,21 @@ def test_small_job_does_not_wait_behind_large_ones():
         admission = Admission(EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0))
 
         async def reserve(reservation, estimated_bytes):
-            await reservation.acquire_slot(may_queue=False)
+            await reservation.acquire_slot()
             return await reservation.reserve_memory(estimated_bytes)
 
         with (
-            admission.create_reservation("a") as running,
-            admission.create_reservation("a") as queued,
-            admission.create_reservation("a") as small,
+            admission.create_reservation("a", may_queue=True) as running,
+            admission.create_reservation("a", may_queue=True) as queued,
+            admission.create_reservation("a", may_queue=True) as small,
         ):
             assert await reserve(running, 100 * GIB) == 12 * GIB
             waiter = asyncio.create_task(reserve(queued, 5 * GIB))
             await asyncio.sleep(0)
             assert await reserve(small, 1000) == GIB
             assert not waiter.done()
+            with pytest.raises(OverloadedError), admission.create_reservation("b", False) as other:
+                await other.acquire_slot()
             running.release()
             assert await waiter == 5 * GIB
 
