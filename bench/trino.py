@@ -24,7 +24,7 @@ from consentry.devtools.synthetic.generator import TABLE_NAMES
 _START_TIMEOUT_SECONDS = 300
 _HEAP_SHARE = 0.4  # Of the machine's memory
 
-# The settings that Trino's deployment guide recommends for Java 17.
+# Code cache, recompilation and G1 settings for a long-running query engine on Java 17.
 _JVM_OPTIONS = (
     "-XX:G1HeapRegionSize=32M",
     "-XX:+ExplicitGCInvokesConcurrent",
@@ -83,8 +83,11 @@ class TrinoServer:
     def is_ready(self) -> bool:
         if self._process.poll() is not None:
             raise TrinoError((self._directory / "server.log").read_text()[-4000:])
+        # The server answers some seconds before it can schedule a scan of the Hive catalog.
         try:
-            return self.execute("SELECT node_id FROM system.runtime.nodes").num_rows > 0
+            self.execute("CREATE SCHEMA IF NOT EXISTS pooled")
+            self.execute("CREATE TABLE IF NOT EXISTS probe AS SELECT 1 AS x")
+            return self.execute("SELECT x FROM probe").num_rows == 1
         except (OSError, TrinoError):
             return False
 
@@ -107,7 +110,6 @@ class TrinoServer:
             self.execute(f"CALL system.sync_partition_metadata('pooled', '{table}', 'ADD')")
             self.execute(f"ANALYZE {table}")
 
-        self.execute("CREATE SCHEMA pooled")
         with ThreadPoolExecutor(min(CORE_COUNT, 8)) as executor:
             tables = [table + suffix for suffix in suffixes for table in TABLE_NAMES]
             list(executor.map(create_table, tables))
