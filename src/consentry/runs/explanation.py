@@ -11,6 +11,7 @@ from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.hashes import get_function_hash, get_template_hash
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import ExpectedDecision, Explanation
+from consentry.runs.routing import ESCROW_AFFINITY
 from consentry.transport.hedging import call_member
 
 _PREVIEW_TIMEOUT_SECONDS = 3.0
@@ -42,6 +43,7 @@ async def explain_contract(resources: Resources, entry: SignedContract) -> Expla
                 contract.escrows[0],
                 PreviewReuse(entry.signed, snapshots),
                 timeout_seconds=_PREVIEW_TIMEOUT_SECONDS,
+                affinity=ESCROW_AFFINITY,
             )
     return Explanation(
         title=contract.title,

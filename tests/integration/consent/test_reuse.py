@@ -33,7 +33,7 @@ LATER_SQL = """
       from alliance.transactions as x
       inner join alliance.accounts as y on y.account_id = x.counterparty_account_id
       where x.amount >= $min_amount)
-    select bank, sum(value) as total from payments group by bank
+    select bank, sum(value) as total from payments group by bank order by bank
 """
 
 
@@ -160,7 +160,8 @@ def test_origin_revoked_before_the_later_run(alliance, run_origin, run_later):
 def test_origin_revoked_during_the_later_run(alliance, analyst, run_origin, purpose):
     origin = run_origin()
     sql = f"""WITH transfers AS ({JOIN_SQL})
-              SELECT count(*) FROM transfers, range(100000000000) r(n) WHERE hash(n, amount) = 1"""
+              SELECT count(*) FROM transfers a, transfers b, transfers c, transfers d
+              WHERE hash(a.amount, b.amount, c.amount, d.amount) = 1"""
     later = analyst.submit(create_contract(purpose=purpose, sql=sql))
     officer = alliance.connect("bank_03", "officer")
     wait_until(lambda: officer.preview_revocation(contract_id=later.contract_id).open_permit_count)
@@ -182,10 +183,10 @@ def test_origin_of_an_origin_revoked(alliance, run_origin, run_later):
     second_sql = f"""
         WITH transfers AS ({JOIN_SQL}),
              totals AS (SELECT account_id, sum(amount) AS total FROM transfers GROUP BY account_id)
-        SELECT * FROM totals"""
+        SELECT * FROM totals WHERE total > 0 ORDER BY account_id"""
     second = run_origin(sql=second_sql, reuse={"save": ["totals"]})
     assert second.status.reused_intermediates == ("transfers",)
-    third = run_later(is_reuse_expected=True, sql=f"{second_sql} WHERE total > 100")
+    third = run_later(is_reuse_expected=True, sql=second_sql.replace("> 0", "> 100"))
     assert third.status.reused_intermediates == ("totals",)
     alliance.connect("bank_02", "officer").revoke(contract_id=first.contract_id)
     assert_refused(third, "revoked", "bank_02")
