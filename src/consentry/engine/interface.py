@@ -1,7 +1,7 @@
 """The node's view of its worker processes. Imports neither DuckDB nor Arrow."""
 
 from collections.abc import Awaitable, Callable
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from msgspec import Struct
 
@@ -9,6 +9,8 @@ from consentry.model.contract import Conditions, Function
 from consentry.model.identity import NodeId
 from consentry.model.plan import Column, Fragment, Parameter, Plan, PlanRequest, ReuseRequest
 from consentry.model.storage import Blob
+
+ResultT = TypeVar("ResultT")
 
 
 class Scan(Struct, frozen=True):
@@ -62,8 +64,8 @@ class OutgoingStream(Protocol):
     async def send(self, scan: Scan) -> None:
         """Stream the scan, and return once the receiver has confirmed the trailer.
 
-        When this raises, no byte of the stream can leave this node any more. A failure of the query
-        raises `RefusedError(execution_failed)` without engine text; others raise `UnavailableError`.
+        When this raises, no byte of the stream can leave this node any more. A failed query raises
+        `RefusedError(execution_failed)` without engine text. Other failures are `UnavailableError`.
         """
 
     async def abort(self) -> None:
@@ -113,6 +115,15 @@ class Engine(Protocol):
 
     async def count_rows(self, scan: Scan) -> int:
         """Return the number of table rows that pass the fragment's row filter."""
+
+    async def run_task(
+        self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]
+    ) -> ResultT:
+        """Call `function` ("module:name") in an unsandboxed worker. Cancellation kills it.
+
+        Arguments are decoded by the function's annotations. A `ConsentryError` is re-raised; any
+        other failure raises `UnavailableError`.
+        """
 
     def serve_streams(self, handler: Callable[[OutgoingStream, bytes], Awaitable[None]]) -> None:
         """Call `handler` with each request on a data connection.

@@ -33,8 +33,8 @@ def reset_connection(tcp_socket: socket.socket) -> None:
 def disconnect_socket(tcp_socket: socket.socket) -> None:
     """Send RST and discard both kernel queues. The descriptor stays open.
 
-    Unlike `close`, this also takes effect for the worker that shares the socket, even if that worker
-    is paused: connect(2) with AF_UNSPEC dissolves a TCP association.
+    Unlike `close`, this also takes effect for the worker that shares the socket, even if it is
+    paused: connect(2) with AF_UNSPEC dissolves a TCP association.
     """
     if tcp_socket.fileno() < 0:
         return

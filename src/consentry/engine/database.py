@@ -1,0 +1,127 @@
+"""The DuckDB instance of a worker. It is created in the template, so a fork starts warm."""
+
+from collections.abc import Mapping, Sequence
+from functools import cache, lru_cache
+from typing import Any
+
+import duckdb
+import pyarrow
+
+from consentry.model.parameters import get_python_value
+from consentry.model.plan import Column, Parameter
+from consentry.model.sql import quote_identifier
+from consentry.planner.api import SESSION_SQL
+
+Cursor = duckdb.DuckDBPyConnection
+
+BATCH_ROW_COUNT = 122_880  # DuckDB's row group size
+
+_applied_settings: dict[str, object] = {}
+
+
+@cache
+def _get_database() -> Cursor:
+    database = duckdb.connect(
+        config={
+            "threads": 1,  # No background thread, so that the template can fork
+            "async_threads": 0,
+            "pin_threads": "off",
+            "autoinstall_known_extensions": False,
+            "autoload_known_extensions": False,
+            "python_enable_replacements": False,
+            "temp_directory": "",
+            # An internal error in one scan must not fail the other streams of a sender.
+            "disable_database_invalidation": True,
+        }
+    )
+    database.execute(SESSION_SQL.replace("SET ", "SET GLOBAL "))
+    return database
+
+
+def open_cursor() -> Cursor:
+    """Return a new connection. Its temporary tables and views are private and end with it."""
+    return _get_database().cursor()
+
+
+def apply_settings(**settings: object) -> None:
+    """Set instance-wide options in order, skipping those that already have the value."""
+    for name, value in settings.items():
+        if _applied_settings.get(name) != value:
+            _get_database().execute(f"SET {name} = ?", [value])
+            _applied_settings[name] = value
+
+
+def restrict_database(spill_directory: str, readable_directories: list[str]) -> None:
+    """Deny SQL all other files, and every setting that `apply_settings` does not need."""
+    apply_settings(
+        temp_directory=spill_directory,
+        allowed_directories=readable_directories,
+        allowed_configs=[
+            "threads",
+            "memory_limit",
+            "arrow_lossless_conversion",
+            "arrow_output_version",
+        ],
+        enable_external_access=False,
+        lock_configuration=True,
+    )
+
+
+def set_lossless_export(is_lossless: bool) -> None:
+    """Lossless Arrow is for other workers. Users get DuckDB's default export."""
+    # Version 1.5 has 32-bit and 64-bit decimals.
+    apply_settings(
+        arrow_lossless_conversion=is_lossless, arrow_output_version="1.5" if is_lossless else "1.0"
+    )
+
+
+def format_casts(columns: Sequence[Column]) -> str:
+    """Return a select list that casts each column to its declared type."""
+    return ", ".join(
+        f"CAST({quote_identifier(column.name)} AS {column.type}) AS {quote_identifier(column.name)}"
+        for column in columns
+    )
+
+
+def get_parameter_values(parameters: Sequence[Parameter]) -> dict[str, Any]:
+    return {parameter.name.lower(): get_python_value(parameter) for parameter in parameters}
+
+
+@lru_cache(maxsize=256)
+def _get_parameter_names(sql: str) -> tuple[str, ...]:
+    with open_cursor() as cursor:
+        statements = cursor.extract_statements(sql)
+    if len(statements) != 1 or statements[0].type != duckdb.StatementType.SELECT:
+        raise duckdb.InvalidInputException("expected a single SELECT statement")
+    return tuple(statements[0].named_parameters)
+
+
+def select_parameters(sql: str, values: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the `values` that `sql` uses, after checking that it is a single SELECT."""
+    return {name: values[name.lower()] for name in _get_parameter_names(sql)}
+
+
+def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.RecordBatchReader:
+    # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
+    result = cursor._submit(sql, select_parameters(sql, values) or None, "stream", BATCH_ROW_COUNT)
+    return result.arrow_reader()
+
+
+@lru_cache(maxsize=256)
+def get_arrow_schema(columns: tuple[Column, ...]) -> pyarrow.Schema:
+    """Return the schema of a lossless export of `columns`."""
+    set_lossless_export(True)
+    nulls = ", ".join(
+        f"CAST(NULL AS {column.type}) AS {quote_identifier(column.name)}" for column in columns
+    )
+    with open_cursor() as cursor:
+        return open_reader(cursor, f"SELECT {nulls} LIMIT 0", {}).read_all().schema
+
+
+def is_memory_error(error: BaseException) -> bool:
+    """An error that passed through an Arrow stream keeps only its text."""
+    return isinstance(error, MemoryError) or str(error).startswith("Out of Memory Error")
+
+
+def is_storage_error(error: BaseException) -> bool:
+    return str(error).startswith("IO Error") or getattr(error, "errno", None) is not None

@@ -1,0 +1,84 @@
+"""The stored format of results and intermediates.
+
+An object is a header followed by AES-256-GCM records. Its key is derived from the member's storage
+key and the object's random id. A record's nonce is its file offset and whether it is the last, so a
+moved, truncated or exchanged record fails authentication.
+"""
+
+import io
+import os
+import struct
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from consentry.engine.messages import ObjectFile, ObjectSummary
+from consentry.model.errors import UnavailableError
+
+FORMAT_VERSION = 1
+HEADER = b"CONSENTRY-OBJECT" + struct.pack("<Q", FORMAT_VERSION)
+TAG_BYTES = 16
+RESULT_CHUNK_BYTES = 1 << 20  # Every record of a result but the last has this size
+
+_NONCE = struct.Struct("<QI")
+
+Bytes = bytes | bytearray | memoryview
+
+
+def derive_object_key(storage_key: bytes, blob_id: str) -> bytes:
+    return blake3(HEADER + blob_id.encode(), key=storage_key).digest()
+
+
+class ObjectWriter:
+    def __init__(self, target: ObjectFile) -> None:
+        self._file = target.file
+        self._cipher = AESGCM(target.key)
+        self._hasher = blake3()
+        self.offset = 0
+        self._write(HEADER)
+
+    def write_record(self, plaintext: Bytes, *, is_last: bool = False) -> None:
+        self._write(self._cipher.encrypt(_NONCE.pack(self.offset, is_last), plaintext, None))
+
+    def get_summary(self, row_count: int) -> ObjectSummary:
+        return ObjectSummary(self.offset, self._hasher.hexdigest(), row_count)
+
+    def _write(self, data: bytes) -> None:
+        self._hasher.update(data)
+        write_fully(self._file, data)
+        self.offset += len(data)
+
+
+class ObjectReader:
+    """Thread-safe."""
+
+    def __init__(self, source: ObjectFile, byte_count: int) -> None:
+        self._file = source.file
+        self._cipher = AESGCM(source.key)
+        self._byte_count = byte_count
+        if os.pread(self._file.fileno(), len(HEADER), 0) != HEADER:
+            raise UnavailableError(f"the object does not have format version {FORMAT_VERSION}")
+
+    def read_record(self, offset: int, plaintext_size: int) -> bytes:
+        size = plaintext_size + TAG_BYTES
+        nonce = _NONCE.pack(offset, offset + size == self._byte_count)
+        try:
+            return self._cipher.decrypt(nonce, os.pread(self._file.fileno(), size, offset), None)
+        except InvalidTag:
+            raise UnavailableError(f"the stored object is corrupt at offset={offset}") from None
+
+    def read_result_chunk(self, chunk_index: int) -> tuple[bytes, bool]:
+        """Return the chunk and whether it is the last."""
+        offset = len(HEADER) + chunk_index * (RESULT_CHUNK_BYTES + TAG_BYTES)
+        remaining_bytes = self._byte_count - offset - TAG_BYTES
+        if chunk_index < 0 or remaining_bytes < 0:
+            raise IndexError(chunk_index)
+        chunk = self.read_record(offset, min(remaining_bytes, RESULT_CHUNK_BYTES))
+        return chunk, remaining_bytes <= RESULT_CHUNK_BYTES
+
+
+def write_fully(file: io.FileIO, data: Bytes) -> None:
+    view = memoryview(data)
+    while view:
+        view = view[file.write(view) :]

@@ -1,0 +1,175 @@
+"""The escrow's end of data connections: the node pools and controls, receiver workers stage."""
+
+import asyncio
+import itertools
+import socket
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from consentry.engine.config import EngineConfig
+from consentry.engine.messages import SegmentFile
+from consentry.engine.pools import SharedPool, SharedWorker, WorkerFactory
+from consentry.engine.sockets import (
+    HANDSHAKE_TIMEOUT_SECONDS,
+    configure_socket,
+    is_idle_and_open,
+    reset_connection,
+)
+from consentry.model.errors import ConsentryError, ErrorInfo, NotFoundError, UnavailableError
+from consentry.model.identity import NodeId, Roster
+from consentry.transport.addresses import split_address
+
+_RECEIVER_COUNT_MAX = 8
+_STREAMS_PER_RECEIVER = 4
+_IDLE_CONNECTIONS_PER_NODE = 8
+_STREAM_MEMORY_BYTES_MAX = 32 << 20  # A longer stream is staged on disk
+_STAGING_MEMORY_FRACTION = 0.25
+
+
+@dataclass(eq=False)
+class _Connection:
+    connection_id: int
+    node: NodeId
+    tcp_socket: socket.socket
+    receiver: SharedWorker
+    is_established: bool = False
+    idle_timer: asyncio.TimerHandle | None = None
+
+
+class StreamClient:
+    def __init__(self, config: EngineConfig, roster: Roster, create_worker: WorkerFactory) -> None:
+        self._config = config
+        self._roster = roster
+        receiver_count = min(config.thread_count, _RECEIVER_COUNT_MAX)
+        self.receivers = SharedPool(create_worker, receiver_count, _STREAMS_PER_RECEIVER)
+        self._connections: set[_Connection] = set()
+        self._idle: dict[NodeId, list[_Connection]] = {}
+        self._connection_ids = itertools.count()
+        self._free_memory_bytes = int(config.memory_bytes * _STAGING_MEMORY_FRACTION)
+
+    async def pull(self, node: NodeId, request: bytes) -> SegmentFile:
+        """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more."""
+        connection = self._take_idle_connection(node)
+        # Concurrent streams share the budget, so that the first ones do not reserve all of it.
+        memory_bytes = min(_STREAM_MEMORY_BYTES_MAX, self._free_memory_bytes // 16)
+        self._free_memory_bytes -= memory_bytes
+        try:
+            connection = connection or await self._create_connection(node)
+            reply = await self._transfer(connection, request, memory_bytes)
+        except OSError as error:
+            raise UnavailableError(f"cannot reach the data port of {node}: {error!r}") from error
+        finally:
+            self._free_memory_bytes += memory_bytes
+        if isinstance(reply, ErrorInfo):
+            raise ConsentryError.from_info(reply)
+        self._free_memory_bytes -= _get_memory_bytes(reply)
+        return reply
+
+    def discard(self, parts: list[SegmentFile]) -> None:
+        """Delete staged data. Freeing its pages takes time, so a thread closes the files."""
+        if parts:
+            self._free_memory_bytes += sum(map(_get_memory_bytes, parts))
+            asyncio.get_running_loop().run_in_executor(None, _close_files, parts)
+
+    def disconnect_members(self, members: Collection[str]) -> None:
+        for connection in list(self._connections):
+            if connection.node.member in members:
+                self._close(connection)
+
+    def stop(self) -> None:
+        for connection in list(self._connections):
+            self._close(connection)
+
+    async def _transfer(
+        self, connection: _Connection, request: bytes, memory_bytes: int
+    ) -> SegmentFile | ErrorInfo:
+        connection.receiver.stream_count += 1
+        try:
+            worker = await asyncio.shield(connection.receiver.started)
+            if not connection.is_established:
+                handshake = (connection.connection_id, connection.tcp_socket, connection.node)
+                await worker.call("receiver:connect", handshake, None)
+                connection.is_established = True
+            data, error = await worker.call(
+                "receiver:pull",
+                (
+                    connection.connection_id,
+                    request,
+                    memory_bytes,
+                    str(self._config.spill_directory),
+                ),
+                tuple[SegmentFile | None, ErrorInfo | None],
+            )
+        except BaseException:
+            self._close(connection)
+            raise
+        finally:
+            connection.receiver.stream_count -= 1
+        self._release(connection)
+        reply = data or error
+        assert reply is not None
+        return reply
+
+    async def _create_connection(self, node: NodeId) -> _Connection:
+        try:
+            address = self._roster.get_member(node.member).nodes[node.index].data_address
+        except (NotFoundError, IndexError):
+            raise UnavailableError(f"node {node} is not in the roster") from None
+        host, port = split_address(address)
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            candidates = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            family, _, _, _, socket_address = candidates[0]
+            tcp_socket = socket.socket(family)
+            try:
+                configure_socket(tcp_socket)
+                await loop.sock_connect(tcp_socket, socket_address)
+            except BaseException:
+                tcp_socket.close()
+                raise
+        connection_id = next(self._connection_ids)
+        connection = _Connection(connection_id, node, tcp_socket, self.receivers.acquire())
+        self._connections.add(connection)
+        return connection
+
+    def _take_idle_connection(self, node: NodeId) -> _Connection | None:
+        while idle := self._idle.get(node):
+            connection = idle[-1]
+            if connection.receiver.has_failed or not is_idle_and_open(connection.tcp_socket):
+                self._close(connection)
+                continue
+            self._remove_idle(connection)
+            return connection
+        return None
+
+    def _release(self, connection: _Connection) -> None:
+        idle = self._idle.setdefault(connection.node, [])
+        if len(idle) >= _IDLE_CONNECTIONS_PER_NODE or connection not in self._connections:
+            self._close(connection)
+            return
+        idle.append(connection)
+        connection.idle_timer = asyncio.get_running_loop().call_later(
+            self._config.idle_timeout_seconds, self._close, connection
+        )
+
+    def _remove_idle(self, connection: _Connection) -> None:
+        if connection.idle_timer is not None:
+            connection.idle_timer.cancel()
+            connection.idle_timer = None
+            self._idle[connection.node].remove(connection)
+
+    def _close(self, connection: _Connection) -> None:
+        if connection in self._connections:
+            reset_connection(connection.tcp_socket)
+            self._connections.remove(connection)
+            self._remove_idle(connection)
+            self.receivers.release(connection.receiver)
+
+
+def _get_memory_bytes(part: SegmentFile) -> int:
+    return sum(segment.byte_count for segment in part.segments) if part.is_in_memory else 0
+
+
+def _close_files(parts: list[SegmentFile]) -> None:
+    for part in parts:
+        part.file.close()

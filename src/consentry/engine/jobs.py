@@ -1,0 +1,197 @@
+"""Runs a job on a compute worker and, for a contract function, a single-use process."""
+
+import asyncio
+import contextlib
+import io
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from consentry.engine.config import EngineConfig
+from consentry.engine.encryption import derive_object_key
+from consentry.engine.interface import Job, JobOutput
+from consentry.engine.messages import (
+    ComputeRequest,
+    FunctionOutcome,
+    InputPart,
+    MemoryLimitError,
+    ObjectFile,
+    ObjectSummary,
+)
+from consentry.engine.pools import ExclusivePool
+from consentry.engine.spawner import Spawner
+from consentry.engine.workers import Worker
+from consentry.model.contract import Function
+from consentry.model.environment import Environment
+from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
+from consentry.model.storage import Blob
+
+_LOAD_ERROR_LENGTH_MAX = 500
+
+
+class JobRunner:
+    def __init__(self, environment: Environment, config: EngineConfig, spawner: Spawner) -> None:
+        self._environment = environment
+        self._config = config
+        self._spawner = spawner
+        self.pool = ExclusivePool(
+            self._create_compute_worker, config.job_count, config.idle_timeout_seconds
+        )
+        self._oversized_job_lock = asyncio.Lock()
+
+    async def run(self, job: Job, inputs: list[InputPart]) -> JobOutput:
+        try:
+            async with asyncio.timeout(self._config.job_timeout_seconds):
+                return await self._run_with_retry(job, inputs)
+        except TimeoutError:
+            seconds = self._config.job_timeout_seconds
+            raise self._create_refusal(f"the job exceeded its limit of {seconds:g} s") from None
+        except MemoryLimitError:
+            raise self._create_refusal("the job exceeded the escrow's memory limit") from None
+        except RefusedError as error:
+            raise RefusedError(error.reason, self._environment.member, str(error)) from None
+        except OSError as error:
+            raise UnavailableError(f"cannot open the job's files: {error.strerror}") from error
+
+    def open_object(self, directory: Path, blob_id: str, mode: str) -> ObjectFile:
+        key = derive_object_key(self._config.storage_key, blob_id)
+        return ObjectFile(io.FileIO(directory / blob_id, mode), key)
+
+    async def _run_with_retry(self, job: Job, inputs: list[InputPart]) -> JobOutput:
+        try:
+            return await self._run_once(job, inputs)
+        except MemoryLimitError:
+            if job.memory_bytes >= self._config.memory_bytes:
+                raise
+        # `memory_bytes` is an estimate from the input size, and not every operator can spill.
+        async with self._oversized_job_lock:
+            job = msgspec.structs.replace(job, memory_bytes=self._config.memory_bytes)
+            return await self._run_once(job, inputs)
+
+    async def _run_once(self, job: Job, inputs: list[InputPart]) -> JobOutput:
+        directory = self._config.intermediate_directory
+        result_id = self._environment.create_id()
+        step_ids = {step.name: self._environment.create_id() for step in job.plan.steps}
+        with contextlib.ExitStack() as files, contextlib.ExitStack() as rollback:
+
+            def open_object(directory: Path, blob_id: str, mode: str) -> ObjectFile:
+                opened = self.open_object(directory, blob_id, mode)
+                files.enter_context(opened.file)
+                if mode == "x+":
+                    rollback.callback((directory / blob_id).unlink, missing_ok=True)
+                return opened
+
+            request = ComputeRequest(
+                plan=job.plan,
+                parameters=job.parameters,
+                conditions=job.conditions,
+                inputs=inputs,
+                intermediates={
+                    name: open_object(directory, blob.blob_id, "r")
+                    for name, blob in job.intermediates.items()
+                },
+                steps={name: open_object(directory, id_, "x+") for name, id_ in step_ids.items()},
+                memory_bytes=job.memory_bytes,
+            )
+            target = open_object(self._config.blob_directory, result_id, "x+")
+            async with self.pool.acquire() as worker:
+                if job.function is None:
+                    result, steps = await worker.call(
+                        "compute:compute_result",
+                        (request, target),
+                        tuple[ObjectSummary, dict[str, ObjectSummary]],
+                    )
+                else:
+                    result, steps = await self._run_function_job(
+                        worker, job.function, request, target
+                    )
+            rollback.pop_all()
+        return JobOutput(
+            _create_blob(result_id, result),
+            result.row_count,
+            {name: _create_blob(step_ids[name], summary) for name, summary in steps.items()},
+        )
+
+    async def _run_function_job(
+        self, worker: Worker, function: Function, request: ComputeRequest, target: ObjectFile
+    ) -> tuple[ObjectSummary, dict[str, ObjectSummary]]:
+        with contextlib.ExitStack() as files:
+
+            def create_file() -> io.FileIO:
+                return files.enter_context(
+                    tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
+                )
+
+            query_files = {query.name: create_file() for query in request.plan.queries}
+            steps = await worker.call(
+                "compute:export_queries", (request, query_files), dict[str, ObjectSummary]
+            )
+            output_file = create_file()
+            await self._run_function(function, request, query_files, output_file)
+            # The function's process is gone, so it cannot change the output after it is checked.
+            result = await worker.call(
+                "compute:store_function_output",
+                (output_file, request.conditions, request.memory_bytes, target),
+                ObjectSummary,
+            )
+        return result, steps
+
+    async def _run_function(
+        self,
+        function: Function,
+        request: ComputeRequest,
+        query_files: dict[str, io.FileIO],
+        output_file: io.FileIO,
+    ) -> None:
+        memory_bytes = max(request.memory_bytes, self._config.function_memory_bytes)
+        timeout_seconds = self._config.function_timeout_seconds
+        worker = await self._spawner.spawn("function")
+        try:
+            await worker.call("function:prepare", (memory_bytes, self._get_private_paths()), None)
+            worker.is_trusted = False
+            async with asyncio.timeout(timeout_seconds):
+                # Until it receives `query_files`, the process has no data that a text could leak.
+                error = await _call_untrusted(worker, "function:load", (function,), str | None)
+                if error is not None:
+                    error = str(error)[:_LOAD_ERROR_LENGTH_MAX]
+                    raise self._create_refusal(f"the function cannot be loaded: {error!r}")
+                arguments = (request.parameters, query_files, output_file)
+                outcome = await _call_untrusted(worker, "function:run", arguments, FunctionOutcome)
+        except TimeoutError:
+            raise self._create_refusal(
+                f"the function exceeded its limit of {timeout_seconds:g} s"
+            ) from None
+        finally:
+            await worker.stop()
+        if outcome is not FunctionOutcome.RETURNED:
+            raise self._create_refusal(f"the function {outcome}")
+
+    async def _create_compute_worker(self) -> Worker:
+        worker = await self._spawner.spawn("compute")
+        directory = str(self._spawner.create_spill_directory(worker))
+        arguments = (directory, self._config.thread_count, self._get_private_paths())
+        return await worker.prepare("compute:prepare", arguments)
+
+    def _get_private_paths(self) -> list[str]:
+        config = self._config
+        return [str(path) for path in (config.directory, config.blob_directory, config.key_file)]
+
+    def _create_refusal(self, message: str) -> RefusedError:
+        return RefusedError(RefusalReason.EXECUTION_FAILED, self._environment.member, message)
+
+
+async def _call_untrusted(
+    worker: Worker, function: str, arguments: tuple[object, ...], result_type: object
+) -> object:
+    """Call a worker that runs contract code, and discard the text of its errors."""
+    try:
+        return await worker.call(function, arguments, result_type)  # type: ignore[arg-type]
+    except ConsentryError:
+        raise RefusedError(
+            RefusalReason.EXECUTION_FAILED, None, "the function's process ended abnormally"
+        ) from None
+
+
+def _create_blob(blob_id: str, summary: ObjectSummary) -> Blob:
+    return Blob(blob_id, summary.byte_count, summary.checksum)

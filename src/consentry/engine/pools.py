@@ -1,0 +1,134 @@
+"""Bounded sets of warm workers that shrink to nothing while the node is idle."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+
+from consentry.engine.workers import Worker
+from consentry.model.errors import ConsentryError, OverloadedError
+
+_QUEUE_SIZE_MAX = 1024
+
+WorkerFactory = Callable[[], Awaitable[Worker]]
+
+
+class ExclusivePool:
+    """Workers that run one call at a time."""
+
+    def __init__(
+        self, create_worker: WorkerFactory, size_max: int, idle_timeout_seconds: float
+    ) -> None:
+        self._create_worker = create_worker
+        self._size_max = size_max
+        self._idle_timeout_seconds = idle_timeout_seconds
+        self._slots = asyncio.Semaphore(size_max)
+        self._user_count = 0
+        self._idle: dict[Worker, asyncio.TimerHandle] = {}
+        self._prestart: asyncio.Task[None] | None = None
+
+    def prestart(self) -> None:
+        """Start a worker in the background if the next `acquire` would have to."""
+        if self._prestart is None and not self._idle and self._user_count < self._size_max:
+            self._prestart = asyncio.create_task(self._add_idle_worker())
+
+    @contextlib.asynccontextmanager
+    async def acquire(self) -> AsyncIterator[Worker]:
+        """If the body fails or is cancelled, this returns only after the worker has exited."""
+        if self._user_count >= self._size_max + _QUEUE_SIZE_MAX:
+            raise OverloadedError(f"more than {_QUEUE_SIZE_MAX} calls are waiting for a worker")
+        self._user_count += 1
+        try:
+            async with self._slots:
+                worker = await self._take_worker()
+                try:
+                    yield worker
+                except BaseException:
+                    await worker.stop()
+                    raise
+                self._release(worker)
+        finally:
+            self._user_count -= 1
+
+    async def _take_worker(self) -> Worker:
+        if self._prestart is not None and not self._idle:
+            await asyncio.shield(self._prestart)
+        while self._idle:
+            worker, timer = self._idle.popitem()  # The most recently used, so that others expire
+            timer.cancel()
+            if worker.is_alive:
+                return worker
+        return await self._create_worker()
+
+    async def _add_idle_worker(self) -> None:
+        try:
+            with contextlib.suppress(ConsentryError):  # The next `acquire` reports the cause
+                self._release(await self._create_worker())
+        finally:
+            self._prestart = None
+
+    def _release(self, worker: Worker) -> None:
+        if worker.is_alive:
+            self._idle[worker] = asyncio.get_running_loop().call_later(
+                self._idle_timeout_seconds, self._retire, worker
+            )
+
+    def _retire(self, worker: Worker) -> None:
+        del self._idle[worker]
+        worker.kill()
+
+
+@dataclass(eq=False)
+class SharedWorker:
+    """A worker that serves many connections at once, and stops with the last of them."""
+
+    started: asyncio.Future[Worker]
+    connection_count: int = 0
+    stream_count: int = 0
+
+    @property
+    def worker(self) -> Worker | None:
+        """The worker if it is running."""
+        if not self.started.done() or self.started.cancelled() or self.started.exception():
+            return None
+        return self.started.result() if self.started.result().is_alive else None
+
+    @property
+    def has_failed(self) -> bool:
+        return self.started.done() and self.worker is None
+
+
+class SharedPool:
+    def __init__(
+        self, create_worker: WorkerFactory, size_max: int, streams_per_worker: int
+    ) -> None:
+        self._create_worker = create_worker
+        self._size_max = size_max
+        self._streams_per_worker = streams_per_worker
+        self._entries: list[SharedWorker] = []
+
+    def get_workers(self) -> list[Worker]:
+        return [worker for entry in self._entries if (worker := entry.worker) is not None]
+
+    def acquire(self) -> SharedWorker:
+        """Assign a new connection to the least busy worker, starting another if all are busy."""
+        self._entries = [entry for entry in self._entries if not entry.has_failed]
+        entry = min(self._entries, key=lambda e: (e.stream_count, e.connection_count), default=None)
+        if entry is None or (
+            entry.stream_count >= self._streams_per_worker and len(self._entries) < self._size_max
+        ):
+            entry = SharedWorker(asyncio.ensure_future(self._create_worker()))
+            self._entries.append(entry)
+        entry.connection_count += 1
+        return entry
+
+    def release(self, entry: SharedWorker) -> None:
+        entry.connection_count -= 1
+        if entry.started.done():
+            self._retire_if_unused(entry)
+        else:
+            entry.started.add_done_callback(lambda _: self._retire_if_unused(entry))
+
+    def _retire_if_unused(self, entry: SharedWorker) -> None:
+        if (worker := entry.worker) is not None and entry.connection_count == 0:
+            worker.kill()

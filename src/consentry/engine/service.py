@@ -1,0 +1,189 @@
+"""The production `Engine`: wires the pools of planner, task, stream and compute workers."""
+
+import asyncio
+import io
+import resource
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar, cast
+
+from consentry.engine.config import EngineConfig
+from consentry.engine.encryption import ObjectReader
+from consentry.engine.incoming import StreamClient
+from consentry.engine.interface import OutgoingStream, Scan, Workspace
+from consentry.engine.jobs import JobRunner
+from consentry.engine.memo import Memo
+from consentry.engine.messages import StreamSettings
+from consentry.engine.outgoing import StreamServer
+from consentry.engine.pools import ExclusivePool
+from consentry.engine.spawner import Spawner
+from consentry.engine.template import Template
+from consentry.engine.workers import Worker
+from consentry.engine.workspace import AttemptWorkspace
+from consentry.model.encoding import encode
+from consentry.model.environment import Environment
+from consentry.model.errors import InvalidContractError, InvalidRequestError, UnavailableError
+from consentry.model.plan import Column, Plan, PlanRequest, ReuseRequest
+from consentry.model.storage import Blob
+
+ResultT = TypeVar("ResultT")
+
+_PLANNER_COUNT = 2
+_PLANNER_TIMEOUT_SECONDS = 30.0
+_PLAN_CACHE_BYTES = 4 << 20
+_SENDER_MEMORY_BYTES_MIN = 512 << 20
+_TASK_WORKER_COUNT = 4
+_TASK_IDLE_TIMEOUT_SECONDS = 5.0
+
+
+class WorkerEngine:
+    def __init__(
+        self, environment: Environment, config: EngineConfig, template: Template | None = None
+    ) -> None:
+        """`template` may be shared with other nodes. Without it the node starts its own."""
+        self._environment = environment
+        self._config = config
+        self._spawner = Spawner(config, template)
+        self._planners = ExclusivePool(
+            self._create_planner, _PLANNER_COUNT, config.idle_timeout_seconds
+        )
+        self._task_workers = ExclusivePool(
+            lambda: self._spawner.spawn("task"), _TASK_WORKER_COUNT, _TASK_IDLE_TIMEOUT_SECONDS
+        )
+        self._plans = Memo(_PLAN_CACHE_BYTES)
+        self._server = StreamServer(config, self._create_sender)
+        self._client = StreamClient(config, environment.roster, self._create_receiver)
+        self._runner = JobRunner(environment, config, self._spawner)
+        self._members = tuple(environment.roster)
+        environment.roster.add_listener(self._apply_roster)
+
+    async def start(self, host: str, port: int) -> int:
+        """Wait for the workers of earlier boots, listen for streams, and return the port."""
+        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        await self._spawner.start()
+        return self._server.start(host, port)
+
+    async def stop(self) -> None:
+        await self._server.stop()
+        self._client.stop()
+        await self._spawner.stop()
+
+    def reload_certificate(self) -> None:
+        """Make the stream workers use the current certificate and roster for new connections."""
+        for worker in self._server.senders.get_workers() + self._client.receivers.get_workers():
+            self._configure_tls(worker)
+
+    async def find_tables(
+        self, queries: tuple[tuple[str, str], ...]
+    ) -> list[tuple[str | None, str]]:
+        return list(await self._plan("find_tables", (queries,), list[tuple[str | None, str]]))
+
+    async def create_plan(self, request: PlanRequest) -> Plan:
+        return cast("Plan", await self._plan("create_plan", (request,), Plan))
+
+    async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
+        return cast("Plan | None", await self._plan("create_reuse_plan", (request,), Plan | None))
+
+    async def check_postconditions(
+        self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
+    ) -> None:
+        if statements:
+            await self._plan("check_postconditions", (statements, result_columns), None)
+
+    async def count_rows(self, scan: Scan) -> int:
+        sender = self._server.senders.acquire()
+        try:
+            worker = await asyncio.shield(sender.started)
+            return await worker.call("sender:count_rows", (scan,), int)
+        finally:
+            # A release usually follows, so the worker is kept.
+            asyncio.get_running_loop().call_later(
+                self._config.idle_timeout_seconds, self._server.senders.release, sender
+            )
+
+    async def run_task(
+        self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]
+    ) -> ResultT:
+        async with self._task_workers.acquire() as worker:
+            return await worker.call(function, arguments, result_type)
+
+    def serve_streams(self, handler: Callable[[OutgoingStream, bytes], Awaitable[None]]) -> None:
+        self._server.handler = handler
+
+    def create_workspace(self) -> Workspace:
+        self._runner.pool.prestart()
+        return AttemptWorkspace(self._client, self._runner)
+
+    async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
+        try:
+            source = self._runner.open_object(self._config.blob_directory, result.blob_id, "r")
+            with source.file:
+                return ObjectReader(source, result.byte_count).read_result_chunk(chunk_index)
+        except IndexError:
+            raise InvalidRequestError(f"chunk_index={chunk_index} is out of range") from None
+        except OSError as error:
+            raise UnavailableError(f"cannot read the stored result: {error.strerror}") from error
+
+    def has_intermediate(self, intermediate: Blob) -> bool:
+        return (self._config.intermediate_directory / intermediate.blob_id).exists()
+
+    async def delete_intermediate(self, intermediate: Blob) -> None:
+        path = self._config.intermediate_directory / intermediate.blob_id
+        await asyncio.to_thread(path.unlink, missing_ok=True)
+
+    async def _plan(self, name: str, arguments: tuple[object, ...], result_type: Any) -> Any:
+        async def call_planner() -> Any:
+            try:
+                async with (
+                    self._planners.acquire() as worker,
+                    asyncio.timeout(_PLANNER_TIMEOUT_SECONDS),
+                ):
+                    return await worker.call(
+                        f"consentry.planner.api:{name}", arguments, result_type
+                    )
+            except TimeoutError:
+                raise InvalidContractError(
+                    f"planning the SQL exceeded the limit of {_PLANNER_TIMEOUT_SECONDS:g} s"
+                ) from None
+
+        return await self._plans.get(encode((name, arguments)), call_planner)
+
+    async def _create_planner(self) -> Worker:
+        worker = await self._spawner.spawn("planner")
+        return await worker.prepare("main:prepare_planner", ())
+
+    async def _create_sender(self, counter_file: io.FileIO) -> Worker:
+        worker = await self._spawner.spawn("sender", is_concurrent=True)
+        await worker.prepare(
+            "sender:prepare",
+            (
+                str(self._config.blob_directory.absolute()),
+                str(self._spawner.create_spill_directory(worker)),
+                self._config.thread_count,
+                max(self._config.memory_bytes // 4, _SENDER_MEMORY_BYTES_MIN),
+                counter_file,
+            ),
+        )
+        return self._configure_tls(worker)
+
+    async def _create_receiver(self) -> Worker:
+        return self._configure_tls(await self._spawner.spawn("receiver", is_concurrent=True))
+
+    def _configure_tls(self, worker: Worker) -> Worker:
+        """A worker starts calls in order, so later calls need not wait for this reply."""
+        settings = StreamSettings(
+            self._environment.member,
+            str(self._config.certificate_file),
+            str(self._config.key_file),
+            self._members,
+        )
+        worker.call("wire:configure_tls", (settings,), None).cancel()
+        return worker
+
+    def _apply_roster(self) -> None:
+        previous, self._members = self._members, tuple(self._environment.roster)
+        self.reload_certificate()
+        changed_members = {member.name for member in set(previous) - set(self._members)}
+        if changed_members:
+            self._server.disconnect_members(changed_members)
+            self._client.disconnect_members(changed_members)

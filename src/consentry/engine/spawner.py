@@ -1,0 +1,137 @@
+"""Creates a node's workers, and keeps the workers of different boots apart."""
+
+import asyncio
+import fcntl
+import io
+import logging
+import os
+import shutil
+import socket
+import tempfile
+from pathlib import Path
+
+from consentry.engine.config import EngineConfig
+from consentry.engine.template import Template, start_template
+from consentry.engine.workers import Worker
+from consentry.model.errors import UnavailableError
+
+_START_TIMEOUT_SECONDS = 30.0
+_RETRY_INTERVAL_SECONDS = 0.02
+_LOCK_TIMEOUT_SECONDS = 60.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Spawner:
+    def __init__(self, config: EngineConfig, shared_template: Template | None) -> None:
+        self._config = config
+        self._shared_template = shared_template
+        self._own_template: Template | None = None
+        self._template_timer: asyncio.TimerHandle | None = None
+        self._lock_file: io.FileIO | None = None
+        self._workers: set[Worker] = set()
+
+    async def start(self) -> None:
+        """Wait until the workers of earlier boots have exited, then delete their files."""
+        self._config.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # Every worker inherits this open file, so the lock lasts until the last one has exited.
+        lock_file = io.FileIO(self._config.directory / "workers.lock", "w")
+        deadline = asyncio.get_running_loop().time() + _LOCK_TIMEOUT_SECONDS
+        while True:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if asyncio.get_running_loop().time() > deadline:
+                    lock_file.close()
+                    raise UnavailableError(f"another process holds {lock_file.name}") from None
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+        self._lock_file = lock_file
+        for directory in (self._config.spill_directory, self._config.intermediate_directory):
+            if directory.exists():
+                shutil.rmtree(directory)
+            directory.mkdir(mode=0o700)
+
+    async def stop(self) -> None:
+        lock_file, self._lock_file = self._lock_file, None
+        await asyncio.gather(*(worker.stop() for worker in self._workers))
+        self._close_own_template()
+        if lock_file is not None:
+            lock_file.close()
+
+    async def spawn(self, role: str, *, is_concurrent: bool = False) -> Worker:
+        """Return a started worker. A concurrent one runs coroutines on an event loop."""
+        if self._shared_template is not None and self._lock_file is not None:
+            try:
+                return await self._fork(self._shared_template, role, is_concurrent)
+            except UnavailableError as error:
+                _logger.warning("starting a private template: %s", error)
+                self._shared_template = None
+        if self._lock_file is None:
+            raise UnavailableError("the engine is not running")
+        if self._own_template is None or self._own_template.process.poll() is not None:
+            self._close_own_template()
+            self._own_template = start_template(stderr=None)
+        return await self._fork(self._own_template, role, is_concurrent)
+
+    def create_spill_directory(self, worker: Worker) -> Path:
+        """Return a new private directory that is deleted when `worker` exits."""
+        directory = Path(tempfile.mkdtemp(dir=self._config.spill_directory))
+        loop = asyncio.get_running_loop()
+        worker.exited.add_done_callback(
+            lambda _: loop.run_in_executor(None, shutil.rmtree, directory, True)
+        )
+        return directory
+
+    async def _fork(self, template: Template, role: str, is_concurrent: bool) -> Worker:
+        assert self._lock_file is not None
+        control_socket, worker_socket = socket.socketpair()
+        read_descriptor, write_descriptor = os.pipe()
+        worker = Worker(control_socket, io.FileIO(write_descriptor, "w"))
+        self._workers.add(worker)
+        worker.exited.add_done_callback(lambda _: self._remove_worker(worker))
+        try:
+            async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+                with worker_socket, io.FileIO(read_descriptor) as pipe:
+                    # The lock follows in a call: a request that waits in the socket of a paused
+                    # template must not hold it.
+                    descriptors = [worker_socket.fileno(), pipe.fileno()]
+                    await _send_request(template, bytes([is_concurrent]), descriptors)
+                await worker.wait_until_started()
+                await worker.call("main:join_node", (role, self._lock_file), None)
+        except BaseException as error:
+            worker.kill()
+            if isinstance(error, OSError):
+                raise UnavailableError(f"cannot start a worker: {error!r}") from error
+            raise
+        return worker
+
+    def _remove_worker(self, worker: Worker) -> None:
+        self._workers.discard(worker)
+        if self._workers or self._own_template is None:
+            return
+        if self._template_timer is not None:
+            self._template_timer.cancel()
+        self._template_timer = asyncio.get_running_loop().call_later(
+            self._config.idle_timeout_seconds, self._close_idle_template
+        )
+
+    def _close_idle_template(self) -> None:
+        if not self._workers:
+            self._close_own_template()
+
+    def _close_own_template(self) -> None:
+        template, self._own_template = self._own_template, None
+        if template is not None:
+            template.close()
+            template.process.kill()
+            template.process.wait()
+
+
+async def _send_request(template: Template, request: bytes, descriptors: list[int]) -> None:
+    while True:
+        try:
+            socket.send_fds(template.request_socket, [request], descriptors)
+            return
+        except BlockingIOError:
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)

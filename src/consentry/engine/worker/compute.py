@@ -1,0 +1,147 @@
+"""Runs the SQL of jobs, one at a time, in a sandbox that receives its inputs as descriptors."""
+
+import contextlib
+import io
+import mmap
+import os
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+import pyarrow
+
+from consentry.engine import database
+from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary
+from consentry.engine.worker import sandbox
+from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
+from consentry.engine.worker.objects import open_intermediate, write_intermediate
+from consentry.engine.worker.relations import BatchLoader, BatchSource, create_fragment_source
+from consentry.engine.worker.segments import validate_batch
+from consentry.engine.worker.session import Session, open_session
+from consentry.model.contract import Conditions
+from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.plan import RESULT_QUERY
+from consentry.model.sql import quote_identifier
+
+_ROWS_PER_THREAD = 250_000
+_MEMORY_BYTES_PER_THREAD = 64 << 20
+
+_thread_count_max: int
+_spill_directory: Path
+
+
+def prepare(spill_directory: str, thread_count: int, private_paths: list[str]) -> None:
+    global _thread_count_max, _spill_directory
+    _spill_directory = Path(spill_directory)
+    _thread_count_max = thread_count
+    database.restrict_database(spill_directory, [])
+    sandbox.enter_sandbox(spill_directory, private_paths)
+
+
+def compute_result(
+    request: ComputeRequest, target: ObjectFile
+) -> tuple[ObjectSummary, dict[str, ObjectSummary]]:
+    """Return the summaries of the result and of the saved steps."""
+    query = next(query for query in request.plan.queries if query.name == RESULT_QUERY)
+    with _open_job(request) as (session, steps):
+        check_group_size(session, query, request.conditions)
+        sql = query.sql
+        if request.conditions.post:
+            session.create_table("result", sql)
+            session.drop_views()
+            check_postconditions(session, request.conditions)
+            sql = "FROM result"
+        names = [column.name for column in query.columns]
+        return write_result(session.open_reader(sql), names, request.conditions, target), steps
+
+
+def export_queries(
+    request: ComputeRequest, files: dict[str, io.FileIO]
+) -> dict[str, ObjectSummary]:
+    """Write each query's output for a contract function, as an Arrow IPC stream."""
+    with _open_job(request) as (session, steps):
+        for query in request.plan.queries:
+            # A function can return any row that it reads, so its inputs must meet the group size.
+            check_group_size(session, query, request.conditions)
+            reader = session.open_reader(query.sql)
+            with (
+                open(files[query.name].fileno(), "wb", closefd=False) as sink,
+                pyarrow.ipc.new_stream(sink, reader.schema) as writer,
+            ):
+                for batch in reader:
+                    writer.write_batch(batch)
+        return steps
+
+
+def store_function_output(
+    file: io.FileIO, conditions: Conditions, memory_bytes: int, target: ObjectFile
+) -> ObjectSummary:
+    """Validate what a function wrote, check the conditions on it, and encrypt it."""
+    try:
+        data = pyarrow.py_buffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        reader = pyarrow.ipc.open_stream(data)
+        batches = list(reader)
+        for batch in batches:
+            validate_batch(batch)
+    except (ValueError, OSError, pyarrow.ArrowException):
+        raise RefusedError(
+            RefusalReason.EXECUTION_FAILED, None, "the function's output is not valid Arrow"
+        ) from None
+    # Metadata would carry text that no condition can see.
+    schema = pyarrow.schema([field.remove_metadata() for field in reader.schema])
+    with open_session({}, 1, memory_bytes) as session:
+        if conditions.post:
+            loaders: list[BatchLoader] = [partial(_select_columns, batch) for batch in batches]
+            row_count = sum(batch.num_rows for batch in batches)
+            session.add_source("result", BatchSource(schema, row_count, loaders, None))
+            check_postconditions(session, conditions)
+        output = pyarrow.RecordBatchReader.from_batches(schema, batches)
+        return write_result(output, schema.names, conditions, target)
+
+
+def _select_columns(batch: pyarrow.RecordBatch, indexes: list[int]) -> list[pyarrow.Array]:
+    return [batch.column(index) for index in indexes]
+
+
+@contextlib.contextmanager
+def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, ObjectSummary]]]:
+    """Yield a session with the plan's fragments, reused steps and steps."""
+    parameters = database.get_parameter_values(request.parameters)
+    with open_session(parameters, _choose_thread_count(request), request.memory_bytes) as session:
+        for reused_step in request.plan.reused_steps:
+            source = open_intermediate(request.intermediates[reused_step.name], session.executor)
+            session.add_source(f"{reused_step.name}_saved", source)
+            session.add_view(
+                reused_step.name,
+                f"WITH intermediate AS (FROM {quote_identifier(f'{reused_step.name}_saved')}) "
+                f"SELECT * FROM (\n{reused_step.sql}\n)",
+            )
+        for fragment in request.plan.fragments:
+            source = create_fragment_source(
+                database.get_arrow_schema(fragment.columns),
+                [part for part in request.inputs if part.fragment_name == fragment.name],
+                fragment.owner is None,
+                session.executor,
+            )
+            session.add_source(fragment.name, source, fragment.columns)
+        steps = {}
+        for step in request.plan.steps:
+            file = request.steps[step.name]
+            steps[step.name] = write_intermediate(
+                session.open_reader(step.sql, is_lossless=True), file
+            )
+            session.add_source(step.name, open_intermediate(file, session.executor), step.columns)
+        yield session, steps
+    # After a failure the node kills this worker and deletes the directory.
+    for path in _spill_directory.iterdir():
+        path.unlink()
+
+
+def _choose_thread_count(request: ComputeRequest) -> int:
+    row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
+    for intermediate in request.intermediates.values():
+        row_count += os.fstat(intermediate.file.fileno()).st_size // 32
+    # A power of two, because a change of the thread count restarts DuckDB's threads.
+    thread_count = 2 << (row_count // (2 * _ROWS_PER_THREAD)).bit_length()
+    memory_limit = max(1, request.memory_bytes // _MEMORY_BYTES_PER_THREAD)
+    return min(thread_count, memory_limit, _thread_count_max)

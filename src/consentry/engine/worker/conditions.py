@@ -1,0 +1,58 @@
+"""Output conditions. A condition refuses the whole result; it never changes it."""
+
+import pyarrow
+
+from consentry.engine.messages import ObjectFile, ObjectSummary
+from consentry.engine.worker.objects import ResultSink
+from consentry.engine.worker.session import Session
+from consentry.model.contract import Conditions
+from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.plan import Query
+
+
+def check_group_size(session: Session, query: Query, conditions: Conditions) -> None:
+    if conditions.min_group_size is None or conditions.min_group_size <= 1:
+        return
+    # Without `group_size_sql`, every output row is a group of 1.
+    sql = query.group_size_sql or f"SELECT 1 FROM (\n{query.sql}\n) LIMIT 1"
+    sizes = session.open_reader(sql).read_all().column(0).to_pylist()
+    if any(size is not None and size < conditions.min_group_size for size in sizes):
+        raise _create_refusal(
+            f"an output row is based on fewer than min_group_size={conditions.min_group_size} "
+            "rows or subjects; aggregate over larger groups"
+        )
+
+
+def check_postconditions(session: Session, conditions: Conditions) -> None:
+    """Each statement must return at least one row, and only true."""
+    for statement in conditions.post:
+        row_count = true_count = 0
+        for batch in session.open_reader(statement):
+            row_count += batch.num_rows
+            if batch.schema.types == [pyarrow.bool_()]:
+                true_count += batch.column(0).true_count
+        if not 0 < row_count == true_count:
+            raise _create_refusal(f"the postcondition {statement!r} does not hold")
+
+
+def write_result(
+    reader: pyarrow.RecordBatchReader, names: list[str], conditions: Conditions, target: ObjectFile
+) -> ObjectSummary:
+    """Encrypt the batches under the column `names`. Stop as soon as there are too many rows."""
+    fields = zip(reader.schema, names, strict=True)
+    schema = pyarrow.schema([field.with_name(name) for field, name in fields])
+    sink = ResultSink(target)
+    row_count = 0
+    with reader, pyarrow.ipc.new_stream(sink, schema) as writer:
+        for batch in reader:
+            row_count += batch.num_rows
+            if conditions.max_result_rows is not None and row_count > conditions.max_result_rows:
+                raise _create_refusal(
+                    f"the result has more than max_result_rows={conditions.max_result_rows} rows"
+                )
+            writer.write_batch(pyarrow.RecordBatch.from_arrays(batch.columns, schema=schema))
+    return sink.finish(row_count)
+
+
+def _create_refusal(message: str) -> RefusedError:
+    return RefusedError(RefusalReason.POSTCONDITION_FAILED, None, message)

@@ -1,0 +1,106 @@
+"""Runs one contract function. The process is sandboxed, untrusted after `load` and used once."""
+
+import io
+import mmap
+import resource
+import sys
+import threading
+import types
+from collections.abc import Callable, Mapping
+from queue import SimpleQueue
+from typing import Any
+
+import pyarrow
+
+from consentry.engine.messages import FunctionOutcome
+from consentry.engine.worker import sandbox
+from consentry.model.contract import Function
+from consentry.model.functions import is_contract_function
+from consentry.model.parameters import get_python_value
+from consentry.model.plan import RESULT_QUERY, Parameter
+
+_MODULE_NAME = "contract_module"
+
+_function: Callable[[Any], object]
+
+
+class _Context:
+    def __init__(
+        self,
+        parameters: Mapping[str, Any],
+        files: dict[str, io.FileIO],
+        outcomes: SimpleQueue[FunctionOutcome],
+    ) -> None:
+        self.parameters = parameters
+        self._files = files
+        self._outcomes = outcomes
+
+    def read(self, name: str = RESULT_QUERY) -> pyarrow.Table:
+        if name not in self._files:
+            self._outcomes.put(FunctionOutcome.READ_OUTSIDE_CONTRACT)
+            threading.Event().wait()  # Until the node kills the process: there is nothing to catch
+        data = mmap.mmap(self._files[name].fileno(), 0, access=mmap.ACCESS_READ)
+        return pyarrow.ipc.open_stream(pyarrow.py_buffer(data)).read_all()
+
+
+def prepare(memory_bytes: int, private_paths: list[str]) -> None:
+    pyarrow.set_cpu_count(2)
+    sandbox.limit_memory(memory_bytes)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (memory_bytes, memory_bytes))
+    sandbox.enter_sandbox(None, private_paths)
+
+
+def load(function: Function) -> str | None:
+    """Run the module, and return a description of the error if that fails."""
+    global _function
+    module = sys.modules[_MODULE_NAME] = types.ModuleType(_MODULE_NAME)
+    try:
+        exec(compile(function.source, _MODULE_NAME, "exec"), module.__dict__)
+        _function = getattr(module, function.name)
+    except BaseException as error:
+        return f"{type(error).__name__}: {error}"
+    if not is_contract_function(_function):
+        return f"{function.name} is not marked with @consentry.contract_function"
+    return None
+
+
+def run(
+    parameters: tuple[Parameter, ...], files: dict[str, io.FileIO], output_file: io.FileIO
+) -> FunctionOutcome:
+    """Return the first outcome. The function runs on another thread, so a read can end the run."""
+    outcomes: SimpleQueue[FunctionOutcome] = SimpleQueue()
+    values = {parameter.name: get_python_value(parameter) for parameter in parameters}
+    context = _Context(values, files, outcomes)
+    threading.Thread(target=lambda: outcomes.put(_call_function(context, output_file))).start()
+    return outcomes.get()
+
+
+def _call_function(context: _Context, output_file: io.FileIO) -> FunctionOutcome:
+    failure = FunctionOutcome.RAISED
+    try:
+        value = _function(context)
+        failure = FunctionOutcome.INVALID_RETURN_VALUE
+        table = _convert_to_table(value)
+        with (
+            open(output_file.fileno(), "wb", closefd=False) as sink,
+            pyarrow.ipc.new_stream(sink, table.schema) as writer,
+        ):
+            writer.write_table(table)
+    except MemoryError:
+        return FunctionOutcome.EXCEEDED_MEMORY
+    except BaseException:
+        return failure
+    return FunctionOutcome.RETURNED
+
+
+def _convert_to_table(value: Any) -> pyarrow.Table:
+    if isinstance(value, list):
+        # `Table.from_pylist` would drop the keys that the first row lacks.
+        names = dict.fromkeys(name for row in value for name in row.keys())  # noqa: SIM118
+        return pyarrow.table({name: [row.get(name) for row in value] for name in names})
+    if "pandas" in sys.modules and isinstance(value, sys.modules["pandas"].DataFrame):
+        # A named index holds data, such as the keys of a `groupby`. An unnamed one does not.
+        has_named_index = any(name is not None for name in value.index.names)
+        value = value.reset_index(drop=not has_named_index)
+        return pyarrow.Table.from_pandas(value, preserve_index=False)
+    return pyarrow.table(value)

@@ -1,0 +1,149 @@
+"""Presents staged parts to DuckDB as relations that are decoded while they are scanned."""
+
+import mmap
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor, Future
+from functools import partial
+
+import pyarrow
+
+# DuckDB estimates a public Arrow stream at one row. This class, stable within the pinned version,
+# also reports the row count and accepts a projection.
+from duckdb._sources import ArrowScanSource
+
+from consentry.engine.messages import InputPart, Segment
+from consentry.engine.worker.segments import decode_segment, validate_batch
+from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
+
+OWNER_FIELD = pyarrow.field("_owner", pyarrow.dictionary(pyarrow.int8(), pyarrow.string()))
+
+_PREFETCH_BATCH_COUNT = 16
+
+# Returns the columns of one batch that have the given indexes.
+BatchLoader = Callable[[Sequence[int]], list[pyarrow.Array]]
+
+
+class BatchSource(ArrowScanSource):
+    """A relation that can be scanned repeatedly, and need not fit in memory.
+
+    DuckDB reads a source under a lock, so `executor` runs expensive loaders ahead of the scan.
+    """
+
+    schema_is_stable = True
+
+    def __init__(
+        self,
+        schema: pyarrow.Schema,
+        row_count: int,
+        loaders: list[BatchLoader],
+        executor: Executor | None,
+    ) -> None:
+        super().__init__(None)
+        self.error: ConsentryError | None = None  # DuckDB passes on only the text of an error
+        self._schema = schema
+        self._row_count = row_count
+        self._loaders = loaders
+        self._executor = executor
+
+    def __arrow_c_schema__(self) -> object:
+        return self._schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self.stream(None, ())[0]
+
+    def rows(self) -> int:
+        return self._row_count
+
+    def stream(
+        self, columns: Sequence[int] | None, filters: Sequence[object]
+    ) -> tuple[object, bool]:
+        indexes = list(range(len(self._schema)) if columns is None else columns)
+        schema = pyarrow.schema([self._schema.field(index) for index in indexes])
+        reader = pyarrow.RecordBatchReader.from_batches(schema, self._iter_batches(indexes, schema))
+        return reader.__arrow_c_stream__(), True
+
+    def close(self) -> None:
+        """Drop the references to the data, which DuckDB may release later."""
+        self._loaders.clear()
+
+    def _iter_batches(
+        self, indexes: list[int], schema: pyarrow.Schema
+    ) -> Iterator[pyarrow.RecordBatch]:
+        def load_batch(loader: BatchLoader) -> pyarrow.RecordBatch:
+            try:
+                return pyarrow.RecordBatch.from_arrays(loader(indexes), schema=schema)
+            except ConsentryError as error:
+                self.error = error
+                raise
+
+        if self._executor is None:
+            yield from map(load_batch, self._loaders)
+            return
+        pending: deque[Future[pyarrow.RecordBatch]] = deque()
+        for loader in self._loaders:
+            pending.append(self._executor.submit(load_batch, loader))
+            if len(pending) > _PREFETCH_BATCH_COUNT:
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
+
+
+def create_fragment_source(
+    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, executor: Executor
+) -> BatchSource:
+    """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
+    loaders: list[BatchLoader] = []
+    segments = [segment for part in parts for segment in part.data.segments]
+    for part in parts:
+        if not part.data.segments:
+            continue
+        data = pyarrow.py_buffer(mmap.mmap(part.data.file.fileno(), 0, access=mmap.ACCESS_READ))
+        offset = 0
+        for segment in part.data.segments:
+            segment_data = data.slice(offset, segment.byte_count)
+            loaders.append(partial(_load_segment, schema, part.owner, segment, segment_data))
+            offset += segment.padded_byte_count
+    is_expensive = any(segment.uncompressed_byte_count for segment in segments) or not all(
+        part.data.is_in_memory for part in parts
+    )
+    return BatchSource(
+        schema.append(OWNER_FIELD) if has_owner_column else schema,
+        sum(segment.row_count for segment in segments),
+        loaders,
+        executor if is_expensive else None,
+    )
+
+
+def _load_segment(
+    schema: pyarrow.Schema,
+    owner: str,
+    segment: Segment,
+    data: pyarrow.Buffer,
+    indexes: Sequence[int],
+) -> list[pyarrow.Array]:
+    try:
+        batch = decode_segment(segment, data)
+        if batch.schema.types != schema.types:
+            raise ValueError("unexpected column types")
+        validate_batch(batch.select([index for index in indexes if index < len(schema)]))
+    except (ValueError, OSError, pyarrow.ArrowException):
+        raise RefusedError(
+            RefusalReason.EXECUTION_FAILED,
+            None,
+            f"{owner} sent data that is not valid Arrow with the fragment's columns",
+        ) from None
+    return [
+        batch.column(index) if index < len(schema) else _repeat_owner(owner, batch.num_rows)
+        for index in indexes
+    ]
+
+
+def _repeat_owner(owner: str, row_count: int) -> pyarrow.Array:
+    """Built from buffers, because `pyarrow.array` imports pandas."""
+    name = owner.encode()
+    offsets = pyarrow.py_buffer(bytes(4) + len(name).to_bytes(4, "little"))
+    dictionary = pyarrow.StringArray.from_buffers(1, offsets, pyarrow.py_buffer(name))
+    return pyarrow.DictionaryArray.from_buffers(
+        OWNER_FIELD.type, row_count, [None, pyarrow.py_buffer(bytes(row_count))], dictionary
+    )

@@ -1,0 +1,76 @@
+"""Converts between record batches and segments."""
+
+import io
+from collections.abc import Iterator
+
+import pyarrow
+
+from consentry.engine.messages import Segment
+
+_SEGMENT_BYTES_TARGET = 16 << 20
+_CODEC = pyarrow.Codec("zstd", compression_level=1)
+_WRITE_OPTIONS = pyarrow.ipc.IpcWriteOptions(use_threads=False)
+_READ_OPTIONS = pyarrow.ipc.IpcReadOptions(use_threads=False)
+
+EncodedSegment = tuple[Segment, list[memoryview]]
+
+
+def split_batch(batch: pyarrow.RecordBatch) -> Iterator[pyarrow.RecordBatch]:
+    """Yield non-empty slices that are near the target size, or that have a single row."""
+    if batch.num_rows > 1 and _is_oversized(batch):
+        yield from split_batch(batch.slice(0, batch.num_rows // 2))
+        yield from split_batch(batch.slice(batch.num_rows // 2))
+    elif batch.num_rows:
+        yield batch
+
+
+def _is_oversized(batch: pyarrow.RecordBatch) -> bool:
+    # The first is a cheap upper bound of the second.
+    return bool(
+        batch.get_total_buffer_size() > _SEGMENT_BYTES_TARGET
+        and batch.nbytes > _SEGMENT_BYTES_TARGET
+    )
+
+
+class _BufferList(io.RawIOBase):
+    """Collects references to a batch's buffers instead of copying them."""
+
+    def __init__(self) -> None:
+        self.buffers: list[memoryview] = []
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: pyarrow.Buffer) -> int:
+        self.buffers.append(memoryview(data).cast("B"))
+        return len(data)
+
+
+def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSegment:
+    sink = _BufferList()
+    with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:
+        writer.write_batch(batch)
+    byte_count = sum(map(len, sink.buffers))
+    if not is_compressed:
+        return Segment(batch.num_rows, byte_count), sink.buffers
+    data = memoryview(_CODEC.compress(b"".join(sink.buffers))).cast("B")
+    return Segment(batch.num_rows, len(data), byte_count), [data]
+
+
+def decode_segment(segment: Segment, data: pyarrow.Buffer | bytes) -> pyarrow.RecordBatch:
+    """Raises `ValueError` or `OSError` if `data` is malformed. Does not check the values."""
+    if segment.uncompressed_byte_count is not None:
+        data = _CODEC.decompress(data, segment.uncompressed_byte_count)
+    batches = list(pyarrow.ipc.open_stream(data, options=_READ_OPTIONS))
+    if [batch.num_rows for batch in batches] != [segment.row_count]:
+        raise ValueError(f"expected one batch with row_count={segment.row_count}")
+    return batches[0]
+
+
+def validate_batch(batch: pyarrow.RecordBatch) -> None:
+    """Raise `ValueError` unless DuckDB can read `batch` without leaving its buffers."""
+    batch.validate()
+    for column in batch.columns:
+        # Every bit pattern of a fixed-width value is safe to read.
+        if not (pyarrow.types.is_primitive(column.type) or pyarrow.types.is_decimal(column.type)):
+            column.validate(full=True)

@@ -1,0 +1,136 @@
+"""Sends scans on accepted data connections, each only after the node has asked for it."""
+
+import asyncio
+import io
+import ipaddress
+import mmap
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+from consentry.engine import database
+from consentry.engine.interface import Scan
+from consentry.engine.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
+from consentry.engine.worker import sandbox, wire
+from consentry.engine.worker.scans import ScanReader, count_scan_rows
+from consentry.model.errors import ConsentryError, ErrorInfo, InvalidRequestError, UnavailableError
+from consentry.model.identity import NodeId
+
+_connections = wire.ConnectionTable()
+_byte_counters: memoryview  # By connection index; shared with the node
+
+
+def prepare(
+    blob_directory: str,
+    spill_directory: str,
+    thread_count: int,
+    memory_bytes: int,
+    counter_file: io.FileIO,
+) -> None:
+    global _byte_counters
+    _byte_counters = memoryview(mmap.mmap(counter_file.fileno(), 0)).cast("Q")
+    sandbox.restrict_writes(spill_directory)
+    database.set_lossless_export(True)
+    # DuckDB gets no threads of its own: each scan runs on one thread of the executor.
+    database.apply_settings(
+        memory_limit=f"{memory_bytes}B",
+        parquet_metadata_cache=True,
+        enable_external_file_cache=False,  # The page cache already holds the parts
+    )
+    database.restrict_database(spill_directory, [blob_directory])
+    # More threads than cores, so that a small scan does not queue behind long aggregations.
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(4 * thread_count + 4))
+
+
+async def accept(index: int, tcp_socket: socket.socket) -> NodeId:
+    connection = wire.DataConnection()
+    try:
+        await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: connection,
+            tcp_socket,
+            ssl=wire.get_identity().get_server_context(),
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        )
+    except OSError as error:
+        raise UnavailableError(f"the TLS handshake failed: {error!r}") from None
+    peer = connection.authenticate()
+    _connections.add(index, connection)
+    return peer
+
+
+async def read_request(index: int) -> bytes:
+    connection = _connections.get(index)
+    message = await connection.read_message()
+    if not isinstance(message, wire.StreamRequest):
+        raise connection.abort(f"expected a StreamRequest, got {type(message).__name__}")
+    if message.version != wire.PROTOCOL_VERSION:
+        error = InvalidRequestError(
+            f"stream protocol version {message.version} is not supported; "
+            f"expected {wire.PROTOCOL_VERSION}"
+        )
+        await send_error(index, error.to_info())
+        raise error
+    return message.body
+
+
+async def send_error(index: int, error: ErrorInfo) -> None:
+    await _end_stream(_connections.get(index), wire.Failure(error))
+
+
+async def send_scan(index: int, scan: Scan) -> None:
+    """Return, or raise `RefusedError`, only after the receiver has confirmed the last message."""
+    connection = _connections.get(index)
+    reader = ScanReader(scan, wire.get_settings().member, _is_remote(connection))
+    try:
+        await _write_segments(connection, index, reader)
+    except ConsentryError as error:
+        await _end_stream(connection, wire.Failure(error.to_info()))
+        raise
+    await _end_stream(connection, wire.Trailer(reader.row_count, reader.hasher.digest()))
+
+
+async def count_rows(scan: Scan) -> int:
+    return await asyncio.to_thread(count_scan_rows, scan, wire.get_settings().member)
+
+
+async def _write_segments(connection: wire.DataConnection, index: int, reader: ScanReader) -> None:
+    def count_bytes(byte_count: int) -> None:
+        _byte_counters[index] += byte_count
+
+    loop = asyncio.get_running_loop()
+    pending = loop.run_in_executor(None, reader.read_segments)
+    try:
+        is_last = False
+        while not is_last:
+            await asyncio.wait((pending, connection.closed), return_when=asyncio.FIRST_COMPLETED)
+            if connection.closed.done():
+                raise connection.closed.result()
+            segments, is_last = pending.result(), reader.is_finished
+            if not is_last:
+                pending = loop.run_in_executor(None, reader.read_segments)  # Overlaps the writes
+            for segment, buffers in segments:
+                connection.queue_message(wire.SegmentHeader(segment))
+                for buffer in buffers:
+                    await connection.queue_bytes(buffer, count_bytes)
+    finally:
+        pending.cancel()
+        if not reader.is_finished:
+            reader.interrupt()
+            loop.run_in_executor(None, reader.close)
+
+
+async def _end_stream(connection: wire.DataConnection, message: wire.WireMessage) -> None:
+    connection.write_message(message)
+    try:
+        async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+            reply = await connection.read_message()
+    except TimeoutError:
+        raise connection.abort("the receiver did not confirm the stream") from None
+    if not isinstance(reply, wire.Confirmation):
+        raise connection.abort(f"expected a Confirmation, got {type(reply).__name__}")
+
+
+def _is_remote(connection: wire.DataConnection) -> bool:
+    """Compression pays on a network link, and costs more than it saves within one machine."""
+    peer_host = connection.transport.get_extra_info("peername")[0]
+    local_host = connection.transport.get_extra_info("sockname")[0]
+    return peer_host != local_host and not ipaddress.ip_address(peer_host).is_loopback

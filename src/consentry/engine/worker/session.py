@@ -1,0 +1,97 @@
+"""The DuckDB connection of one job. Closing it drops everything that the job created."""
+
+import contextlib
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import duckdb
+import pyarrow
+
+from consentry.engine import database
+from consentry.engine.messages import MemoryLimitError
+from consentry.engine.worker.relations import BatchSource
+from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.plan import Column
+from consentry.model.sql import quote_identifier
+
+
+class Session:
+    def __init__(
+        self, cursor: database.Cursor, executor: ThreadPoolExecutor, parameters: Mapping[str, Any]
+    ) -> None:
+        self.executor = executor
+        self.sources: list[BatchSource] = []
+        self._cursor = cursor
+        self._parameters = parameters
+        self._view_names: list[str] = []
+
+    def add_source(self, name: str, source: BatchSource, columns: Sequence[Column] = ()) -> None:
+        """Expose `source` as `name`, casting `columns` whose type Arrow does not preserve."""
+        self.sources.append(source)
+        # Arrow has no enumeration or tuple type.
+        casts = [column for column in columns if re.search(r"(ENUM|TUPLE)\(", column.type)]
+        source_name = f"{name}_arrow" if casts else name
+        self._register(source_name, source)
+        if casts:
+            replacements = database.format_casts(casts)
+            self.add_view(
+                name, f"SELECT * REPLACE ({replacements}) FROM {quote_identifier(source_name)}"
+            )
+
+    def add_view(self, name: str, sql: str) -> None:
+        self._register(
+            name, self._cursor.sql(sql, params=database.select_parameters(sql, self._parameters))
+        )
+
+    def drop_views(self) -> None:
+        while self._view_names:
+            self._cursor.unregister(self._view_names.pop())
+
+    def create_table(self, name: str, sql: str) -> None:
+        self._cursor.execute(
+            f"CREATE TEMP TABLE {quote_identifier(name)} AS\n{sql}",
+            database.select_parameters(sql, self._parameters),
+        ).fetchall()
+
+    def open_reader(self, sql: str, *, is_lossless: bool = False) -> pyarrow.RecordBatchReader:
+        database.set_lossless_export(is_lossless)
+        return database.open_reader(self._cursor, sql, self._parameters)
+
+    def _register(self, name: str, relation: object) -> None:
+        self._cursor.register(name, relation)
+        self._view_names.append(name)
+
+
+@contextlib.contextmanager
+def open_session(
+    parameters: Mapping[str, Any], thread_count: int, memory_bytes: int
+) -> Iterator[Session]:
+    """Errors of DuckDB and Arrow can quote cell values, so they leave without their text."""
+    database.apply_settings(threads=thread_count, memory_limit=f"{memory_bytes}B")
+    with ThreadPoolExecutor(thread_count) as executor, database.open_cursor() as cursor:
+        session = Session(cursor, executor, parameters)
+        try:
+            yield session
+        except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
+            raise _translate_error(error, session.sources) from None
+        finally:
+            for source in session.sources:
+                source.close()
+
+
+def _translate_error(error: BaseException, sources: list[BatchSource]) -> Exception:
+    for source in sources:
+        if source.error is not None:
+            return source.error
+    if database.is_memory_error(error):
+        return MemoryLimitError("the job exceeded its memory limit")
+    if database.is_storage_error(error):
+        return UnavailableError("the escrow's node cannot write to its disk")
+    return RefusedError(
+        RefusalReason.EXECUTION_FAILED,
+        None,
+        "the SQL failed on the data, for example in a cast, an overflow or a scalar subquery; "
+        "the engine's message is withheld because it can quote values",
+    )

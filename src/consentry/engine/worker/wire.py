@@ -1,0 +1,228 @@
+"""The protocol on a data connection, inside TLS.
+
+The escrow sends a `StreamRequest`. The owner answers with any number of `SegmentHeader`s, each
+followed by its bytes, and then a `Trailer` or a `Failure`. The escrow's `Confirmation` ends the
+stream and frees the connection for the next request. A message is MessagePack after a 4-byte size.
+"""
+
+import asyncio
+import struct
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Protocol, cast
+
+import msgspec
+from msgspec import Meta, Struct
+
+from consentry.engine.messages import Segment, StreamSettings
+from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.transport.tls import TlsIdentity
+
+PROTOCOL_VERSION = 1
+MESSAGE_BYTES_MAX = 16 << 20
+SEGMENT_BYTES_MAX = 256 << 20
+
+_SIZE = struct.Struct("<I")
+_PENDING_MESSAGE_COUNT_MAX = 2  # A confirmation and the next request
+_QUEUE_BYTES = 128 << 10
+_WRITE_BYTES = 256 << 10  # OpenSSL's memory buffer keeps the size of the largest write
+
+# One buffer serves all connections, since each read is consumed before the next.
+_read_buffer = memoryview(bytearray(256 << 10))
+_settings: StreamSettings
+_identity: TlsIdentity
+
+
+class StreamRequest(Struct, tag=1):
+    version: int
+    body: bytes
+
+
+class SegmentHeader(Struct, tag=2):
+    segment: Segment
+
+
+class Trailer(Struct, tag=3):
+    row_count: int
+    checksum: Annotated[bytes, Meta(max_length=32)]  # BLAKE3 of the segments' bytes
+
+
+class Failure(Struct, tag=4):
+    error: ErrorInfo
+
+
+class Confirmation(Struct, tag=5):
+    pass
+
+
+WireMessage = StreamRequest | SegmentHeader | Trailer | Failure | Confirmation
+
+_decoder = msgspec.msgpack.Decoder(WireMessage)
+
+
+class SegmentSink(Protocol):
+    def start_segment(self, segment: Segment) -> None: ...
+
+    def write(self, data: memoryview) -> None: ...
+
+
+def configure_tls(settings: StreamSettings) -> None:
+    global _settings, _identity
+    _settings = settings
+    _identity = TlsIdentity(
+        settings.member, Path(settings.certificate_file), Path(settings.key_file), settings.members
+    )
+
+
+def get_settings() -> StreamSettings:
+    return _settings
+
+
+def get_identity() -> TlsIdentity:
+    return _identity
+
+
+class DataConnection(asyncio.BufferedProtocol):
+    def __init__(self) -> None:
+        self.sink: SegmentSink | None = None  # Segments are refused while this is None
+        self.closed: asyncio.Future[ConsentryError] = asyncio.get_running_loop().create_future()
+        self._input = bytearray()
+        self._output = bytearray()
+        self._remaining_segment_bytes = 0
+        self._messages: deque[WireMessage] = deque()
+        self._is_writable = True
+        self._changed = asyncio.Event()
+
+    def authenticate(self, expected: NodeId | None = None) -> NodeId:
+        try:
+            return get_identity().authenticate(
+                self.transport.get_extra_info("ssl_object"), expected
+            )
+        except ConsentryError as error:
+            raise self.abort(str(error)) from None
+
+    def abort(self, cause: str) -> ConsentryError:
+        """Close the connection. Return the error that its pending and later operations raise."""
+        if not self.closed.done():
+            self.closed.set_result(UnavailableError(f"the data connection failed: {cause}"))
+            self.transport.abort()
+            self._changed.set()
+        return self.closed.result()
+
+    async def read_message(self) -> WireMessage:
+        await self._wait_until(lambda: bool(self._messages))
+        return self._messages.popleft()
+
+    def write_message(self, message: WireMessage) -> None:
+        """Send `message` after everything that is queued."""
+        self.queue_message(message)
+        self._flush()
+
+    def queue_message(self, message: WireMessage) -> None:
+        body = msgspec.msgpack.encode(message)
+        self._output += _SIZE.pack(len(body)) + body
+
+    async def queue_bytes(self, data: memoryview, count_bytes: Callable[[int], None]) -> None:
+        """Small buffers are joined, so that a small stream takes one system call."""
+        if len(self._output) + len(data) <= _QUEUE_BYTES:
+            count_bytes(len(data))
+            self._output += data
+            return
+        for offset in range(0, len(data), _WRITE_BYTES):
+            await self._wait_until(lambda: self._is_writable and not self.transport.is_closing())
+            piece = data[offset : offset + _WRITE_BYTES]
+            count_bytes(len(piece))
+            self._flush(piece)
+
+    def _flush(self, *buffers: memoryview) -> None:
+        output, self._output = self._output, bytearray()
+        if not self.transport.is_closing():
+            self.transport.writelines([output, *buffers] if output else buffers)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast("asyncio.Transport", transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.abort("it was closed")
+
+    def pause_writing(self) -> None:
+        self._is_writable = False
+
+    def resume_writing(self) -> None:
+        self._is_writable = True
+        self._changed.set()
+
+    def get_buffer(self, size_hint: int) -> memoryview:
+        return _read_buffer
+
+    def buffer_updated(self, byte_count: int) -> None:
+        data = _read_buffer[:byte_count]
+        try:
+            while data and not self.closed.done():
+                data = data[self._consume(data) :]
+        except (ValueError, RecursionError, OSError) as error:
+            self.abort(str(error)[:200])
+
+    def _consume(self, data: memoryview) -> int:
+        """Process a prefix of `data` and return its size."""
+        if self._remaining_segment_bytes and self.sink is not None:
+            data = data[: self._remaining_segment_bytes]
+            self.sink.write(data)
+            self._remaining_segment_bytes -= len(data)
+            return len(data)
+        data = data[: self._get_frame_size() - len(self._input)]
+        self._input += data
+        if len(self._input) == self._get_frame_size():
+            self._handle_message(_decoder.decode(self._input[_SIZE.size :]))
+            self._input.clear()
+        return len(data)
+
+    def _get_frame_size(self) -> int:
+        if len(self._input) < _SIZE.size:
+            return _SIZE.size
+        size: int = _SIZE.unpack_from(self._input)[0]
+        if size > MESSAGE_BYTES_MAX:
+            raise ValueError(f"message size={size} exceeds {MESSAGE_BYTES_MAX}")
+        return _SIZE.size + size
+
+    def _handle_message(self, message: WireMessage) -> None:
+        if isinstance(message, SegmentHeader) and self.sink is not None:
+            self.sink.start_segment(message.segment)
+            self._remaining_segment_bytes = message.segment.byte_count
+        elif (
+            isinstance(message, SegmentHeader) or len(self._messages) >= _PENDING_MESSAGE_COUNT_MAX
+        ):
+            raise ValueError(f"unexpected {type(message).__name__}")
+        else:
+            self.sink = None
+            self._messages.append(message)
+            self._changed.set()
+
+    async def _wait_until(self, condition: Callable[[], bool]) -> None:
+        while not condition():
+            if self.closed.done():
+                raise self.closed.result()
+            self._changed.clear()
+            await self._changed.wait()
+
+
+class ConnectionTable:
+    """The open connections of a worker, by the ids that the node gave them."""
+
+    def __init__(self) -> None:
+        self._connections: dict[int, DataConnection] = {}
+
+    def add(self, connection_id: int, connection: DataConnection) -> None:
+        def remove(_: object) -> None:
+            if self._connections.get(connection_id) is connection:
+                del self._connections[connection_id]
+
+        self._connections[connection_id] = connection
+        connection.closed.add_done_callback(remove)
+
+    def get(self, connection_id: int) -> DataConnection:
+        if connection_id not in self._connections:
+            raise UnavailableError("the data connection is closed")
+        return self._connections[connection_id]

@@ -1,0 +1,74 @@
+"""The staged inputs and running operations of one attempt."""
+
+import asyncio
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+from consentry.engine.incoming import StreamClient
+from consentry.engine.interface import Job, JobOutput, StagedPart
+from consentry.engine.jobs import JobRunner
+from consentry.engine.messages import InputPart, SegmentFile
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+
+ResultT = TypeVar("ResultT")
+
+
+class AttemptWorkspace:
+    def __init__(self, client: StreamClient, runner: JobRunner) -> None:
+        self._client = client
+        self._runner = runner
+        self._parts: dict[str, SegmentFile] = {}
+        self._operations: set[asyncio.Task[Any]] = set()
+        self._is_closed = False
+
+    async def pull(self, node: NodeId, request: bytes) -> StagedPart:
+        return await self._run_operation(self._stage_part(node, request))
+
+    async def compute(self, job: Job) -> JobOutput:
+        return await self._run_operation(self._run_job(job))
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for operation in self._operations:
+            _cancel_once(operation)
+        if self._operations:
+            await asyncio.wait(self._operations)
+        self._client.discard(list(self._parts.values()))
+        self._parts.clear()
+
+    async def _stage_part(self, node: NodeId, request: bytes) -> StagedPart:
+        data = await self._client.pull(node, request)
+        part_id = str(len(self._parts))
+        self._parts[part_id] = data
+        return StagedPart(part_id, sum(segment.arrow_byte_count for segment in data.segments))
+
+    async def _run_job(self, job: Job) -> JobOutput:
+        inputs = [
+            InputPart(staged.fragment_name, staged.owner, self._parts[staged.part.part_id])
+            for staged in job.inputs
+        ]
+        return await self._runner.run(job, inputs)
+
+    async def _run_operation(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
+        """Run `coroutine` as a task that `close` can cancel, and whose cleanup it waits for."""
+        if self._is_closed:
+            coroutine.close()
+            raise UnavailableError("the workspace is closed")
+        operation = asyncio.create_task(coroutine)
+        self._operations.add(operation)
+        operation.add_done_callback(self._operations.discard)
+        try:
+            await asyncio.wait((operation,))
+        except asyncio.CancelledError:
+            _cancel_once(operation)
+            raise
+        if operation.cancelled():
+            raise UnavailableError("the workspace was closed")
+        return operation.result()
+
+
+def _cancel_once(operation: asyncio.Task[Any]) -> None:
+    """A second cancellation would interrupt the operation's wait for its worker's exit."""
+    if not operation.cancelling():
+        operation.cancel()
