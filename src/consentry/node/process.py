@@ -72,30 +72,37 @@ async def _serve(config: NodeConfig, template: Template | None) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_event.set)
     loop.add_signal_handler(signal.SIGHUP, lambda: None)  # Start-up reads the certificate anyway
-    async with AsyncExitStack() as stack:
-        await wait_for_first([_start_node(config, template, stack), stop_event.wait()])
+    # The servers stop first: peers fail over at once, and never see a half-stopped node.
+    async with AsyncExitStack() as components, AsyncExitStack() as servers:
+        start = _start_node(config, template, components, servers)
+        await wait_for_first([start, stop_event.wait()])
         await stop_event.wait()
         _logger.info("stopping")
     _logger.info("stopped")
 
 
-async def _start_node(config: NodeConfig, template: Template | None, stack: AsyncExitStack) -> None:
-    """Start the components in dependency order. `stack` stops them in reverse."""
+async def _start_node(
+    config: NodeConfig,
+    template: Template | None,
+    components: AsyncExitStack,
+    servers: AsyncExitStack,
+) -> None:
+    """Start the node in dependency order, and push each part's shutdown on its stack."""
     roster = Roster(read_bootstrap_roster(config.directory))
     identity = TlsIdentity(config.member, config.certificate_path, config.key_path, roster)
     context = _create_context(config, roster, identity, template)
-    stack.callback(context.transport.close)
-    stack.push_async_callback(context.ledger.stop)
+    components.push_async_callback(context.ledger.stop)
     context.roster_store.load_local()  # Recovery needs the peers' current addresses
 
     # A node answers "closed" for attempts that it does not know, which is true only once the
     # workers of its earlier boots have exited. `start` waits for that.
     await context.engine.start(*split_address(config.listen.data_address))
-    stack.push_async_callback(context.engine.stop)
+    components.push_async_callback(context.engine.stop)
     context.transport.listen(*split_address(config.listen.peer_address))
     context.ledger.start()
     api_server = await start_api(context)
-    stack.push_async_callback(api_server.stop)
+    servers.push_async_callback(api_server.stop)
+    servers.callback(context.transport.close)
     asyncio.get_running_loop().add_signal_handler(
         signal.SIGHUP, _reload_certificate, identity, context.engine, api_server
     )
@@ -105,7 +112,7 @@ async def _start_node(config: NodeConfig, template: Template | None, stack: Asyn
     context.roster_store.load_local()
     for component in (context.blobs, context.tables, context.services):
         component.start()
-        stack.push_async_callback(component.stop)
+        components.push_async_callback(component.stop)
     _logger.info("serving", extra={"api_url": config.api_urls[config.index]})
 
 

@@ -19,7 +19,7 @@ HANDSHAKE_TIMEOUT_SECONDS = 20.0
 MAX_BACKLOG_BYTES = 64 * 1024 * 1024
 
 # Without this limit, exponential retransmission backoff keeps a connection stalled long after a
-# partition has healed. It does not affect a paused peer, whose kernel still acknowledges.
+# partition has healed. A paused peer's kernel still acknowledges, until its buffer is full.
 _UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 3000
 _CHUNK_BYTES = 64 * 1024  # Bounds the OpenSSL buffers, which never shrink
 _MAX_CHUNKS_PER_READ = 16
