@@ -1,0 +1,174 @@
+"""Engines of several members in one process, with real workers and sockets."""
+
+import asyncio
+import contextlib
+import os
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import duckdb
+import pyarrow
+from msgspec.structs import replace
+
+from consentry.engine.config import EngineConfig
+from consentry.engine.interface import Job, Scan, StagedInput
+from consentry.engine.service import WorkerEngine
+from consentry.model.contract import Conditions
+from consentry.model.encoding import decode, encode
+from consentry.model.environment import Environment
+from consentry.model.identity import MemberInfo, NodeAddress, NodeId, Roster
+from consentry.model.parameters import create_parameters
+from consentry.model.plan import Column, Fragment, PlanRequest, TableSchema
+from consentry.model.tasks import gather_or_cancel
+from consentry.node.certificates import create_authority, issue_node_certificate
+
+
+@dataclass
+class Member:
+    node: NodeId
+    config: EngineConfig
+    environment: Environment
+    engine: WorkerEngine
+
+    @property
+    def name(self):
+        return self.node.member
+
+    def write_part(self, sql, name="part"):
+        path = self.config.blob_directory / name
+        duckdb.sql(f"COPY ({sql}) TO '{path}' (FORMAT parquet)")
+        return str(path)
+
+    def get_part_paths(self):
+        return tuple(map(str, sorted(self.config.blob_directory.glob("part*"))))
+
+
+async def send_requested_scan(stream, request):
+    await stream.send(decode(request, Scan))
+
+
+def create_member(directory: Path, name, roster, template, **options):
+    authority = create_authority(name)
+    key_pair = issue_node_certificate(authority, 0, ["127.0.0.1"])
+    (directory / "blobs").mkdir(parents=True)
+    key_file = directory / "node.pem"
+    key_file.write_text(key_pair.certificate_pem + key_pair.key_pem)
+    defaults = {"thread_count": 2, "memory_bytes": 2 << 30, "job_count": 2}
+    config = EngineConfig(
+        directory=directory / "engine",
+        blob_directory=directory / "blobs",
+        certificate_file=key_file,
+        key_file=key_file,
+        storage_key=os.urandom(32),
+        **defaults | options,
+    )
+    node = NodeId(name, 0)
+    environment = Environment(node, "boot", roster, time.time, random.SystemRandom())
+    member = Member(node, config, environment, WorkerEngine(environment, config, template))
+    return member, MemberInfo(name, authority.certificate_pem, b"", ())
+
+
+@contextlib.asynccontextmanager
+async def run_members(directory, template, owner_count=1, **options):
+    """Yield the escrow and the owners. An owner sends whichever scan a request encodes."""
+    members, infos = [], []
+    async with contextlib.AsyncExitStack() as stack:
+        for name in ["escrow", *(f"bank_{index:02}" for index in range(1, owner_count + 1))]:
+            member, info = create_member(directory / name, name, Roster([]), template, **options)
+            port = await member.engine.start("127.0.0.1", 0)
+            stack.push_async_callback(member.engine.stop)
+            member.engine.serve_streams(send_requested_scan)
+            members.append(member)
+            infos.append(replace(info, nodes=(NodeAddress("", f"127.0.0.1:{port}"),)))
+        for member in members:
+            member.environment.roster.replace_members(infos)
+        yield members[0], members[1:]
+
+
+def create_scan(sql, columns=(("n", "BIGINT"),)):
+    """Return a scan of `sql` over an empty table."""
+    columns = tuple(Column(*column) for column in columns)
+    return Scan(Fragment("_fragment_0", None, "t", sql, columns, ()), (), columns, ())
+
+
+def describe_part(path):
+    relation = duckdb.read_parquet(path)
+    return tuple(map(Column, relation.columns, map(str, relation.types)))
+
+
+async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_steps=(), **options):
+    """Plan `sql` over the table `alliance.t`, pull its fragments, and return the job."""
+    parameters = create_parameters(parameters or {})
+    columns = options.pop("columns", None) or describe_part(owners[0].get_part_paths()[0])
+    request = PlanRequest(
+        tuple(sql.items()) if isinstance(sql, dict) else (("sql", sql),),
+        (TableSchema(None, "t", columns),),
+        tuple((item.name, item.type) for item in parameters if f"${item.name}" in str(sql)),
+        saved_steps,
+    )
+    plan = await escrow.engine.create_plan(request)
+
+    async def pull(fragment, owner):
+        scan = Scan(fragment, parameters, columns, owner.get_part_paths())
+        return StagedInput(
+            fragment.name, owner.name, await workspace.pull(owner.node, encode(scan))
+        )
+
+    inputs = await gather_or_cancel(
+        pull(fragment, owner) for owner in owners for fragment in plan.fragments
+    )
+    defaults = {"function": None, "conditions": Conditions(), "memory_bytes": 1 << 30}
+    return Job(
+        plan=plan,
+        parameters=parameters,
+        inputs=tuple(inputs),
+        intermediates={},
+        **defaults | options,
+    )
+
+
+async def read_result(member, blob):
+    chunks, is_last = [], False
+    while not is_last:
+        chunk, is_last = await member.engine.read_result(blob, len(chunks))
+        chunks.append(chunk)
+    return pyarrow.ipc.open_stream(b"".join(chunks)).read_all()
+
+
+@contextlib.asynccontextmanager
+async def open_workspace(member):
+    workspace = member.engine.create_workspace()
+    try:
+        yield workspace
+    finally:
+        await workspace.close()
+
+
+async def run_analysis(escrow, owners, sql, **options):
+    async with open_workspace(escrow) as workspace:
+        output = await workspace.compute(await stage_job(escrow, owners, workspace, sql, **options))
+    return await read_result(escrow, output.result)
+
+
+def create_pooled_view(connection, owners):
+    union = " UNION ALL ".join(
+        f"SELECT *, '{owner.name}' AS _owner FROM read_parquet({list(owner.get_part_paths())})"
+        for owner in owners
+    )
+    connection.execute(
+        f"SET TimeZone = 'UTC'; CREATE SCHEMA alliance; CREATE VIEW alliance.t AS {union}"
+    )
+
+
+def run_pooled(owners, sql, parameters=None):
+    with duckdb.connect(config={"threads": 2}) as connection:
+        create_pooled_view(connection, owners)
+        return connection.sql(sql, params=parameters).to_arrow_table()
+
+
+async def wait_until(predicate, timeout_seconds=30):
+    async with asyncio.timeout(timeout_seconds):
+        while not predicate():
+            await asyncio.sleep(0.01)
