@@ -16,6 +16,8 @@ PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
 # Writers aim for parts within both targets. A part is the unit of slicing, repair and retry.
 PART_ROWS_TARGET = 1 << 20
 PART_BYTES_TARGET = 64 << 20
+# Options of DuckDB's COPY; journal/tables.md compares the codecs.
+PART_FORMAT_SQL = f"FORMAT parquet, COMPRESSION lz4_raw, ROW_GROUP_SIZE {PART_ROWS_TARGET // 8}"
 PART_BYTES_MAX = 256 << 20
 LOAD_PARTS_MAX = 5000
 COLUMN_COUNT_MAX = 1000

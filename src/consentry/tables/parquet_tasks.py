@@ -6,7 +6,7 @@ from consentry.engine.database import open_cursor
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
-from consentry.model.tables import check_column_names
+from consentry.model.tables import PART_FORMAT_SQL, check_column_names
 
 _READ_PARTS = "read_parquet($paths, hive_partitioning = false)"
 
@@ -38,9 +38,8 @@ def describe_part(path: str) -> PartDescription:
 def merge_parts(paths: list[str], output_path: str) -> None:
     """Write the rows of `paths`, in order, to one Parquet file. Columns are matched by name."""
     with open_cursor() as cursor:
-        cursor.execute("SET preserve_insertion_order = true")
         cursor.execute(
-            f"COPY (FROM {_READ_PARTS}) TO $output_path (FORMAT parquet, COMPRESSION snappy)",
+            f"COPY (FROM {_READ_PARTS}) TO $output_path ({PART_FORMAT_SQL})",
             {"paths": paths, "output_path": output_path},
         )
 

@@ -30,10 +30,9 @@ from consentry.client.loading.source import (
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 from consentry.model.storage import TableInfo
-from consentry.model.tables import PART_BYTES_TARGET, PART_ROWS_TARGET
+from consentry.model.tables import PART_BYTES_TARGET, PART_FORMAT_SQL, PART_ROWS_TARGET
 
 _BATCH_ROW_COUNT = 8192
-_ROW_GROUP_ROW_COUNT = PART_ROWS_TARGET // 8
 _PART_ARROW_BYTES_TARGET = 2 * PART_BYTES_TARGET
 _THREAD_COUNT_MAX = 8
 
@@ -128,10 +127,7 @@ def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPa
         with workspace.connection.cursor() as cursor:
             for batches in _group_batches(reader):
                 cursor.register("part", pyarrow.Table.from_batches(batches, reader.schema))
-                cursor.execute(
-                    f"COPY part TO {quote_literal(str(path))} (FORMAT parquet, "
-                    f"COMPRESSION snappy, ROW_GROUP_SIZE {_ROW_GROUP_ROW_COUNT})"
-                )
+                cursor.execute(f"COPY part TO {quote_literal(str(path))} ({PART_FORMAT_SQL})")
                 yield EncodedPart(path.read_bytes(), projection.row_count)
     except (duckdb.Error, pyarrow.ArrowException, OSError):
         projection.check_values()

@@ -1,0 +1,65 @@
+import shutil
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from consentry.client.profile import load_profile
+
+# Only bank_02 sends the purpose `case_review` to an officer.
+POLICY = {
+    "trusted_escrows": ["*"],
+    "host_for": ["*"],
+    "rules": [{"name": "all", "when": "true", "action": "approve"}],
+}
+REVIEW_RULE = {"name": "review", "when": 'contract.purpose == "case_review"', "action": "review"}
+
+
+@pytest.fixture(scope="module")
+def alliance(browser, create_module_alliance):
+    alliance = create_module_alliance(bank_count=4, nodes_per_bank=3, policy=POLICY)
+    alliance.connect("bank_02", "officer").apply_policy(
+        POLICY | {"rules": [REVIEW_RULE, *POLICY["rules"]]}
+    )
+    return alliance
+
+
+@pytest.fixture(scope="module")
+def browser():
+    executable_path = shutil.which("chromium")
+    if executable_path is None:
+        pytest.skip("Chromium is not installed")
+    expect.set_options(timeout=30_000)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable_path)
+
+
+@pytest.fixture
+def open_console(browser, alliance):
+    """Return a function that signs in. Script errors and CSP violations fail the test."""
+    problems = []
+    # The browser does not know the CAs that the test generated.
+    context = browser.new_context(ignore_https_errors=True, viewport={"width": 1360, "height": 860})
+
+    def record_message(message):
+        if message.type == "error" and "Failed to load resource" not in message.text:
+            problems.append(message.text)
+
+    def open_page(bank, role, fragment="", token=None):
+        page = context.new_page()
+        page.on("pageerror", problems.append)
+        page.on("console", record_message)
+        page.goto(f"{alliance.get_node(bank, 0).api_url}/{fragment}")
+        token = token or load_profile(alliance.get_profile_path(bank, role)).token
+        page.get_by_label("API token").fill(token)
+        page.get_by_role("button", name="Sign in").click()
+        return page
+
+    yield open_page
+    context.close()
+    assert problems == []
+
+
+@pytest.fixture
+def save_screenshot(tmp_path):
+    """Screenshots stay in pytest's temporary directory, for review."""
+    return lambda page, name: page.screenshot(path=tmp_path / f"{name}.png", full_page=True)
