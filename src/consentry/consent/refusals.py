@@ -16,10 +16,14 @@ def create_revoked_error(member: str, scope: Scope | None) -> RefusedError:
     )
 
 
+def create_expired_error(member: str) -> RefusedError:
+    return RefusedError(
+        RefusalReason.EXPIRED,
+        member,
+        "the contract has expired. Submit it again, with a longer valid_for if necessary.",
+    )
+
+
 def check_expiry(environment: Environment, expires_at: float) -> None:
     if environment.get_time() >= expires_at:
-        raise RefusedError(
-            RefusalReason.EXPIRED,
-            environment.member,
-            "the contract has expired. Submit it again, with a longer valid_for if necessary.",
-        )
+        raise create_expired_error(environment.member)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.consent.permits import check_holder, verify_permit_set
-from consentry.consent.refusals import check_expiry, create_revoked_error
+from consentry.consent.refusals import check_expiry, create_expired_error, create_revoked_error
 from consentry.consent.releases import OpenRelease, ReleaseLog, get_fence_key
 from consentry.consent.resources import Resources
 from consentry.escrow.intermediates import are_origins_permitted
@@ -140,7 +140,9 @@ class ResultSender:
         if not are_origins_permitted(result.origins, permits):
             raise PermissionDeniedError("the permits do not name every origin of the result")
         check_expiry(resources.environment, result.expires_at)
-        if resources.ledger.get_local(CLOSED_PREFIX + key) is not None:
+        if (closure := resources.ledger.get_local(CLOSED_PREFIX + key)) is not None:
+            if closure.time >= result.expires_at:  # By the clock of the node that deleted it
+                raise create_expired_error(resources.member)
             raise create_revoked_error(resources.member, None)
         for issuer, permit in permits.items():
             _check_conditions(result, issuer, permit)
