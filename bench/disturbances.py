@@ -5,21 +5,21 @@ import math
 import random
 import signal
 import time
-from collections.abc import AsyncIterator, Coroutine
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Coroutine, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from itertools import count
 from typing import Any
 
 from bench.driver import CheckFailedError
 from bench.report import Report, summarize_seconds
-from bench.testbed import Testbed
+from bench.testbed import Testbed, log_progress
 from bench.workload import Workload
 from consentry.client.runs import AsyncRun
 from consentry.devtools.alliance import signal_node
 from consentry.devtools.layout import NodeEntry
 from consentry.devtools.synthetic.dataset import get_bank_name
 from consentry.devtools.synthetic.generator import write_later_transactions
-from consentry.model.errors import RefusedError
+from consentry.model.errors import ConsentryError, RefusedError
 
 INTERVAL_SECONDS = 1.0  # Between appends, and between revocations
 APPEND_ROW_COUNT = 1000
@@ -67,6 +67,16 @@ async def check_fetch_refused(run: AsyncRun) -> None:
     raise CheckFailedError(f"run {run.run_id} was delivered after its revocation was acknowledged")
 
 
+@contextmanager
+def _count_failure(seconds: list[float]) -> Iterator[None]:
+    """Record a failed operation as infinitely slow, and continue."""
+    try:
+        yield
+    except (ConsentryError, TimeoutError) as error:
+        log_progress(f"A background operation failed: {error!r}")
+        seconds.append(math.inf)
+
+
 class Disturbances:
     def __init__(self, testbed: Testbed, workload: Workload, pause_fraction: float) -> None:
         self._testbed = testbed
@@ -107,9 +117,10 @@ class Disturbances:
                 write_later_transactions, dataset, number, batch_index, APPEND_ROW_COUNT, path
             )
             admin = self._testbed.get_client(get_bank_name(number), "admin")
-            started_at = time.monotonic()
-            await admin.load_table(f"transactions{table_set.suffix}", path, mode="append")
-            self._append_seconds.append(time.monotonic() - started_at)
+            with _count_failure(self._append_seconds):
+                started_at = time.monotonic()
+                await admin.load_table(f"transactions{table_set.suffix}", path, mode="append")
+                self._append_seconds.append(time.monotonic() - started_at)
             await asyncio.sleep(INTERVAL_SECONDS)
 
     async def _revoke_contracts(self) -> None:
@@ -121,12 +132,13 @@ class Disturbances:
             officer = self._testbed.get_client(owner, "officer")
             # No measured analysis may come to depend on a step that this one saves.
             contract = {key: value for key, value in analysis.contract.items() if key != "reuse"}
-            run = await analyst.submit(contract)
-            await asyncio.sleep(self._random.uniform(0, 0.3))
-            started_at = time.monotonic()
-            await officer.revoke(
-                contract_id=run.contract_id, timeout_seconds=REVOCATION_TIMEOUT_SECONDS
-            )
-            self._revocation_seconds.append(time.monotonic() - started_at)
-            await check_fetch_refused(run)
+            with _count_failure(self._revocation_seconds):
+                run = await analyst.submit(contract)
+                await asyncio.sleep(self._random.uniform(0, 0.3))
+                started_at = time.monotonic()
+                await officer.revoke(
+                    contract_id=run.contract_id, timeout_seconds=REVOCATION_TIMEOUT_SECONDS
+                )
+                self._revocation_seconds.append(time.monotonic() - started_at)
+                await check_fetch_refused(run)
             await asyncio.sleep(INTERVAL_SECONDS)

@@ -1,6 +1,7 @@
 """The reference workload, and the measurements that vary it: faults, waves and alliance size."""
 
 import asyncio
+import os
 import time
 from contextlib import nullcontext, suppress
 from dataclasses import replace
@@ -11,7 +12,7 @@ import psutil
 from bench import driver
 from bench.baselines import open_baselines
 from bench.disturbances import Disturbances
-from bench.report import Report, count_delivered, summarize_cost, summarize_outcomes
+from bench.report import Report, count_delivered, format_report, summarize_cost, summarize_outcomes
 from bench.testbed import CORE_COUNT, Settings, Testbed, log_progress, open_testbed
 from bench.workload import Analysis, Workload
 from consentry.devtools.processes import find_processes
@@ -34,7 +35,7 @@ async def choose_rate(testbed: Testbed, workload: Workload) -> float:
     started_at = time.monotonic()
     analyses = workload.draw_analyses(CAPACITY_SAMPLE_COUNT)
     outcomes = await driver.run_closed_loop(testbed, analyses, CAPACITY_CONCURRENCY)
-    capacity = len(outcomes) / (time.monotonic() - started_at)
+    capacity = count_delivered(outcomes) / (time.monotonic() - started_at)
     driver.check_results(testbed, outcomes)
     log_progress(f"Capacity: {capacity:.1f} analyses per second")
     return capacity / 2
@@ -52,15 +53,19 @@ async def measure_arrivals(
         outcomes = await driver.run_open_loop(testbed, arrivals)
     wall_seconds = time.monotonic() - started_at
     cpu_seconds = testbed.get_cpu_seconds() - cpu_seconds
+    load_average = os.getloadavg()[0]
     released_bytes = await testbed.count_released_bytes(driver.get_contract_ids(outcomes), since)
     driver.check_results(testbed, outcomes)
-    return outcomes, {
+    report = {
         **summarize_outcomes(outcomes),
         **(disturbances.summarize() if disturbances else {}),
         "cost": summarize_cost(count_delivered(outcomes), cpu_seconds, wall_seconds),
         "released_bytes": released_bytes,
         "results_checked": count_delivered(outcomes),
+        "load_average_after": load_average,
     }
+    log_progress(format_report(report, "  "))  # A later phase may fail or be interrupted.
+    return outcomes, report
 
 
 async def measure_steady_load(
