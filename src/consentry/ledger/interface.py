@@ -92,8 +92,9 @@ class Ledger(Protocol):
     ) -> list[Record]:
         """Propose each record for its write-once key and return the chosen ones, in order.
 
-        `appends` are on a majority when this returns. The chosen records are appended in the
-        background, so `read` may miss them at first: `append` them where that matters.
+        `appends` are on a majority when this returns, and before one of `records` is chosen. The
+        chosen records are appended in the background, so `read` may miss them at first: `append`
+        them where that matters. A proposal may be chosen after its call has failed.
         """
 
     async def list_open(self, group: str) -> list[Record]:

@@ -22,6 +22,7 @@ class Register(Struct, frozen=True, array_like=True):
     promised: Ballot = FAST_BALLOT
     accepted: Ballot = FAST_BALLOT  # The ballot at which `proposal` was accepted
     proposal: Record | None = None
+    dependency_keys: tuple[str, ...] = ()  # See `Accept`
 
 
 class Append(Struct, array_like=True, tag=0):
@@ -37,6 +38,9 @@ class Prepare(Struct, array_like=True, tag=1):
 class Accept(Struct, array_like=True, tag=2):
     proposal: Record
     ballot: Ballot
+    # Records that must be on a majority before `proposal` is chosen, and may not be there yet.
+    # The replica votes only if it holds them, and hands them to any proposer that adopts its vote.
+    dependency_keys: tuple[str, ...] = ()
 
 
 class _Query(Struct, array_like=True):
@@ -79,6 +83,7 @@ class Difference(Struct, array_like=True, tag=0):
 
 class Promise(Struct, array_like=True, tag=1):
     register: Register
+    dependencies: list[Record]
 
 
 class Rejection(Struct, array_like=True, tag=2):

@@ -1,5 +1,7 @@
 """The atomic steps of a replica: guarded append, queries, and the Paxos acceptor."""
 
+from msgspec.structs import replace
+
 from consentry.ledger.messages import (
     FAST_BALLOT,
     Accept,
@@ -71,8 +73,8 @@ class Replica:
 
     def _append(self, operation: Append) -> Rejection | None:
         # The guard comes before the duplicate check: anti-entropy copies records past the guard.
-        if operation.guard and (entries := self.store.find_entries(operation.guard)):
-            return Rejection([self.store.load_record(entry) for entry in entries])
+        if operation.guard and (records := self.store.get_records(operation.guard)):
+            return Rejection(records)
         self.store.store_records(operation.records)
         return None
 
@@ -82,9 +84,9 @@ class Replica:
         register = self.store.registers.get(operation.key, Register())
         if operation.ballot < register.promised:
             return Rejection([], register.promised)
-        register = Register(operation.ballot, register.accepted, register.proposal)
+        register = replace(register, promised=operation.ballot)
         self.store.store_register(operation.key, register)
-        return Promise(register)
+        return Promise(register, self.store.get_records(register.dependency_keys))
 
     def _accept(self, operation: Accept) -> Rejection | None:
         proposal, ballot = operation.proposal, operation.ballot
@@ -94,5 +96,8 @@ class Replica:
         is_second_fast_vote = ballot == FAST_BALLOT and register.proposal not in (None, proposal)
         if ballot < register.promised or is_second_fast_vote:
             return Rejection([], register.promised)
-        self.store.store_register(proposal.key, Register(ballot, ballot, proposal))
+        keys = operation.dependency_keys
+        if keys and len(self.store.find_entries(keys)) < len(keys):
+            return Rejection([], register.promised)
+        self.store.store_register(proposal.key, Register(ballot, ballot, proposal, keys))
         return None

@@ -1,6 +1,7 @@
 """The leaderless ledger of one node: a replica, and a coordinator of quorum operations."""
 
 import asyncio
+import itertools
 from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
@@ -33,7 +34,7 @@ from consentry.ledger.paxos import Proposer
 from consentry.ledger.quorum import Quorum
 from consentry.ledger.recovery import Recovery
 from consentry.ledger.replica import Replica
-from consentry.ledger.rounds import Failure, Round, create_unavailable_error
+from consentry.ledger.rounds import Failure, create_unavailable_error
 from consentry.ledger.store import Store, get_precedence
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
@@ -57,9 +58,9 @@ class ReplicatedLedger:
         compare_boot_hash = self._anti_entropy.compare_boot_hash
         channels = [Channel(node, transport, store, compare_boot_hash) for node in peers]
         self._quorum = Quorum(replica, channels)
-        self._proposer = Proposer(environment, self._quorum)
+        self._proposer = Proposer(environment, self._quorum, store, self.append)
         self._activated = asyncio.Event()
-        self._recovery_task: asyncio.Task[None] | None = None
+        self._main_task: asyncio.Task[None] | None = None
         self._listeners: list[tuple[str, Callable[[Record], None]]] = []
         self._listened_prefixes: tuple[str, ...] = ()
 
@@ -69,14 +70,14 @@ class ReplicatedLedger:
         self._transport.register(LedgerListLog, self._list_log)
         self._transport.register(LedgerFetch, self._log_server.fetch_records)
         self._transport.register(LedgerNotify, self._anti_entropy.handle_notify)
-        self._recovery_task = asyncio.create_task(self._recover())
+        self._main_task = asyncio.create_task(self._run())
 
     async def stop(self) -> None:
         self._replica.is_active = False
         self._quorum.stop()
         tasks = self._anti_entropy.get_tasks()
-        if self._recovery_task is not None:
-            tasks.append(self._recovery_task)
+        if self._main_task is not None:
+            tasks.append(self._main_task)
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
@@ -111,8 +112,19 @@ class ReplicatedLedger:
     async def append(
         self, records: Sequence[Record], guard: Sequence[str] = (), *, is_urgent: bool = True
     ) -> None:
-        if records or guard:
-            await self._finish_append(self._start_append(records, guard, is_urgent))
+        if not records and not guard:
+            return
+        _verify_size(records)
+        operation = Append(list(records), list(guard))
+        for retry_count in itertools.count():
+            result = await self._quorum.start_write(operation, is_urgent=is_urgent).future
+            if not isinstance(result, Failure):
+                break
+            await self._wait_after_failure(result, retry_count)
+        if isinstance(result, Rejection):
+            # The write-back makes the cause of the refusal visible to every later read.
+            await self.append(result.records)
+            raise GuardError([record.key for record in result.records])
 
     def publish(self, records: Sequence[Record]) -> None:
         self._replica.verify_active()
@@ -148,22 +160,8 @@ class ReplicatedLedger:
     ) -> list[Record]:
         self._replica.verify_active()
         _verify_size(records)
-        append_round = self._start_append(appends, (), is_urgent=True) if appends else None
-        chosen = [self._store.get_record(record.key) for record in records]
-        fast_rounds = {}
-        if self._quorum.are_all_peers_responsive():
-            fast_rounds = {
-                index: self._proposer.start_fast_round(record)
-                for index, record in enumerate(records)
-                if chosen[index] is None
-            }
-        if append_round is not None:
-            await self._finish_append(append_round)
-        for index, round_ in fast_rounds.items():
-            chosen[index] = self._proposer.learn_result(records[index], await round_.future)
-        undecided = [record for record, found in zip(records, chosen, strict=True) if not found]
-        late = iter(await asyncio.gather(*map(self._proposer.run_classic_rounds, undecided)))
-        return [record or next(late) for record in chosen]
+        _verify_size(appends)
+        return await self._proposer.decide(records, appends)
 
     async def list_open(self, group: str) -> list[Record]:
         records, disputed_keys = await self._run_query(ListOpen({}, group))
@@ -204,12 +202,13 @@ class ReplicatedLedger:
         self._listeners.append((prefix, listener))
         self._listened_prefixes += (prefix,)
 
-    async def _recover(self) -> None:
+    async def _run(self) -> None:
         await self._recovery.run()
         self._replica.is_active = True
         self._store.listeners.append(self._call_listeners)
         self._anti_entropy.start()
         self._activated.set()
+        await self._proposer.complete_abandoned_decisions()
 
     def _call_listeners(self, record: Record, is_new_key: bool) -> None:
         if is_new_key and record.key.startswith(self._listened_prefixes):
@@ -234,35 +233,14 @@ class ReplicatedLedger:
             return self._store.commits.resolve_when_synced(reply)
         return reply
 
-    def _start_append(
-        self, records: Sequence[Record], guard: Sequence[str], is_urgent: bool
-    ) -> Round:
-        _verify_size(records)
-        return self._quorum.start_write(Append(list(records), list(guard)), is_urgent=is_urgent)
-
-    async def _finish_append(self, round_: Round) -> None:
-        retry_count = 0
-        while isinstance(result := await round_.future, Failure):
-            await self._wait_after_failure(result, retry_count)
-            retry_count += 1
-            assert isinstance(round_.operation, Append)
-            round_ = self._quorum.start_write(round_.operation)
-        if isinstance(result, Rejection):
-            # The write-back makes the cause of the refusal visible to every later read.
-            await self.append(result.records)
-            raise GuardError([record.key for record in result.records])
-
     async def _run_query(self, query: Query) -> tuple[dict[str, Record], set[str]]:
         """Return the union of a majority's matches, and the keys on which they disagree."""
-        retry_count = 0
-        while True:
+        for retry_count in itertools.count():
             round_, local_records = self._quorum.start_query(replace(query))
-            result = await round_.future
-            if isinstance(result, list):
+            if not isinstance(result := await round_.future, Failure):
                 break
-            assert isinstance(result, Failure)
             await self._wait_after_failure(result, retry_count)
-            retry_count += 1
+        assert isinstance(result, list)  # Replicas never reject a query.
         records = {record.key: record for record in local_records}
         disputed_keys: set[str] = set()
         for outcome in result:

@@ -1,5 +1,6 @@
 """The records, Paxos registers and boot ids of one replica."""
 
+import asyncio
 import hashlib
 import struct
 import zlib
@@ -59,6 +60,7 @@ class Store:
         self._entries: dict[str, Entry | None] = {}
         self._last_entries: dict[str, Entry | None] = {}
         self.registers: dict[str, Register] = {}
+        self.may_have_registers = asyncio.Event()
         self.boot_hash = 0
         self.is_initialized = False
         self._discard_uncommitted_state()
@@ -70,6 +72,7 @@ class Store:
         execute = self._connection.execute
         rows = execute("SELECT key, register FROM registers")
         self.registers = {key: decode(register, Register) for key, register in rows}
+        self.may_have_registers.set()
         row = execute("SELECT is_initialized, boot_hash FROM replica").fetchone()
         self.is_initialized, self.boot_hash = bool(row[0]), row[1]
 
@@ -141,6 +144,9 @@ class Store:
             (entry.sequence,),
         )
         return Record(*rows[0])
+
+    def get_records(self, keys: Sequence[str]) -> list[Record]:
+        return [self.load_record(entry) for entry in self.find_entries(keys)]
 
     def get_record(self, key: str) -> Record | None:
         entries = self.find_entries((key,))
@@ -221,6 +227,7 @@ class Store:
     def store_register(self, key: str, register: Register) -> None:
         self._write("INSERT OR REPLACE INTO registers VALUES (?, ?)", (key, encode(register)))
         self.registers[key] = register
+        self.may_have_registers.set()
 
     def mark_initialized(self) -> None:
         self._write("UPDATE replica SET is_initialized = 1")
