@@ -1,0 +1,79 @@
+"""Checks the five promises on real processes under load and faults. See docs/guarantees.md."""
+
+import argparse
+import sys
+import tempfile
+from pathlib import Path
+
+from consentry.devtools.alliance import LocalAlliance
+from tests.faults.checker.history import History
+from tests.faults.checker.report import create_report
+from tests.faults.harness.fault_run import run_with_faults, run_without_faults
+from tests.faults.harness.recorder import Recorder, read_history
+from tests.faults.harness.testbed import Testbed
+
+BANK_COUNT_MIN = 5
+
+
+def parse_outage(text):
+    bank, *times = text.split(":")
+    requested_at, start, end, recovered_at = map(float, times)
+    fields = {"requested_at": requested_at, "start": start, "end": end}
+    return {"op": "outage", "bank": bank, **fields, "recovered_at": recovered_at}
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser("python -m tests.faults", description=__doc__)
+    add = parser.add_argument
+    add("--duration", type=float, default=60, help="seconds of load (default: 60)")
+    add("--seed", type=int, default=1, help="seed of the data, load and faults (default: 1)")
+    add("--rate", type=float, default=5, help="analyses per second (default: 5)")
+    add("--banks", type=int, default=6, help="banks of 5 nodes (default: 6)")
+    add("--fault-seconds", type=float, default=10, help="longest fault (default: 10)")
+    add("--output", type=Path, help="new directory for the history and the alliance")
+    mode = parser.add_mutually_exclusive_group().add_argument
+    mode("--alliance", type=Path, help="load this running alliance, and inject no faults")
+    mode("--check", type=Path, metavar="HISTORY", help="only check a recorded history")
+    add(
+        "--outage",
+        type=parse_outage,
+        action="append",
+        default=[],
+        metavar="BANK:REQUESTED:START:END:RECOVERED",
+        help="Unix times of an external outage: BANK certainly had no majority from START to END, "
+        "and possibly from REQUESTED to RECOVERED",
+    )
+    add("--clock-skew", type=float, default=0, help="seconds by which node clocks may differ")
+    arguments = parser.parse_args()
+    if arguments.banks < BANK_COUNT_MIN:
+        parser.error(f"--banks must be at least {BANK_COUNT_MIN}")
+    return arguments
+
+
+def record_history(arguments):
+    directory = arguments.output or Path(tempfile.mkdtemp(prefix="consentry-faults-"))
+    directory.mkdir(parents=True, exist_ok=arguments.output is None)
+    recorder = Recorder(directory / "history.jsonl")
+    print(f"seed {arguments.seed}; history in {recorder.path}", flush=True)
+    load = recorder, arguments.seed, arguments.duration, arguments.rate
+    if arguments.alliance:
+        alliance = LocalAlliance(arguments.alliance)
+        run_without_faults(alliance, *load)
+        alliance.close_clients()
+    else:
+        with Testbed(directory / "alliance", arguments.banks) as testbed:
+            run_with_faults(testbed, *load, arguments.fault_seconds)
+    return recorder.path
+
+
+def main():
+    arguments = parse_arguments()
+    entries = read_history(arguments.check or record_history(arguments))
+    report, has_passed = create_report(History(entries + arguments.outage, arguments.clock_skew))
+    print(report)
+    print("PASSED" if has_passed else "FAILED")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,122 @@
+"""The tables and analyses of a fault run, and their answers from pooled DuckDB.
+
+Each bank's `payments` grows by numbered batches, and every analysis reports by owner and batch.
+A result therefore names the snapshots that it was computed from.
+"""
+
+import duckdb
+
+ACCOUNT_COUNT = 600
+APPENDED_ROW_COUNT = 200
+
+_JOIN_SQL = """
+    WITH {step} AS (
+      SELECT p._owner AS owner, p.batch, p.amount, h.region
+      FROM alliance.payments p JOIN alliance.holders h ON h.account_id = p.account_id
+      WHERE p.amount >= $min_amount)"""
+_MEDIANS_SQL = """
+    SELECT _owner AS owner, batch, count(DISTINCT payment_id) AS payment_count,
+           quantile_disc(amount, 0.5) AS median_amount
+    FROM alliance.payments WHERE amount >= $min_amount GROUP BY ALL"""
+
+# `{step}` is the name of the CTE that a contract may save.
+TEMPLATES = {
+    "totals": """
+        SELECT _owner AS owner, batch, count(*) AS payment_count, sum(amount)::BIGINT AS total
+        FROM alliance.payments WHERE amount >= $min_amount GROUP BY ALL""",
+    "medians": _MEDIANS_SQL,
+    "function": _MEDIANS_SQL,
+    "rows": """
+        SELECT _owner AS owner, batch, payment_id, amount, note
+        FROM alliance.payments WHERE amount >= $min_amount""",
+    "join": f"""{_JOIN_SQL}
+        SELECT owner, batch, region, sum(amount)::BIGINT AS total FROM {{step}} GROUP BY ALL""",
+    "join_counts": f"""{_JOIN_SQL}
+        SELECT owner, batch, count(*) AS pair_count, max(region) AS region
+        FROM {{step}} GROUP BY ALL""",
+    "endless": """
+        SELECT _owner AS owner, batch, count(*) AS match_count
+        FROM alliance.payments, range(100000000000) AS numbers(n)
+        WHERE amount >= $min_amount AND hash(n, payment_id) = 1 GROUP BY ALL""",
+}
+
+# The nonce differs between executions, so a result that was computed twice is detected.
+FUNCTION_SOURCE = """
+import os
+
+import pyarrow
+
+import consentry
+
+
+@consentry.contract_function
+def add_nonce(context):
+    table = context.read()
+    return table.append_column("nonce", pyarrow.array([os.urandom(8).hex()] * table.num_rows))
+"""
+
+_database = duckdb.connect(config={"threads": 1, "async_threads": 0})
+
+
+def list_tables(template):
+    return ["payments", "holders"] if template.startswith("join") else ["payments"]
+
+
+def create_rows(table, bank, batch, row_count, seed):
+    """Return one batch as an Arrow table. It depends only on the arguments."""
+    key = "$seed, $bank, $batch, n"
+    columns = {
+        "payments": f"""$batch::INTEGER AS batch, (hash({key}) >> 1)::BIGINT AS payment_id,
+            (hash({key}, 'account') % {ACCOUNT_COUNT})::BIGINT AS account_id,
+            (hash({key}, 'amount') % 1000)::BIGINT AS amount, md5(concat({key})) AS note""",
+        "holders": f"n AS account_id, (hash({key}) % 8)::BIGINT AS region",
+    }
+    parameters = {"seed": seed, "bank": bank, "batch": batch}
+    sql = f"SELECT {columns[table]} FROM range({row_count}) AS numbers(n)"
+    with _database.cursor() as cursor:
+        return cursor.sql(sql, params=parameters).to_arrow_table()
+
+
+def summarize_result(table):
+    """Return the batches, nonces and an order-independent digest of the rows of an Arrow table."""
+    nonces = []
+    if "nonce" in table.column_names:
+        nonces = sorted(table["nonce"].unique().to_pylist())
+        table = table.drop_columns("nonce")
+    with _database.cursor() as cursor:
+        cursor.register("result", table)
+        digest_sql = "SELECT count(*), sum(hash(result::VARCHAR))::VARCHAR FROM result"
+        ((row_count, digest),) = cursor.sql(digest_sql).fetchall()
+        batches_sql = "SELECT owner, list(DISTINCT batch ORDER BY batch) FROM result GROUP BY owner"
+        batches = dict(cursor.sql(batches_sql).fetchall())
+    return {"row_count": row_count, "digest": digest, "batches": batches, "nonces": nonces}
+
+
+class PooledTables:
+    """Every batch of every bank in one database."""
+
+    def __init__(self, loads):
+        self._database = duckdb.connect(config={"threads": 2, "async_threads": 0})
+        self._summaries = {}
+        batches = {(e["table"], e["bank"], e["batch"], e["row_count"], e["seed"]) for e in loads}
+        for table, bank, *arguments in sorted(batches):
+            self._database.register("rows", create_rows(table, bank, *arguments))
+            rows_sql = f"SELECT *, '{bank}' AS _owner FROM rows"
+            self._database.execute(f"CREATE TABLE IF NOT EXISTS {table} AS {rows_sql} LIMIT 0")
+            self._database.execute(f"INSERT INTO {table} {rows_sql}")
+
+    def compute_summary(self, template, min_amount, last_batches):
+        """`last_batches` maps each owner to the last batch of its snapshot."""
+        key = template, min_amount, tuple(sorted(last_batches.items()))
+        if key not in self._summaries:
+            in_snapshot = " OR ".join(f"_owner = '{b}' AND batch <= {n}" for b, n in key[2])
+            owners = ", ".join(f"'{owner}'" for owner in last_batches)
+            sql = (
+                TEMPLATES[template]
+                .format(step="step")
+                .replace("alliance.payments", f"(FROM payments WHERE {in_snapshot})")
+                .replace("alliance.holders", f"(FROM holders WHERE _owner IN ({owners}))")
+            )
+            table = self._database.sql(sql, params={"min_amount": min_amount}).to_arrow_table()
+            self._summaries[key] = summarize_result(table)
+        return self._summaries[key]

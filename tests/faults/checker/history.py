@@ -1,0 +1,232 @@
+"""Indexes the entries of a history, and derives what was certainly or possibly true at a time.
+
+An entry is a dict with `op`, `start` and `end` (Unix seconds). A client call also has an `outcome`:
+`ok`, `refused`, `failed` (no effect) or `unknown` (it may take effect at any later time).
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from tests.faults.checker.dataset import list_tables
+
+
+@dataclass(eq=False)
+class Analysis:
+    """One idempotency key: a contract and its one run."""
+
+    key: str
+    requester: str
+    terms: dict
+    submitted_at: float  # The start of the first `submit`
+    statuses: list = field(default_factory=list)  # Entries that returned a status
+    fetches: list = field(default_factory=list)
+    releases: list = field(default_factory=list)  # Audit records
+    approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
+
+    @property
+    def contract_id(self):
+        return self.statuses[0]["contract_id"] if self.statuses else None
+
+    @property
+    def approvers(self):
+        return {self.requester, *self.terms["owners"]}
+
+    @property
+    def parties(self):
+        return {*self.approvers, *self.terms["escrows"]}
+
+    @property
+    def reused_steps(self):
+        return sorted({step for status in self.statuses for step in status["reused_steps"]})
+
+    @property
+    def recorded_at(self):
+        return min((status["end"] for status in self.statuses), default=math.inf)
+
+    @property
+    def ready_at(self):
+        """A time at which the run was certainly ready."""
+        times = [status["end"] for status in self.statuses if status["state"] == "ready"]
+        times += [fetch["end"] for fetch in self.fetches if has_received_bytes(fetch)]
+        return min(times, default=math.inf)
+
+
+@dataclass(frozen=True)
+class Revocation:
+    bank: str
+    kind: str
+    name: str
+    requested_at: float
+    acknowledged_at: float
+    reinstatement_requested_at: float
+    reinstated_at: float
+
+    def __str__(self):
+        return f"the revocation of {self.kind} {self.name} by {self.bank}"
+
+    def has_in_scope(self, analysis):
+        terms = analysis.terms
+        names = {
+            "contract": [analysis.contract_id],
+            "purpose": [terms["purpose"]],
+            "rule": [terms["purpose"]],  # Each rule is named after the purpose that it approves
+            "table": list_tables(terms["template"]) if self.bank in terms["owners"] else [],
+            "counterparty": analysis.parties,
+            "escrow": terms["escrows"],
+        }
+        return self.bank in analysis.approvers and self.name in names[self.kind]
+
+
+def has_received_bytes(fetch):
+    return fetch["outcome"] == "ok" or fetch.get("byte_count", 0) > 0
+
+
+class History:
+    """`clock_skew_seconds` bounds the difference between the clocks of nodes and clients."""
+
+    def __init__(self, entries, clock_skew_seconds=0.0):
+        self.clock_skew_seconds = clock_skew_seconds
+        self._entries = defaultdict(list)
+        for entry in sorted(entries, key=lambda entry: entry["start"]):
+            self._entries[entry["op"]].append(entry)
+        self.analyses = {}
+        self._index_analyses()
+        self.by_contract = {a.contract_id: a for a in self.analyses.values() if a.statuses}
+        self._by_step = {a.terms["step"]: a for a in self.analyses.values()}
+        self._index_audit_records()
+        self.revocations = [*map(self._create_revocation, self.list_effective("revoke"))]
+        self._revocations_by_key = {}
+        self._policies = self.group_entries(self.list_effective("apply_policy"), "bank")
+        self._approvals = self.group_entries(self.list_effective("approve"), "bank", "key")
+        self._rejections = self.group_entries(self.list_effective("reject"), "bank", "key")
+
+    def list_entries(self, *ops):
+        return [entry for op in ops for entry in self._entries[op]]
+
+    def list_effective(self, op):
+        """Return the calls that did or may take effect."""
+        return [entry for entry in self._entries[op] if entry["outcome"] in ("ok", "unknown")]
+
+    def list_confirmed(self, *ops):
+        return [entry for entry in self.list_entries(*ops) if entry["outcome"] == "ok"]
+
+    def list_audit_records(self, *kinds):
+        return [entry for entry in self._entries["audit"] if entry["kind"] in kinds]
+
+    @staticmethod
+    def group_entries(entries, *names):
+        groups = defaultdict(list)
+        for entry in entries:
+            groups[tuple(entry[name] for name in names)].append(entry)
+        return groups
+
+    def list_origins(self, analysis):
+        """Return the analyses that saved the steps that `analysis` reused; None if unknown."""
+        return [self._by_step.get(step) for step in analysis.reused_steps]
+
+    def list_lineage(self, analysis):
+        """Return `analysis`, and every analysis that its result certainly derives from."""
+        lineage = [analysis]
+        for item in lineage:  # Grows while it is traversed
+            # An origin with releases of its own may have saved its step in another attempt.
+            if item is analysis or not item.releases:
+                lineage += [o for o in self.list_origins(item) if o and o not in lineage]
+        return lineage
+
+    def list_possible_actions(self, bank, purpose, start, end):
+        """Return the actions of the policies that `bank` may have had between the two times."""
+        policies = [entry for entry in self._policies[bank,] if entry["start"] <= end]
+        applied = [e for e in policies if e["outcome"] == "ok" and e["end"] < start]
+        earliest_start = applied[-1]["start"] if applied else -math.inf
+        return {
+            entry["actions"].get(purpose, "review")
+            for entry in policies
+            if entry["start"] >= earliest_start
+        }
+
+    def list_unapproving_banks(self, analysis, start, end):
+        """Return the approvers that certainly had no approval at any time in the interval."""
+        purpose = analysis.terms["purpose"]
+        return [
+            bank
+            for bank in sorted(analysis.approvers)
+            if any(e["outcome"] == "ok" for e in self._rejections[bank, analysis.key])
+            or not (
+                "approve" in self.list_possible_actions(bank, purpose, start, end)
+                or any(entry["start"] <= end for entry in self._approvals[bank, analysis.key])
+            )
+        ]
+
+    def is_possibly_rejected(self, analysis):
+        return any(self._rejections[bank, analysis.key] for bank in analysis.approvers)
+
+    def list_revocations(self, analysis):
+        if analysis.key not in self._revocations_by_key:
+            self._revocations_by_key[analysis.key] = [
+                revocation
+                for revocation in self.revocations
+                if revocation.reinstated_at > analysis.submitted_at
+                and revocation.has_in_scope(analysis)
+            ]
+        return self._revocations_by_key[analysis.key]
+
+    def find_acknowledged_revocation(self, analysis, start, end):
+        """Return a revocation that certainly covered `analysis` throughout the interval."""
+        for revocation in self.list_revocations(analysis):
+            # Reinstating a scope revives no approval that was given before.
+            approved_at = analysis.approved_at.get(revocation.bank, math.inf)
+            first_use_at = min(end, analysis.ready_at, approved_at + self.clock_skew_seconds)
+            if (
+                revocation.acknowledged_at < start
+                and first_use_at < revocation.reinstatement_requested_at
+            ):
+                return revocation
+        return None
+
+    def list_removals(self):
+        """Return (bank, member, start, end) while `bank` may have lacked `member` in its roster."""
+        additions = self.group_entries(self.list_confirmed("add_member"), "bank", "member")
+        return [
+            (bank, member, entry["start"], _find_next(additions[bank, member], entry, "end"))
+            for entry in self.list_effective("remove_member")
+            for bank, member in [(entry["bank"], entry["member"])]
+        ]
+
+    def _index_analyses(self):
+        for entry in self._entries["submit"]:
+            analysis = Analysis(entry["key"], entry["bank"], entry["terms"], entry["start"])
+            self.analyses.setdefault(entry["key"], analysis)
+        for entry in self.list_confirmed("submit", "status"):
+            self.analyses[entry["key"]].statuses.append(entry)
+        for entry in self._entries["fetch"]:
+            self.analyses[entry["key"]].fetches.append(entry)
+
+    def _index_audit_records(self):
+        for record in self.list_audit_records("release", "approval"):
+            analysis = self.by_contract.get(record["contract_id"])
+            if analysis is not None and record["kind"] == "release":
+                analysis.releases.append(record)
+            elif analysis is not None:
+                analysis.approved_at.setdefault(record["bank"], record["start"])
+
+    def _create_revocation(self, entry):
+        scope = entry["bank"], entry["kind"], entry["name"]
+        reinstatements = [
+            other
+            for other in self.list_effective("reinstate")
+            if (other["bank"], other["kind"], other["name"]) == scope
+        ]
+        confirmed = [other for other in reinstatements if other["outcome"] == "ok"]
+        return Revocation(
+            *scope,
+            requested_at=entry["start"],
+            acknowledged_at=entry["end"] if entry["outcome"] == "ok" else math.inf,
+            reinstatement_requested_at=_find_next(reinstatements, entry, "start"),
+            reinstated_at=_find_next(confirmed, entry, "end"),
+        )
+
+
+def _find_next(entries, earlier_entry, time_name):
+    times = [entry[time_name] for entry in entries if entry["start"] > earlier_entry["start"]]
+    return min(times, default=math.inf)

@@ -1,0 +1,135 @@
+"""Injects a seeded sequence of faults. Outside an outage, at most two nodes of a bank are faulty."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+
+_MINORITY_COUNT = 2
+_DISK_FAULT_INTERVAL_SECONDS = 5  # For the repair of lost blobs
+
+
+@contextmanager
+def record_outage(testbed, recorder, bank, fault):
+    """Record when `fault` certainly kept `bank` from answering, and when the bank served again."""
+    entry = {"op": "outage", "bank": bank, "requested_at": time.time()}
+    with fault:
+        entry["start"] = time.time()
+        yield
+        entry["end"] = time.time()
+    testbed.wait_until_serving(testbed.list_nodes(bank))
+    recorder.add_entries([{**entry, "recovered_at": time.time()}])
+
+
+class Injector:
+    """Each thread takes a bank that no other thread has, injects a fault, and undoes it."""
+
+    def __init__(self, testbed, recorder, seed, fault_seconds_max):
+        self._testbed = testbed
+        self._recorder = recorder
+        self._seed = seed
+        self._fault_seconds_max = fault_seconds_max
+        self._stopped = threading.Event()
+        self._bank_locks = {bank: threading.Lock() for bank in testbed.banks}
+        self._executor = ThreadPoolExecutor(len(testbed.banks))
+
+    def __enter__(self):
+        testbed = self._testbed
+        network_faults = {
+            f"partition_{direction}": partial(testbed.isolate_nodes, direction=direction)
+            for direction in ("both", "inbound", "outbound")
+        }
+        faults = {"kill": testbed.stop_nodes, "pause": testbed.pause_nodes, **network_faults}
+        disk_faults = {
+            "roll_back": self._roll_back_disks,
+            "wipe": self._wipe_disks,
+            "corrupt": self._corrupt_part,
+            **({"fill": self._fill_disk} if testbed.tmpfs_nodes else {}),
+        }
+        minority_faults = {**faults, "partition_between_banks": self._partition_from_other_banks}
+        schedules = [
+            (minority_faults, self._inject_minority_fault, 0.1),
+            (minority_faults, self._inject_minority_fault, 0.1),
+            (disk_faults, self._inject_minority_fault, 0.1),
+            (faults, self._inject_outage, 4),
+        ]
+        for index, schedule in enumerate(schedules):
+            generator = random.Random(f"{self._seed}/faults/{index}")
+            self._executor.submit(self._run_schedule, generator, *schedule)
+        return self
+
+    def __exit__(self, *_):
+        self._stopped.set()
+        self._executor.shutdown()
+
+    def _run_schedule(self, generator, faults, inject, gap_ratio):
+        """Inject every fault once, in random order, and repeat."""
+        kinds, gap_seconds = [], 2
+        with self._recorder.record_errors():
+            while not self._stopped.wait(gap_seconds):
+                kinds = kinds or generator.sample(sorted(faults), len(faults))
+                bank = generator.choice(self._testbed.banks)
+                with self._bank_locks[bank]:
+                    kind = kinds.pop()
+                    seconds = generator.uniform(1, self._fault_seconds_max)
+                    inject(random.Random(generator.random()), bank, kind, faults[kind], seconds)
+                gap_seconds = gap_ratio * generator.uniform(0.5, 1.5) * self._fault_seconds_max
+
+    def _inject_minority_fault(self, generator, bank, kind, create_fault, seconds):
+        testbed = self._testbed
+        nodes = generator.sample(testbed.list_nodes(bank), generator.randint(1, _MINORITY_COUNT))
+        if kind == "fill":
+            nodes = [node for node in testbed.list_nodes(bank) if node in testbed.tmpfs_nodes]
+        with self._recorder.record_interval("fault", kind=kind, nodes=nodes):
+            with create_fault(nodes):
+                self._stopped.wait(seconds)
+            testbed.wait_until_serving(nodes)
+
+    def _inject_outage(self, generator, bank, kind, create_fault, seconds):
+        nodes = self._testbed.list_nodes(bank)
+        if not kind.startswith("partition") and generator.random() < 0.5:
+            nodes = generator.sample(nodes, _MINORITY_COUNT + 1)
+        with (
+            self._recorder.record_interval("fault", kind=f"bank_{kind}", nodes=nodes),
+            record_outage(self._testbed, self._recorder, bank, create_fault(nodes)),
+        ):
+            self._stopped.wait(seconds)
+
+    @contextmanager
+    def _partition_from_other_banks(self, nodes):
+        """The nodes still reach their own bank, so its other nodes do not suspect them."""
+        testbed = self._testbed
+        others = set(testbed.nodes).difference(testbed.list_nodes(nodes[0].partition("/")[0]))
+        with testbed.stall_traffic(nodes, others), testbed.stall_traffic(others, nodes):
+            yield
+
+    @contextmanager
+    def _roll_back_disks(self, nodes):
+        copies = {node: self._testbed.copy_disk(node) for node in nodes}
+        yield
+        with self._testbed.stop_nodes(nodes):
+            for node, copy in copies.items():
+                self._testbed.restore_disk(node, copy)
+        self._stopped.wait(_DISK_FAULT_INTERVAL_SECONDS)
+
+    @contextmanager
+    def _wipe_disks(self, nodes):
+        with self._testbed.stop_nodes(nodes):
+            for node in nodes:
+                self._testbed.wipe_disk(node)
+            yield
+        self._stopped.wait(_DISK_FAULT_INTERVAL_SECONDS)
+
+    @contextmanager
+    def _corrupt_part(self, nodes):
+        for node in nodes:
+            with suppress(FileNotFoundError, ValueError):  # A merge may have removed the part
+                parts = self._testbed.list_parts(node)
+                self._testbed.corrupt_part(max(parts, key=lambda path: path.stat().st_size))
+        yield
+
+    def _fill_disk(self, nodes):
+        (node,) = nodes
+        return self._testbed.fill_disk(node)

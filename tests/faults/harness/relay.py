@@ -1,0 +1,233 @@
+"""A TCP relay between the advertised and the listening addresses of every node.
+
+It partitions nodes, and records the transfers on data connections. It decrypts nothing and holds
+no bytes of its own: it consumes bytes only once the receiver's socket has accepted them, and
+forwards nothing after either end has reset the connection. A stalled direction therefore behaves
+like a link that drops packets until the partition ends.
+"""
+
+import json
+import resource
+import select
+import socket
+import struct
+import time
+from dataclasses import dataclass
+
+from tests.faults.harness.socket_owners import SocketOwners
+
+ADVERTISED_HOST = "127.0.0.1"
+LISTEN_HOST = "127.0.0.2"
+# A response of at most this size may be a refusal, so it does not count as a transfer.
+CONTROL_BYTES_MAX = 1024
+
+_READ_BYTES = 1 << 18
+_TLS_HEADER = struct.Struct("!3xH")
+_CONTROL_RECORD_BYTES_MAX = 256  # A segment's header, or the trailer
+_ABORTIVE_CLOSE = struct.pack("ii", 1, 0)
+
+
+@dataclass(frozen=True)
+class Rule:
+    """Stalls the bytes that `senders` send to `receivers`."""
+
+    senders: frozenset[str]
+    receivers: frozenset[str]
+    channel: str | None = None  # "peer" or "data"; None for both
+    after_bytes: int | None = None  # Applies only to a transfer that has reached this size
+    is_cut: bool = False  # With `after_bytes`: end it cleanly at the next batch boundary instead
+
+
+class _End:
+    """One socket of a relayed connection, and the direction that starts at it."""
+
+    def __init__(self, tcp_socket, node, channel, *, is_server):
+        tcp_socket.setblocking(False)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ABORTIVE_CLOSE)
+        self.socket = tcp_socket
+        self.node = node
+        self.channel = channel
+        self.is_data_sender = is_server and channel == "data"
+        self.other = None
+        self.event_mask = None  # None while not registered
+        self.is_reset = False
+        self.is_backed_up = False  # The other socket's send buffer is full
+        self.is_past_handshake = False
+        self.record_bytes_left = 0
+        self.response_bytes = 0  # Since the other end last sent
+        self.transfer = None
+
+
+class Relay:
+    def __init__(self, cluster_path):
+        self._owners = SocketOwners(cluster_path)
+        self._poller = select.epoll()
+        self._listeners = {}
+        self._ends = {}
+        self._rules = {}
+        self._transfers = []
+        for node in json.loads(cluster_path.read_bytes())["nodes"]:
+            for channel in ("peer", "data"):
+                port = int(node[f"{channel}_address"].rpartition(":")[2])
+                listener = socket.create_server((ADVERTISED_HOST, port), backlog=1024)
+                listener.setblocking(False)
+                name = f"{node['member']}/{node['index']}"
+                self._listeners[listener.fileno()] = listener, name, channel, port
+                self._poller.register(listener, select.EPOLLIN)
+
+    def serve(self, pipe):
+        """Relay, and answer `(method name, arguments)` requests until `pipe` is closed."""
+        self._poller.register(pipe.fileno(), select.EPOLLIN)
+        while True:
+            # Listeners last: a new socket may reuse a descriptor that has a stale event.
+            ready = sorted(self._poller.poll(), key=lambda item: item[0] in self._listeners)
+            for descriptor, events in ready:
+                if descriptor == pipe.fileno():
+                    try:
+                        name, arguments = pipe.recv()
+                    except EOFError:
+                        return
+                    pipe.send(getattr(self, name)(*arguments))
+                elif descriptor in self._listeners:
+                    self._accept_connection(*self._listeners[descriptor])
+                elif descriptor in self._ends:
+                    self._handle_events(self._ends[descriptor], events)
+
+    def set_rule(self, rule_id, rule):
+        """Add a rule, or remove it if `rule` is None."""
+        if rule is None:
+            del self._rules[rule_id]
+        else:
+            self._rules[rule_id] = rule
+        for end in [end for end in self._ends.values() if end.socket.fileno() >= 0]:
+            self._update_interest(end)
+
+    def list_transfers(self):
+        return self._transfers
+
+    def _accept_connection(self, listener, node, channel, port):
+        try:
+            accepted, _ = listener.accept()
+            source = self._owners.find_owner(accepted)
+        except OSError:
+            return
+        if source is None:
+            accepted.close()
+            return
+        client = _End(accepted, source, channel, is_server=False)
+        server = _End(socket.socket(), node, channel, is_server=True)
+        server.socket.connect_ex((LISTEN_HOST, port))
+        client.other, server.other = server, client
+        self._ends.update({end.socket.fileno(): end for end in (client, server)})
+        self._update_interest(client)
+        self._update_interest(server)
+
+    def _handle_events(self, end, events):
+        if events & select.EPOLLOUT:
+            end.other.is_backed_up = False
+        if events & (select.EPOLLERR | select.EPOLLHUP):
+            end.is_reset = True
+        elif events & select.EPOLLIN and not self._find_rule(end, is_cut=False):
+            self._forward_bytes(end)
+        self._update_interest(end)
+        self._update_interest(end.other)
+
+    def _find_rule(self, end, *, is_cut):
+        for rule in self._rules.values():
+            if (
+                rule.is_cut == is_cut
+                and end.node in rule.senders
+                and end.other.node in rule.receivers
+                and rule.channel in (None, end.channel)
+                and (
+                    rule.after_bytes is None
+                    or (end.transfer is not None and end.response_bytes >= rule.after_bytes)
+                )
+            ):
+                return rule
+        return None
+
+    def _forward_bytes(self, end):
+        # Taken first: both ends are then known to have been open at a later time.
+        now = time.time()
+        try:
+            data = self._peek_bytes(end)
+        except BlockingIOError:
+            return
+        except OSError:
+            data = b""
+        if not data or end.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            end.is_reset = True
+            return
+        try:
+            byte_count = end.other.socket.send(data)
+        except BlockingIOError:
+            end.is_backed_up = True
+            return
+        except OSError:
+            end.other.is_reset = True
+            return
+        end.socket.recv(byte_count)
+        if end.is_data_sender:
+            self._record_response(end, byte_count, now)
+        elif end.other.response_bytes:
+            end.other.is_past_handshake = True
+            end.other.response_bytes, end.other.transfer = 0, None
+
+    def _peek_bytes(self, end):
+        """Return the next bytes. Those of a data sender do not extend past one TLS record."""
+        if not end.is_data_sender:
+            return end.socket.recv(_READ_BYTES, socket.MSG_PEEK)
+        if end.record_bytes_left == 0:
+            header = end.socket.recv(_TLS_HEADER.size, socket.MSG_PEEK)
+            if not header:
+                return b""
+            if len(header) < _TLS_HEADER.size:
+                raise BlockingIOError
+            end.record_bytes_left = _TLS_HEADER.size + _TLS_HEADER.unpack(header)[0]
+            is_boundary = end.record_bytes_left <= _CONTROL_RECORD_BYTES_MAX
+            if is_boundary and self._find_rule(end, is_cut=True):
+                end.transfer["is_cut"] = True
+                end.other.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))
+                return b""
+        return end.socket.recv(end.record_bytes_left, socket.MSG_PEEK)
+
+    def _record_response(self, end, byte_count, now):
+        end.record_bytes_left -= byte_count
+        end.response_bytes += byte_count
+        if not end.is_past_handshake or end.response_bytes <= CONTROL_BYTES_MAX:
+            return
+        if end.transfer is None:
+            end.transfer = {"sender": end.node, "receiver": end.other.node, "start": now}
+            self._transfers.append(end.transfer)
+        end.transfer.update(end=now, byte_count=end.response_bytes)
+
+    def _update_interest(self, end):
+        if end.socket.fileno() < 0:
+            return
+        is_stalled = self._find_rule(end, is_cut=False) is not None
+        if end.is_reset and not is_stalled:
+            for closed in (end, end.other):
+                del self._ends[closed.socket.fileno()]
+                closed.socket.close()
+            return
+        can_read = not (is_stalled or end.is_backed_up or end.other.is_reset)
+        event_mask = select.EPOLLIN * can_read | select.EPOLLOUT * end.other.is_backed_up
+        if end.is_reset:
+            event_mask = None
+        if event_mask == end.event_mask:
+            return
+        if end.event_mask is None:
+            self._poller.register(end.socket, event_mask)
+        elif event_mask is None:
+            self._poller.unregister(end.socket)
+        else:
+            self._poller.modify(end.socket, event_mask)
+        end.event_mask = event_mask
+
+
+def run_relay(cluster_path, pipe):
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    Relay(cluster_path).serve(pipe)

@@ -1,0 +1,225 @@
+"""A local alliance behind the relay, and the faults that can be injected into it."""
+
+import multiprocessing
+import os
+import re
+import shutil
+import subprocess
+import threading
+import uuid
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import psutil
+
+from consentry.devtools.alliance import LocalAlliance
+from consentry.devtools.health import wait_for_nodes
+from consentry.devtools.preparation import AllianceOptions, prepare_alliance
+from consentry.devtools.processes import wait_until
+from tests.faults.harness.relay import ADVERTISED_HOST, LISTEN_HOST, Rule, run_relay
+
+NODES_PER_BANK = 5
+RECOVERY_TIMEOUT_SECONDS = 120
+
+_TMPFS_SIZE = "4g"
+_FILLER_BYTES = 16 << 20
+_STATE_PATTERNS = ("ledger.db*", "blobs", "engine")
+
+
+def split_node(node):
+    bank, _, index = node.partition("/")
+    return bank, int(index)
+
+
+class Testbed:
+    """Nodes are named `<bank>/<index>`. Each fault is a context manager that undoes it on exit."""
+
+    __test__ = False
+
+    def __init__(self, directory, bank_count, **options):
+        self.directory = Path(directory).resolve()
+        prepare_alliance(
+            self.directory,
+            AllianceOptions(
+                bank_count=bank_count,
+                nodes_per_bank=NODES_PER_BANK,
+                synthetic_row_count=0,
+                node_thread_count=2,
+                **options,
+            ),
+        )
+        self.alliance = LocalAlliance(self.directory)
+        self.banks = self.alliance.banks
+        self.nodes = self.list_nodes(*self.banks)
+        self.tmpfs_nodes = []
+        self._relay_lock = threading.Lock()
+        self._cleanup = ExitStack()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self._cleanup.close()
+
+    def mount_tmpfs(self, node):
+        """Move the directory of `node` to a tmpfs before `start`. Return False if not permitted."""
+        directory = self.get_directory(node)
+        files = {path: path.read_bytes() for path in directory.iterdir()}
+        command = ["mount", "-t", "tmpfs", "-o", f"size={_TMPFS_SIZE},mode=700", "tmpfs", directory]
+        if not shutil.which("mount") or subprocess.run(command, capture_output=True).returncode:
+            return False
+        self._cleanup.callback(self._unmount_tmpfs, directory)
+        for path, content in files.items():
+            path.write_bytes(content)
+            path.chmod(0o600)
+        self.tmpfs_nodes.append(node)
+        return True
+
+    def start(self):
+        for node in self.nodes:
+            path = self.get_directory(node) / "node.toml"
+            pattern = rf'((?:peer|data)_address = "){re.escape(ADVERTISED_HOST)}'
+            path.write_text(re.sub(pattern, rf"\g<1>{LISTEN_HOST}", path.read_text()))
+        context = multiprocessing.get_context("spawn")
+        self._relay_pipe, pipe = context.Pipe()
+        relay = context.Process(target=run_relay, args=(self.directory / "cluster.json", pipe))
+        relay.start()
+        pipe.close()
+        self._cleanup.callback(relay.join)
+        self._cleanup.callback(self._relay_pipe.close)
+        self.list_transfers()  # Returns once the relay listens
+        self._cleanup.callback(self.alliance.stop)
+        self.alliance.start()
+
+    def list_nodes(self, *banks):
+        return [f"{bank}/{index}" for bank in banks for index in range(NODES_PER_BANK)]
+
+    def get_directory(self, node):
+        return self.directory / "nodes" / node
+
+    def list_transfers(self):
+        return self._call_relay("list_transfers")
+
+    def kill_nodes(self, nodes):
+        for node in nodes:
+            self.alliance.kill_node(*split_node(node))
+
+    def start_nodes(self, nodes):
+        self.alliance.start_nodes([split_node(node) for node in nodes])
+
+    def wait_until_serving(self, nodes):
+        entries = [self.alliance.get_node(*split_node(node)) for node in nodes]
+        wait_for_nodes(self.directory, entries, ["serving"], RECOVERY_TIMEOUT_SECONDS)
+
+    def copy_disk(self, node):
+        """Return a directory with the state that a crash of `node` would leave now."""
+        copy = self.directory / "disk_copies" / uuid.uuid4().hex
+        with self.pause_nodes([node]):
+            ignore = shutil.ignore_patterns("engine", "node.log")
+            shutil.copytree(self.get_directory(node), copy, ignore=ignore)
+        return copy
+
+    def wipe_disk(self, node):
+        """Leave only the configuration and keys of a stopped node, as on a new machine."""
+        for pattern in _STATE_PATTERNS:
+            for path in self.get_directory(node).glob(pattern):
+                if path.is_dir():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
+
+    def restore_disk(self, node, copy):
+        self.wipe_disk(node)
+        shutil.copytree(copy, self.get_directory(node), dirs_exist_ok=True)
+        shutil.rmtree(copy)
+
+    def list_parts(self, node):
+        """Return the paths of the table parts on `node`. Its other blobs are encrypted."""
+        paths = []
+        for path in sorted((self.get_directory(node) / "blobs").iterdir()):
+            with suppress(OSError), path.open("rb") as file:
+                if file.read(4) == b"PAR1" and not path.suffix:
+                    paths.append(path)
+        return paths
+
+    def corrupt_part(self, path):
+        """Overwrite bytes inside a page, so that the file may still parse."""
+        with path.open("r+b") as file:
+            file.seek(path.stat().st_size // 3)
+            file.write(os.urandom(16))
+
+    @contextmanager
+    def stop_nodes(self, nodes):
+        self.kill_nodes(nodes)
+        try:
+            yield
+        finally:
+            self.start_nodes(nodes)
+
+    @contextmanager
+    def pause_nodes(self, nodes):
+        with ExitStack() as stack:
+            for node in nodes:
+                stack.callback(self.alliance.resume_node, *split_node(node))
+                self.alliance.pause_node(*split_node(node))
+            for node in nodes:
+                self._wait_until_paused(node)
+            yield
+
+    @contextmanager
+    def stall_traffic(self, senders, receivers, **options):
+        """See `Rule`. Clients connect directly, so they still reach every node."""
+        rule_id = uuid.uuid4().hex
+        rule = Rule(frozenset(senders), frozenset(receivers), **options)
+        self._call_relay("set_rule", rule_id, rule)
+        try:
+            yield
+        finally:
+            self._call_relay("set_rule", rule_id, None)
+
+    @contextmanager
+    def isolate_nodes(self, nodes, direction="both"):
+        """Partition `nodes` from all others. `direction` may also be `inbound` or `outbound`."""
+        others = set(self.nodes).difference(nodes)
+        with ExitStack() as stack:
+            if direction != "inbound":
+                stack.enter_context(self.stall_traffic(nodes, others))
+            if direction != "outbound":
+                stack.enter_context(self.stall_traffic(others, nodes))
+            yield
+
+    @contextmanager
+    def fill_disk(self, node):
+        """Shrink the tmpfs of `node`, and fill what remains."""
+        directory = self.get_directory(node)
+        self._resize_tmpfs(directory, shutil.disk_usage(directory).used + _FILLER_BYTES)
+        try:
+            with suppress(OSError), (directory / "filler").open("wb", buffering=0) as file:
+                while True:
+                    file.write(bytes(1 << 20))
+            yield
+        finally:
+            self._resize_tmpfs(directory, _TMPFS_SIZE)
+            (directory / "filler").unlink(missing_ok=True)
+
+    def _wait_until_paused(self, node):
+        process = psutil.Process(self.alliance.get_node(*split_node(node)).pid)
+        wait_until(
+            lambda: process.status() == psutil.STATUS_STOPPED,
+            RECOVERY_TIMEOUT_SECONDS,
+            lambda: f"{node} to be paused",
+        )
+
+    def _resize_tmpfs(self, directory, size):
+        subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
+
+    def _unmount_tmpfs(self, directory):
+        log_path = directory / "node.log"
+        log = log_path.read_bytes() if log_path.exists() else b""
+        subprocess.run(["umount", "--lazy", directory], check=True)
+        log_path.write_bytes(log)
+
+    def _call_relay(self, name, *arguments):
+        with self._relay_lock:
+            self._relay_pipe.send((name, arguments))
+            return self._relay_pipe.recv()
