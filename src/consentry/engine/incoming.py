@@ -22,8 +22,6 @@ from consentry.transport.addresses import split_address
 _RECEIVER_COUNT_MAX = 8
 _STREAMS_PER_RECEIVER = 4
 _IDLE_CONNECTIONS_PER_NODE = 8
-_STREAM_MEMORY_BYTES_MAX = 32 << 20  # A longer stream is staged on disk
-_STAGING_MEMORY_FRACTION = 0.25
 
 
 @dataclass(eq=False)
@@ -45,31 +43,17 @@ class StreamClient:
         self._connections: set[_Connection] = set()
         self._idle: dict[NodeId, list[_Connection]] = {}
         self._connection_ids = itertools.count()
-        self._free_memory_bytes = int(config.memory_bytes * _STAGING_MEMORY_FRACTION)
 
     async def pull(self, node: NodeId, request: bytes) -> SegmentFile:
         """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more."""
-        connection = self._take_idle_connection(node)
-        # Concurrent streams share the budget, so that the first ones do not reserve all of it.
-        memory_bytes = min(_STREAM_MEMORY_BYTES_MAX, self._free_memory_bytes // 16)
-        self._free_memory_bytes -= memory_bytes
         try:
-            connection = connection or await self._create_connection(node)
-            reply = await self._transfer(connection, request, memory_bytes)
+            connection = self._take_idle_connection(node) or await self._create_connection(node)
         except OSError as error:
             raise UnavailableError(f"cannot reach the data port of {node}: {error!r}") from error
-        finally:
-            self._free_memory_bytes += memory_bytes
+        reply = await self._transfer(connection, request)
         if isinstance(reply, ErrorInfo):
             raise ConsentryError.from_info(reply)
-        self._free_memory_bytes -= _get_memory_bytes(reply)
         return reply
-
-    def discard(self, parts: list[SegmentFile]) -> None:
-        """Delete staged data. Freeing its pages takes time, so a thread closes the files."""
-        if parts:
-            self._free_memory_bytes += sum(map(_get_memory_bytes, parts))
-            asyncio.get_running_loop().run_in_executor(None, _close_files, parts)
 
     def disconnect_members(self, members: Collection[str]) -> None:
         for connection in list(self._connections):
@@ -80,9 +64,7 @@ class StreamClient:
         for connection in list(self._connections):
             self._close(connection)
 
-    async def _transfer(
-        self, connection: _Connection, request: bytes, memory_bytes: int
-    ) -> SegmentFile | ErrorInfo:
+    async def _transfer(self, connection: _Connection, request: bytes) -> SegmentFile | ErrorInfo:
         connection.receiver.stream_count += 1
         try:
             worker = await asyncio.shield(connection.receiver.started)
@@ -92,12 +74,7 @@ class StreamClient:
                 connection.is_established = True
             data, error = await worker.call(
                 "receiver:pull",
-                (
-                    connection.connection_id,
-                    request,
-                    memory_bytes,
-                    str(self._config.spill_directory),
-                ),
+                (connection.connection_id, request, str(self._config.spill_directory)),
                 tuple[SegmentFile | None, ErrorInfo | None],
             )
         except BaseException:
@@ -164,12 +141,3 @@ class StreamClient:
             self._connections.remove(connection)
             self._remove_idle(connection)
             self.receivers.release(connection.receiver)
-
-
-def _get_memory_bytes(part: SegmentFile) -> int:
-    return sum(segment.byte_count for segment in part.segments) if part.is_in_memory else 0
-
-
-def _close_files(parts: list[SegmentFile]) -> None:
-    for part in parts:
-        part.file.close()

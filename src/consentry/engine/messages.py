@@ -47,7 +47,6 @@ class SegmentFile(Struct, frozen=True):
 
     file: io.FileIO
     segments: list[Segment]
-    is_in_memory: bool
 
 
 class InputPart(Struct, frozen=True):

@@ -9,6 +9,7 @@ from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError, OverloadedError
 
 _QUEUE_SIZE_MAX = 1024
+_IDLE_RESIDENT_BYTES_MAX = 512 << 20
 
 WorkerFactory = Callable[[], Awaitable[Worker]]
 
@@ -68,7 +69,9 @@ class ExclusivePool:
             self._prestart = None
 
     def _release(self, worker: Worker) -> None:
-        if worker.is_alive:
+        if worker.get_resident_bytes() > _IDLE_RESIDENT_BYTES_MAX:
+            worker.kill()  # Its allocator would keep memory that the node counts as free
+        elif worker.is_alive:
             self._idle[worker] = asyncio.get_running_loop().call_later(
                 self._idle_timeout_seconds, self._retire, worker
             )

@@ -28,7 +28,7 @@ from consentry.model.storage import Blob
 ResultT = TypeVar("ResultT")
 
 _PLANNER_COUNT = 2
-_PLANNER_TIMEOUT_SECONDS = 30.0
+_PLANNER_CPU_SECONDS_MAX = 20
 _PLAN_CACHE_BYTES = 4 << 20
 _SENDER_MEMORY_BYTES_MIN = 512 << 20
 _TASK_WORKER_COUNT = 4
@@ -133,18 +133,20 @@ class WorkerEngine:
 
     async def _plan(self, name: str, arguments: tuple[object, ...], result_type: Any) -> Any:
         async def call_planner() -> Any:
-            try:
-                async with (
-                    self._planners.acquire() as worker,
-                    asyncio.timeout(_PLANNER_TIMEOUT_SECONDS),
-                ):
-                    return await worker.call(
-                        f"consentry.planner.api:{name}", arguments, result_type
-                    )
-            except TimeoutError:
-                raise InvalidContractError(
-                    f"planning the SQL exceeded the limit of {_PLANNER_TIMEOUT_SECONDS:g} s"
-                ) from None
+            async with self._planners.acquire() as worker:
+                # CPU time, so that a pause or an overload does not make a contract invalid.
+                deadline = worker.get_cpu_seconds() + _PLANNER_CPU_SECONDS_MAX
+                reply = worker.call(f"consentry.planner.api:{name}", arguments, result_type)
+                try:
+                    while not reply.done():
+                        if worker.get_cpu_seconds() > deadline:
+                            raise InvalidContractError(
+                                f"planning the SQL takes more than {_PLANNER_CPU_SECONDS_MAX} s"
+                            )
+                        await asyncio.wait((reply,), timeout=1.0)
+                    return reply.result()
+                finally:
+                    reply.cancel()
 
         return await self._plans.get(encode((name, arguments)), call_planner)
 

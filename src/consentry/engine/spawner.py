@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import io
 import logging
-import os
 import shutil
 import socket
 import tempfile
@@ -86,16 +85,17 @@ class Spawner:
     async def _fork(self, template: Template, role: str, is_concurrent: bool) -> Worker:
         assert self._lock_file is not None
         control_socket, worker_socket = socket.socketpair()
-        read_descriptor, write_descriptor = os.pipe()
-        worker = Worker(control_socket, io.FileIO(write_descriptor, "w"))
+        # Not a pipe, whose other end a process can reopen through /proc.
+        liveness_socket, worker_liveness_socket = socket.socketpair()
+        worker = Worker(control_socket, liveness_socket)
         self._workers.add(worker)
         worker.exited.add_done_callback(lambda _: self._remove_worker(worker))
         try:
             async with asyncio.timeout(_START_TIMEOUT_SECONDS):
-                with worker_socket, io.FileIO(read_descriptor) as pipe:
+                with worker_socket, worker_liveness_socket:
                     # The lock follows in a call: a request that waits in the socket of a paused
                     # template must not hold it.
-                    descriptors = [worker_socket.fileno(), pipe.fileno()]
+                    descriptors = [worker_socket.fileno(), worker_liveness_socket.fileno()]
                     await _send_request(template, bytes([is_concurrent]), descriptors)
                 await worker.wait_until_started()
                 await worker.call("main:join_node", (role, self._lock_file), None)

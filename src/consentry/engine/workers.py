@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 import io
 import logging
+import mmap
+import os
 import signal
 import socket
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -19,14 +22,15 @@ _logger = logging.getLogger(__name__)
 
 
 class Worker:
-    """The kernel kills the process when `liveness_pipe` closes, so it cannot outlive the node."""
+    """The kernel kills the process when `liveness_socket` closes, so it cannot outlive the node."""
 
-    def __init__(self, control_socket: socket.socket, liveness_pipe: io.FileIO) -> None:
+    def __init__(self, control_socket: socket.socket, liveness_socket: socket.socket) -> None:
         self._loop = asyncio.get_running_loop()
         self._channel = Channel(control_socket)
-        self._liveness_pipe = liveness_pipe
+        self._liveness_socket = liveness_socket
         self._process_file: io.FileIO | None = None  # A pidfd
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
+        self._process_id = 0
         self._last_call_id = 0
         self.is_trusted = True  # If false, the process runs contract code: its text is not logged
         self.exited: asyncio.Future[None] = self._loop.create_future()
@@ -34,10 +38,18 @@ class Worker:
 
     @property
     def is_alive(self) -> bool:
-        return not self._liveness_pipe.closed
+        return self._liveness_socket.fileno() >= 0
+
+    def get_resident_bytes(self) -> int:
+        return self._read_statistics()[23] * mmap.PAGESIZE
+
+    def get_cpu_seconds(self) -> float:
+        return sum(self._read_statistics()[13:15]) / os.sysconf("SC_CLK_TCK")
 
     async def wait_until_started(self) -> None:
-        self._process_file = await self.call("main:open_process_file", (), io.FileIO)
+        self._process_id, self._process_file = await self.call(
+            "main:identify_process", (), tuple[int, io.FileIO]
+        )
         self._loop.add_reader(self._process_file.fileno(), self._handle_exit)
 
     async def prepare(self, function: str, arguments: tuple[object, ...]) -> "Worker":
@@ -61,7 +73,10 @@ class Worker:
             future.set_exception(UnavailableError("the worker process has exited"))
             return future
         self._last_call_id += 1
-        self._channel.send(Kind.CALL, self._last_call_id, (function, arguments))
+        try:
+            self._channel.send(Kind.CALL, self._last_call_id, (function, arguments))
+        except OSError as error:
+            raise UnavailableError(f"cannot pass a file to a worker: {error.strerror}") from error
         self._calls[self._last_call_id] = (future, result_type)
         return cast("asyncio.Future[ResultT]", future)
 
@@ -69,7 +84,7 @@ class Worker:
         """Send SIGKILL and fail the pending calls. `exited` completes when the process is gone."""
         if not self.is_alive:
             return
-        self._liveness_pipe.close()
+        self._liveness_socket.close()
         self._channel.close()
         if self._process_file is None:
             self.exited.set_result(None)  # It was given no work
@@ -82,9 +97,24 @@ class Worker:
                 future.set_exception(UnavailableError("the worker process has exited"))
 
     async def stop(self) -> None:
-        """Kill the process and return once it has exited."""
+        """Kill the process and return once it has exited. Cancellation also waits for that."""
         self.kill()
-        await asyncio.shield(self.exited)
+        cancellation = None
+        while not self.exited.done():
+            try:
+                await asyncio.shield(self.exited)
+            except asyncio.CancelledError as error:
+                cancellation = error
+        if cancellation is not None:
+            raise cancellation
+
+    def _read_statistics(self) -> list[int]:
+        """Return the fields of proc_pid_stat(5), or zeros if the process is gone."""
+        try:
+            fields = Path(f"/proc/{self._process_id}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError):
+            return [0] * 24
+        return [0, 0, 0, *map(int, fields[1:22])]
 
     def _handle_exit(self) -> None:
         assert self._process_file is not None

@@ -31,11 +31,13 @@ class AttemptWorkspace:
     async def close(self) -> None:
         self._is_closed = True
         for operation in self._operations:
-            _cancel_once(operation)
+            operation.cancel()
         if self._operations:
             await asyncio.wait(self._operations)
-        self._client.discard(list(self._parts.values()))
-        self._parts.clear()
+        parts, self._parts = self._parts, {}
+        if parts:
+            # Closing frees the files' pages, which takes time.
+            asyncio.get_running_loop().run_in_executor(None, _close_files, list(parts.values()))
 
     async def _stage_part(self, node: NodeId, request: bytes) -> StagedPart:
         data = await self._client.pull(node, request)
@@ -61,14 +63,13 @@ class AttemptWorkspace:
         try:
             await asyncio.wait((operation,))
         except asyncio.CancelledError:
-            _cancel_once(operation)
+            operation.cancel()
             raise
         if operation.cancelled():
             raise UnavailableError("the workspace was closed")
         return operation.result()
 
 
-def _cancel_once(operation: asyncio.Task[Any]) -> None:
-    """A second cancellation would interrupt the operation's wait for its worker's exit."""
-    if not operation.cancelling():
-        operation.cancel()
+def _close_files(parts: list[SegmentFile]) -> None:
+    for part in parts:
+        part.file.close()

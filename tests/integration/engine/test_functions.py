@@ -137,8 +137,8 @@ def test_sandbox_denies_the_network_other_files_and_other_processes(run_scenario
             "read_node": lambda: open(f"/proc/{parameters['node_pid']}/status"),
             "signal_node": lambda: os.kill(parameters["node_pid"], 0),
             "fork": lambda: os.fork() or os._exit(0),
-            "close_liveness_pipe": lambda: os.close(200),
-            "disarm_liveness_pipe": lambda: fcntl.fcntl(200, fcntl.F_SETFL, 0),
+            "close_liveness_socket": lambda: os.close(200),
+            "disarm_liveness_socket": lambda: fcntl.fcntl(200, fcntl.F_SETFL, 0),
             "shared_memory": lambda: mmap.mmap(-1, 4096),
             "change_limit": lambda: resource.setrlimit(resource.RLIMIT_DATA, (1 << 30, 1 << 30)),
         }

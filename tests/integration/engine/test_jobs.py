@@ -90,7 +90,7 @@ def test_every_type_survives_a_fragment_and_a_step(run_scenario):
 
 
 def test_large_input_is_staged_on_disk_and_spills(run_scenario):
-    sql = "SELECT count(*), sum(n) FROM (SELECT text, count(*) AS n FROM alliance.t GROUP BY text)"
+    sql = "SELECT sum(n) FROM (SELECT row_number() OVER (ORDER BY text) AS n FROM alliance.t)"
 
     @run_scenario(memory_bytes=160 << 20)
     async def _(escrow, owner):
@@ -179,6 +179,18 @@ def test_failed_or_forbidden_sql_is_refused_without_cell_values(run_scenario, sq
                 await workspace.compute(replace_query(job, query))
         assert caught.value.reason is RefusalReason.EXECUTION_FAILED
         assert "secret" not in str(caught.value)
+
+
+@pytest.mark.parametrize("expression", ["count(*)", "count(_owner)"])
+def test_query_that_reads_no_fragment_column_sees_every_row(run_scenario, expression):
+    @run_scenario()
+    async def _(escrow, owner):
+        owner.write_part(ROWS_SQL.format(10))
+        async with open_workspace(escrow) as workspace:
+            job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
+            query = f"SELECT {expression} FROM _fragment_0"
+            output = await workspace.compute(replace_query(job, query))
+        assert (await read_result(escrow, output.result))[0][0].as_py() == 10
 
 
 def test_part_with_other_column_types_is_refused(run_scenario):

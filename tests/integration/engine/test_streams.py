@@ -239,7 +239,7 @@ def test_invalid_stream_is_discarded(run_scenario, reply, expected_message):
 
 @pytest.mark.parametrize(
     "request_bytes",
-    [b"\xff\xff\xff\xff", b"\x03\0\0\0abc", SEGMENT, encode_frame(wire.Confirmation())],
+    [b"\xff\xff\xff\xff", b"\x03\0\0\0abc", SEGMENT, encode_frame(wire.Confirmation(b""))],
     ids=["oversized", "malformed", "segment", "confirmation"],
 )
 def test_invalid_request_never_reaches_the_handler(run_scenario, request_bytes):
@@ -250,6 +250,20 @@ def test_invalid_request_never_reaches_the_handler(run_scenario, request_bytes):
             tls_socket.sendall(request_bytes)
             assert await asyncio.to_thread(read_until_closed, tls_socket) == b""
         assert streams == []
+
+
+def test_confirmation_sent_before_the_trailer_is_not_accepted(run_scenario):
+    @run_scenario()
+    async def _(escrow, owner):
+        _, outcomes = serve_scan(owner, SMALL_SCAN)
+        with await asyncio.to_thread(connect_raw, escrow, owner) as tls_socket:
+            messages = (
+                wire.StreamRequest(wire.PROTOCOL_VERSION, b""),
+                wire.Confirmation(bytes(16)),
+            )
+            tls_socket.sendall(b"".join(map(encode_frame, messages)))
+            await wait_until(lambda: outcomes)
+        assert isinstance(outcomes[0], UnavailableError)
 
 
 def test_unknown_protocol_version_is_named(run_scenario):

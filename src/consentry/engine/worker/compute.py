@@ -16,7 +16,7 @@ from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
 from consentry.engine.worker.objects import open_intermediate, write_intermediate
 from consentry.engine.worker.relations import BatchLoader, BatchSource, create_fragment_source
-from consentry.engine.worker.segments import validate_batch
+from consentry.engine.worker.segments import open_untrusted_stream, validate_batch
 from consentry.engine.worker.session import Session, open_session
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
@@ -79,7 +79,7 @@ def store_function_output(
     """Validate what a function wrote, check the conditions on it, and encrypt it."""
     try:
         data = pyarrow.py_buffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        reader = pyarrow.ipc.open_stream(data)
+        reader = open_untrusted_stream(data)
         batches = list(reader)
         for batch in batches:
             validate_batch(batch)

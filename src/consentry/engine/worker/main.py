@@ -29,8 +29,8 @@ from consentry.model.errors import ConsentryError
 _PLANNER_MEMORY_BYTES = 2 << 30
 
 
-def open_process_file() -> io.FileIO:
-    return io.FileIO(os.pidfd_open(os.getpid()))
+def identify_process() -> tuple[int, io.FileIO]:
+    return os.getpid(), io.FileIO(os.pidfd_open(os.getpid()))
 
 
 def join_node(role: str, lock_file: io.FileIO) -> None:
@@ -107,13 +107,13 @@ async def _serve_concurrently(channel: Channel) -> None:
     os._exit(0)
 
 
-def _exit_with_node(pipe_descriptor: int) -> None:
-    """Have the kernel send SIGKILL when the node's end of the pipe closes.
+def _exit_with_node(liveness_descriptor: int) -> None:
+    """Have the kernel send SIGKILL when the node's end of the socket closes.
 
     PR_SET_PDEATHSIG cannot do this: the parent of a worker is the template, not the node.
     """
-    descriptor = os.dup2(pipe_descriptor, sandbox.LIVENESS_DESCRIPTOR)
-    os.close(pipe_descriptor)
+    descriptor = os.dup2(liveness_descriptor, sandbox.LIVENESS_DESCRIPTOR)
+    os.close(liveness_descriptor)
     fcntl.fcntl(descriptor, fcntl.F_SETOWN, os.getpid())
     fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
@@ -136,10 +136,10 @@ def _reap_workers(*_: object) -> None:
             pass
 
 
-def _run_worker(is_concurrent: bool, socket_descriptor: int, pipe_descriptor: int) -> NoReturn:
+def _run_worker(is_concurrent: bool, socket_descriptor: int, liveness_descriptor: int) -> NoReturn:
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        _exit_with_node(pipe_descriptor)
+        _exit_with_node(liveness_descriptor)
         control_socket = socket.socket(fileno=socket_descriptor)
         _join_node_group(control_socket)
         channel = Channel(control_socket)

@@ -16,6 +16,8 @@ from consentry.engine.worker import wire
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
 
+# Above this, the page cache of a file costs less CPU time than shared memory (journal/streams.md).
+_MEMORY_BYTES_MAX = 256 << 10
 _SEGMENT_COUNT_MAX = 250_000
 _FREE_DISK_BYTES_MIN = 1 << 30  # Left for the ledger
 
@@ -23,14 +25,13 @@ _connections = wire.ConnectionTable()
 
 
 class _Staging:
-    """Writes to memory until `memory_bytes` would be exceeded, and then moves to `directory`."""
+    """Keeps a short stream in memory, and moves a longer one to `directory`."""
 
-    def __init__(self, memory_bytes: int, directory: str) -> None:
-        self._memory_bytes = memory_bytes
+    def __init__(self, directory: str) -> None:
         self._directory = directory
         self._byte_count = 0
         self.file = io.FileIO(os.memfd_create("staged-part"), "r+")
-        self.is_in_memory = True
+        self._is_in_memory = True
         self.segments: list[Segment] = []
         self.hasher = blake3()
 
@@ -40,10 +41,10 @@ class _Staging:
             raise ValueError(f"a size of {segment} is not between 1 and {wire.SEGMENT_BYTES_MAX}")
         if len(self.segments) >= _SEGMENT_COUNT_MAX:
             raise ValueError(f"the stream has more than {_SEGMENT_COUNT_MAX} segments")
-        if self._byte_count + segment.byte_count > self._memory_bytes:
+        if self._byte_count + segment.byte_count > _MEMORY_BYTES_MAX:
             if shutil.disk_usage(self._directory).free < _FREE_DISK_BYTES_MIN + segment.byte_count:
                 raise ValueError("the stream does not fit on the escrow's disk")
-            if self.is_in_memory:
+            if self._is_in_memory:
                 self._move_to_disk()
         self.file.seek(self._byte_count)
         self._byte_count += segment.padded_byte_count
@@ -59,7 +60,7 @@ class _Staging:
             size, offset = memory_file.seek(0, os.SEEK_END), 0
             while offset < size:
                 offset += os.sendfile(self.file.fileno(), memory_file.fileno(), offset, size)
-        self.is_in_memory = False
+        self._is_in_memory = False
 
 
 async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -> None:
@@ -79,23 +80,25 @@ async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -
 
 
 async def pull(
-    connection_id: int, request: bytes, memory_bytes: int, directory: str
+    connection_id: int, request: bytes, directory: str
 ) -> tuple[SegmentFile | None, ErrorInfo | None]:
     """Return the staged stream or the owner's error. After either the connection is reusable."""
     connection = _connections.get(connection_id)
-    staging = connection.sink = _Staging(memory_bytes, directory)
+    staging = connection.sink = _Staging(directory)
     connection.write_message(wire.StreamRequest(wire.PROTOCOL_VERSION, request))
     try:
         message = await connection.read_message()
         row_count = sum(segment.row_count for segment in staging.segments)
-        expected = wire.Trailer(row_count, staging.hasher.digest())
-        if message != expected and not isinstance(message, wire.Failure):
+        if not isinstance(message, wire.Trailer | wire.Failure):
+            raise connection.abort(f"unexpected {type(message).__name__}")
+        expected = wire.Trailer(row_count, staging.hasher.digest(), message.nonce)
+        if isinstance(message, wire.Trailer) and message != expected:
             raise connection.abort("the trailer does not match the row count and checksum")
     except ConsentryError:
         staging.file.close()
         raise
-    connection.write_message(wire.Confirmation())
+    connection.write_message(wire.Confirmation(message.nonce))
     if isinstance(message, wire.Failure):
         staging.file.close()
         return None, message.error
-    return SegmentFile(staging.file, staging.segments, staging.is_in_memory), None
+    return SegmentFile(staging.file, staging.segments), None

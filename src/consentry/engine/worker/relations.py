@@ -19,6 +19,7 @@ from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
 OWNER_FIELD = pyarrow.field("_owner", pyarrow.dictionary(pyarrow.int8(), pyarrow.string()))
 
 _PREFETCH_BATCH_COUNT = 16
+_PREFETCH_BYTES_MIN = 256 << 20
 
 # Returns the columns of one batch that have the given indexes.
 BatchLoader = Callable[[Sequence[int]], list[pyarrow.Array]]
@@ -104,8 +105,8 @@ def create_fragment_source(
             segment_data = data.slice(offset, segment.byte_count)
             loaders.append(partial(_load_segment, schema, part.owner, segment, segment_data))
             offset += segment.padded_byte_count
-    is_expensive = any(segment.uncompressed_byte_count for segment in segments) or not all(
-        part.data.is_in_memory for part in parts
+    is_expensive = sum(segment.byte_count for segment in segments) > _PREFETCH_BYTES_MIN or any(
+        segment.uncompressed_byte_count for segment in segments
     )
     return BatchSource(
         schema.append(OWNER_FIELD) if has_owner_column else schema,

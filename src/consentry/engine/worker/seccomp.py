@@ -24,8 +24,6 @@ _UNCONDITIONAL_CALLS: dict[str, tuple[int, int | None]] = {
     "preadv": (295, 69),
     "pwritev": (296, 70),
     "lseek": (8, 62),
-    "openat": (257, 56),
-    "open": (2, None),
     "fstat": (5, 80),
     "newfstatat": (262, 79),
     "statx": (332, 291),
@@ -91,6 +89,8 @@ _UNCONDITIONAL_CALLS: dict[str, tuple[int, int | None]] = {
     "exit_group": (231, 94),
 }
 _CONDITIONAL_CALLS: dict[str, tuple[int, int | None]] = {
+    "openat": (257, 56),
+    "open": (2, None),
     "clone": (56, 220),
     "clone3": (435, 435),
     "close": (3, 57),
@@ -135,6 +135,9 @@ def _create_conditions(process_id: int, protected_descriptors: tuple[int, ...]) 
     commands = (fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_DUPFD_CLOEXEC)
     requests = (termios.FIOCLEX, termios.FIONCLEX, termios.TCGETS)
     return {
+        # Landlock before Linux 6.2 lets O_TRUNC empty a file that may only be read.
+        "open": _return_if_any_bit(1, os.O_TRUNC, _DENY) + allow,
+        "openat": _return_if_any_bit(2, os.O_TRUNC, _DENY) + allow,
         "clone": _return_if_any_bit(0, _CLONE_THREAD, _ALLOW) + deny,
         # A filter cannot read the flags of clone3. On ENOSYS the C library uses clone.
         "clone3": _return(_ERRNO | errno.ENOSYS),

@@ -1,6 +1,7 @@
 """Converts between record batches and segments."""
 
 import io
+import struct
 from collections.abc import Iterator
 
 import pyarrow
@@ -10,7 +11,12 @@ from consentry.engine.messages import Segment
 _SEGMENT_BYTES_TARGET = 16 << 20
 _CODEC = pyarrow.Codec("zstd", compression_level=1)
 _WRITE_OPTIONS = pyarrow.ipc.IpcWriteOptions(use_threads=False)
-_READ_OPTIONS = pyarrow.ipc.IpcReadOptions(use_threads=False)
+_READ_OPTIONS = pyarrow.ipc.IpcReadOptions(
+    use_threads=False, ensure_alignment=pyarrow.ipc.Alignment.DataTypeSpecific
+)
+# PyArrow does not report whether a message is compressed. These follow Arrow's Message.fbs.
+_MESSAGE_HEADER_FIELD, _DICTIONARY_DATA_FIELD, _BATCH_COMPRESSION_FIELD = 2, 1, 3
+_OFFSET, _VTABLE_ENTRY = struct.Struct("<i"), struct.Struct("<H")
 
 EncodedSegment = tuple[Segment, list[memoryview]]
 
@@ -61,10 +67,38 @@ def decode_segment(segment: Segment, data: pyarrow.Buffer | bytes) -> pyarrow.Re
     """Raises `ValueError` or `OSError` if `data` is malformed. Does not check the values."""
     if segment.uncompressed_byte_count is not None:
         data = _CODEC.decompress(data, segment.uncompressed_byte_count)
-    batches = list(pyarrow.ipc.open_stream(data, options=_READ_OPTIONS))
+    batches = list(open_untrusted_stream(data))
     if [batch.num_rows for batch in batches] != [segment.row_count]:
         raise ValueError(f"expected one batch with row_count={segment.row_count}")
     return batches[0]
+
+
+def open_untrusted_stream(data: pyarrow.Buffer | bytes) -> pyarrow.RecordBatchReader:
+    """Refuse Arrow's own buffer compression, with which a few bytes can demand any allocation."""
+    for message in pyarrow.ipc.MessageReader.open_stream(data):
+        if message.type == "schema":
+            continue
+        metadata = message.metadata.to_pybytes()
+        try:
+            table = _find_table(metadata, _OFFSET.unpack_from(metadata)[0], _MESSAGE_HEADER_FIELD)
+            if table and message.type == "dictionary":
+                table = _find_table(metadata, table, _DICTIONARY_DATA_FIELD)
+            is_compressed = table and _find_table(metadata, table, _BATCH_COMPRESSION_FIELD)
+        except struct.error:
+            raise ValueError("malformed Arrow metadata") from None
+        if is_compressed:
+            raise ValueError("Arrow buffer compression is not accepted")
+    return pyarrow.ipc.open_stream(data, options=_READ_OPTIONS)
+
+
+def _find_table(flatbuffer: bytes, table: int, field_index: int) -> int:
+    """Return the position of the table in a field of `table`, or 0 if the field is absent."""
+    vtable = table - _OFFSET.unpack_from(flatbuffer, table)[0]
+    entry = 4 + 2 * field_index
+    if entry >= _VTABLE_ENTRY.unpack_from(flatbuffer, vtable)[0]:
+        return 0
+    offset = _VTABLE_ENTRY.unpack_from(flatbuffer, vtable + entry)[0]
+    return int(offset and table + offset + _OFFSET.unpack_from(flatbuffer, table + offset)[0])
 
 
 def validate_batch(batch: pyarrow.RecordBatch) -> None:

@@ -118,15 +118,17 @@ async def _write_segments(connection: wire.DataConnection, index: int, reader: S
             loop.run_in_executor(None, reader.close)
 
 
-async def _end_stream(connection: wire.DataConnection, message: wire.WireMessage) -> None:
+async def _end_stream(
+    connection: wire.DataConnection, message: wire.Trailer | wire.Failure
+) -> None:
     connection.write_message(message)
     try:
         async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
             reply = await connection.read_message()
     except TimeoutError:
         raise connection.abort("the receiver did not confirm the stream") from None
-    if not isinstance(reply, wire.Confirmation):
-        raise connection.abort(f"expected a Confirmation, got {type(reply).__name__}")
+    if reply != wire.Confirmation(message.nonce):
+        raise connection.abort("the receiver's reply does not confirm the stream")
 
 
 def _is_remote(connection: wire.DataConnection) -> bool:

@@ -2,18 +2,20 @@
 
 The escrow sends a `StreamRequest`. The owner answers with any number of `SegmentHeader`s, each
 followed by its bytes, and then a `Trailer` or a `Failure`. The escrow's `Confirmation` ends the
-stream and frees the connection for the next request. A message is MessagePack after a 4-byte size.
+stream and frees the connection for the next request. It repeats the last message's random `nonce`,
+which proves that every earlier byte has left the owner. A message is MessagePack after its size.
 """
 
 import asyncio
+import os
 import struct
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Protocol, cast
+from typing import Protocol, cast
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct, field
 
 from consentry.engine.messages import Segment, StreamSettings
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
@@ -35,6 +37,10 @@ _settings: StreamSettings
 _identity: TlsIdentity
 
 
+def _create_nonce() -> bytes:
+    return os.urandom(16)
+
+
 class StreamRequest(Struct, tag=1):
     version: int
     body: bytes
@@ -46,15 +52,17 @@ class SegmentHeader(Struct, tag=2):
 
 class Trailer(Struct, tag=3):
     row_count: int
-    checksum: Annotated[bytes, Meta(max_length=32)]  # BLAKE3 of the segments' bytes
+    checksum: bytes  # BLAKE3 of the segments' bytes
+    nonce: bytes = field(default_factory=_create_nonce)
 
 
 class Failure(Struct, tag=4):
     error: ErrorInfo
+    nonce: bytes = field(default_factory=_create_nonce)
 
 
 class Confirmation(Struct, tag=5):
-    pass
+    nonce: bytes
 
 
 WireMessage = StreamRequest | SegmentHeader | Trailer | Failure | Confirmation

@@ -1,0 +1,85 @@
+import random
+import struct
+
+import pyarrow
+import pytest
+
+from consentry.engine.messages import Segment
+from consentry.engine.worker.segments import (
+    decode_segment,
+    encode_segment,
+    split_batch,
+    validate_batch,
+)
+
+BATCH = pyarrow.record_batch(
+    {
+        "number": range(1000),
+        "text": ["abc", None] * 500,
+        "category": pyarrow.array(["a", "b"] * 500).dictionary_encode(),
+    }
+)
+
+
+def encode_batch(batch, *, is_compressed=False):
+    segment, buffers = encode_segment(batch, is_compressed)
+    return segment, b"".join(buffers)
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_segment_round_trip(is_compressed):
+    segment, data = encode_batch(BATCH, is_compressed=is_compressed)
+    assert decode_segment(segment, data).equals(BATCH)
+    assert (segment.byte_count < segment.arrow_byte_count) == is_compressed
+
+
+def test_oversized_batch_is_split_in_order():
+    batch = pyarrow.record_batch({"text": [str(index) * (1 << 20) for index in range(40)]})
+    pieces = list(split_batch(batch))
+    assert max(encode_batch(piece)[0].byte_count for piece in pieces) < 17 << 20
+    assert pyarrow.concat_batches(pieces).equals(batch)
+
+
+def test_wrong_row_count_is_refused():
+    segment, data = encode_batch(BATCH)
+    with pytest.raises(ValueError, match="row_count=999"):
+        decode_segment(Segment(999, segment.byte_count), data)
+
+
+def test_decompression_stops_at_the_declared_size():
+    segment, data = encode_batch(BATCH, is_compressed=True)
+    with pytest.raises(OSError, match="ZSTD"):
+        decode_segment(Segment(1000, segment.byte_count, 100), data)
+
+
+@pytest.mark.parametrize("column", ["number", "category"])
+def test_arrow_buffer_compression_is_refused(column):
+    batch = BATCH.select([column])
+    sink = pyarrow.BufferOutputStream()
+    options = pyarrow.ipc.IpcWriteOptions(compression="zstd")
+    with pyarrow.ipc.new_stream(sink, batch.schema, options=options) as writer:
+        writer.write_batch(batch)
+    data = sink.getvalue()
+    with pytest.raises(ValueError, match="compression"):
+        decode_segment(Segment(1000, data.size), data)
+
+
+def test_string_offset_outside_its_buffer_is_refused():
+    segment, data = encode_batch(pyarrow.record_batch({"text": ["a" * 77, "b"]}))
+    data = data.replace(struct.pack("<3i", 0, 77, 78), struct.pack("<3i", 0, 1 << 30, 78))
+    with pytest.raises(ValueError, match="ffset"):
+        validate_batch(decode_segment(segment, data))
+
+
+def test_corrupt_metadata_raises_only_expected_errors():
+    segment, data = encode_batch(BATCH.slice(0, 4))
+    generator = random.Random(1)
+    refusal_count = 0
+    for _ in range(2000):
+        corrupt = bytearray(data)
+        corrupt[generator.randrange(len(data))] = generator.randrange(256)
+        try:
+            validate_batch(decode_segment(segment, bytes(corrupt)))
+        except (ValueError, OSError, pyarrow.ArrowException):
+            refusal_count += 1
+    assert refusal_count > 100
