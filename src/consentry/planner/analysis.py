@@ -11,7 +11,14 @@ from consentry.planner.binding import BoundStatement, bind_statement, report_sql
 from consentry.planner.database import RESERVED_PREFIX, normalize_type
 from consentry.planner.lineage import OUTPUT, demand_columns, trace_columns
 from consentry.planner.pushdown import push_down_filters
-from consentry.planner.relations import OWNER_COLUMN, Opaque, Relation, Saved, list_relations, list_scans
+from consentry.planner.relations import (
+    OWNER_COLUMN,
+    Opaque,
+    Relation,
+    Saved,
+    list_relations,
+    list_scans,
+)
 from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
@@ -47,7 +54,8 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
             bound = bind_statement(statement, sql, schemas, saved_labels)
         root, removed_conjuncts = push_down_filters(bound.root, bound.conjunct_counts)
         queries.append(AnalyzedQuery(name, statement, bound, root, removed_conjuncts))
-    _check_parameters_are_used(request, queries)
+    if not request.has_function:
+        _check_parameters_are_used(request, queries)
     _check_steps_exist(request, queries)
     return queries
 

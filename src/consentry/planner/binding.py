@@ -29,6 +29,7 @@ from consentry.planner.statements import ALLIANCE_SCHEMA, Statement, TableKey
 from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import check_bound_plan, get_position
 
+_UNKNOWN_VALUE_MESSAGE = "parameters need to have a known value"
 _EXCERPT_WIDTH = 60  # Characters on each side of an error's position
 
 
@@ -103,9 +104,10 @@ def _bind_variants(
     statement: Statement, saved_labels: Collection[str]
 ) -> tuple[Json, tuple[Column, ...], list[Json]]:
     """Return the plan, columns and sample sites of the most informative form that binds."""
-    errors = []
+    errors: list[SqlError] = []
     # A lateral outer join refuses a marked condition, and some calls refuse an unknown argument.
     for marks_conjuncts in (True, False):
+        errors.clear()
         for sample_sites in statement.parameters.iter_sample_sites():
             sql = statement.format_for_binding(
                 saved_labels, marks_conjuncts=marks_conjuncts, sample_sites=sample_sites
@@ -114,7 +116,10 @@ def _bind_variants(
                 return bind_query(sql), describe_query(sql), sample_sites
             except SqlError as error:
                 errors.append(error)
-    raise errors[-1]
+    for failure in errors:
+        if _UNKNOWN_VALUE_MESSAGE not in str(failure):
+            raise failure
+    raise SqlError("DuckDB must know the value of a parameter to bind this; use a literal instead")
 
 
 def _check_row_ids(statement: Statement, root: Relation) -> None:

@@ -1,6 +1,7 @@
 """Converts DuckDB's serialized plan to relations."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import cast, get_args
 
@@ -21,6 +22,7 @@ from consentry.planner.expressions import (
     shift_columns,
     split_terms,
 )
+from consentry.planner.predicates import can_fail
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -82,7 +84,12 @@ class _Converter:
     ctes: dict[int, Relation] = field(default_factory=dict)
     domains: list[Domain] = field(default_factory=list)  # Of the enclosing correlated subqueries
 
-    def convert(self, node: Json) -> Relation:
+    def convert(self, node: Json, pending: list[Json] | None = None) -> Relation:
+        """Convert `node`. `pending` holds the predicates of a filter above its left columns.
+
+        The input of a correlated subquery takes over those that it can evaluate. Otherwise the
+        subquery's domain would be computed from an unfiltered cross product.
+        """
         match node["type"].removeprefix("LOGICAL_"):
             case "GET":
                 return self._convert_get(node)
@@ -94,8 +101,15 @@ class _Converter:
                 return self.ctes[node["cte_index"]]
             case "DELIM_GET" if self.domains:
                 return self.domains[-1]
+            case "FILTER":
+                pending = list(node["expressions"])
+                child = self.convert(node["children"][0], pending)
+                return _select_columns(_create_filter(child, pending), node.get("projection_map"))
+            case "CROSS_PRODUCT":
+                left = self.convert(node["children"][0], pending)
+                return Join((left, self.convert(node["children"][1])), "INNER")
             case "COMPARISON_JOIN" | "DELIM_JOIN" | "ANY_JOIN" | "ASOF_JOIN":
-                return self._convert_join(node)
+                return self._convert_join(node, pending)
             case operator:
                 inputs = tuple(self.convert(child) for child in node.get("children", ()))
                 relation = _convert_operator(operator, node, inputs)
@@ -154,10 +168,12 @@ class _Converter:
         inputs = (anchor, self.convert(node["children"][1]))
         return Recursion(inputs, cte_index, None if node.get("key_targets") else keyword)
 
-    def _convert_join(self, node: Json) -> Relation:
+    def _convert_join(self, node: Json, pending: list[Json] | None) -> Relation:
         if node["join_type"] not in get_args(JoinKind) or node.get("delim_flipped"):
             raise UnsupportedError(f"unknown join type {node['join_type']}")
-        left = self.convert(node["children"][0])
+        if node["join_type"] in ("RIGHT", "FULL") or node.get("left_projection_map"):
+            pending = None
+        left = self.convert(node["children"][0], pending)
         if node["type"] == "LOGICAL_DELIM_JOIN":
             keys = convert_expressions(node.get("duplicate_eliminated_columns", ()), left.types)
             # A subquery can name a window's value only through a projection, so this is no
@@ -165,6 +181,7 @@ class _Converter:
             is_window = node["children"][0]["type"] == "LOGICAL_WINDOW"
             if is_window and isinstance(left, Window) and left.columns[-1] in keys:
                 left = replace(left, is_row_id=len(left.expressions) == 1)
+            left = _create_filter(left, _take_predicates(pending or [], left.types))
             self.domains.append(Domain((left,), keys))
         right = self.convert(node["children"][1])
         if node["type"] == "LOGICAL_DELIM_JOIN":
@@ -190,8 +207,6 @@ def _convert_operator(operator: str, node: Json, inputs: tuple[Relation, ...]) -
     match operator:
         case "PROJECTION":
             return Project(inputs, convert_expressions(node["expressions"], types))
-        case "FILTER":
-            return _convert_filter(node, inputs)
         case "AGGREGATE_AND_GROUP_BY":
             return _convert_aggregate(node, inputs)
         case "WINDOW":
@@ -216,8 +231,6 @@ def _convert_operator(operator: str, node: Json, inputs: tuple[Relation, ...]) -
             return SetOperation(inputs, operator + (" ALL" if node.get("setop_all") else ""))
         case "PIVOT":
             return Opaque(inputs, tuple(map(convert_type, node["bound_pivot"]["types"])))
-        case "CROSS_PRODUCT":
-            return Join(inputs, "INNER")
         case "POSITIONAL_JOIN":
             return Join(inputs, "POSITIONAL")
         case "DUMMY_SCAN":
@@ -239,11 +252,24 @@ def _select_columns(relation: Relation, indexes: Sequence[int] | None) -> Relati
     return Project((relation,), tuple(relation.columns[index] for index in indexes))
 
 
-def _convert_filter(node: Json, inputs: tuple[Relation, ...]) -> Filter:
+def _take_predicates(pending: list[Json], types: Sequence[str]) -> list[Json]:
+    """Remove and return the predicates that read only the columns `types` and cannot fail."""
+    taken = []
+    for node in list(pending):
+        with suppress(UnsupportedError):
+            if not any(can_fail(term) for term, _ in _convert_predicate(node, types)):
+                pending.remove(node)
+                taken.append(node)
+    return taken
+
+
+def _create_filter(child: Relation, predicates: list[Json]) -> Relation:
+    if not predicates:
+        return child
     terms = [
         (*term, item.get("query_location") == _NO_POSITION)
-        for item in node["expressions"]
-        for term in _convert_predicate(item, inputs[0].types)
+        for item in predicates
+        for term in _convert_predicate(item, child.types)
     ]
     derived = (
         term
@@ -251,7 +277,7 @@ def _convert_filter(node: Json, inputs: tuple[Relation, ...]) -> Filter:
         if index is None and has_no_position and term.name == "IS NOT NULL"
     )
     return Filter(
-        inputs, tuple(t[0] for t in terms), tuple(t[1] for t in terms), frozenset(derived)
+        (child,), tuple(t[0] for t in terms), tuple(t[1] for t in terms), frozenset(derived)
     )
 
 

@@ -19,6 +19,7 @@ SESSION_SQL = "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'"
 # Prefix of the names and string constants that the planner adds to a statement before binding it.
 RESERVED_PREFIX = "__consentry"
 
+PLAN_BYTES_MAX = 32 * 2**20  # Aliases and macros can expand a short statement exponentially
 _RECURSION_LIMIT = 10_000  # Covers the deepest syntax tree that `validation` accepts
 
 
@@ -85,6 +86,8 @@ def format_query(node: Json) -> str:
 def bind_query(sql: str) -> Json:
     """Return the root operator of the bound, unoptimized plan of `sql`."""
     text = fetch_value(f"SELECT json_serialize_plan({quote_string(sql)}, optimize := false)")
+    if len(text) > PLAN_BYTES_MAX:
+        raise SqlError(f"the bound plan has {len(text)} bytes; the limit is {PLAN_BYTES_MAX}")
     # A DOUBLE constant can overflow, which DuckDB writes as a bare word that JSON does not have.
     text = text.replace('"value":Infinity', '"value":"inf"')
     root: Json = _decode_reply(text.replace('"value":-Infinity', '"value":"-inf"'))["plans"][0]

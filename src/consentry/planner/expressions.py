@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from enum import IntEnum
+from itertools import islice
 from typing import Literal
 
 from msgspec import Struct
@@ -138,10 +139,13 @@ def substitute_columns(expression: Expression, columns: Sequence[Expression]) ->
     result = transform_expression(
         expression, lambda item: columns[item.index] if item.kind == "column" else None
     )
-    for size, _ in enumerate(iter_subexpressions(result)):
-        if size > EXPRESSION_SIZE_MAX:
-            raise UnsupportedError(f"an expression has more than {EXPRESSION_SIZE_MAX} nodes")
+    if exceeds_size(result, EXPRESSION_SIZE_MAX):
+        raise UnsupportedError(f"an expression has more than {EXPRESSION_SIZE_MAX} nodes")
     return result
+
+
+def exceeds_size(expression: Expression, node_count: int) -> bool:
+    return next(islice(iter_subexpressions(expression), node_count, None), None) is not None
 
 
 def renumber_columns(expression: Expression, get_index: Callable[[int], int]) -> Expression:

@@ -141,7 +141,7 @@ class _Tracer:
                     if index in demand:
                         self._visit_window_call(child, expression, demand[index])
             case Sort():  # The order of the rows discloses the ranking of the keys
-                self._require(child, relation.keys, all_uses or _FILTER)
+                self._require(child, relation.keys, all_uses & OUTPUT or _FILTER)
             case Limit():
                 self._require(child, relation.clauses, _FILTER)
             case DistinctOn():

@@ -6,7 +6,13 @@ from functools import cached_property, partial
 from consentry.planner.bound_expressions import PARAMETER_SUFFIX
 from consentry.planner.database import RESERVED_PREFIX, Json, SqlError
 from consentry.planner.expressions import NULL_TYPE, UnsupportedError
-from consentry.planner.syntax import Replacements, contains_class, iter_nodes, parse_expression
+from consentry.planner.syntax import (
+    Replacements,
+    contains_class,
+    format_expression,
+    iter_nodes,
+    parse_expression,
+)
 from consentry.planner.validation import get_position
 
 _SAMPLE_PREFIX = f"{RESERVED_PREFIX}_sample_"
@@ -39,16 +45,20 @@ class ParameterUses:
             for argument in node.get("arguments", ())[1:]
             if not contains_class(argument, "COLUMN_REF", "SUBQUERY")
             for parameter in _find_parameters(argument)
-            if self._types[parameter["identifier"].lower()] not in ("VARCHAR", NULL_TYPE)
         ]
-        if sites:
+        # Few functions evaluate a string, and most of those that do would refuse the sample.
+        non_strings = [n for n in sites if self._types[n["identifier"].lower()] != "VARCHAR"]
+        if non_strings:
+            yield self._table_function_sites + non_strings
+        if len(sites) > len(non_strings):
             yield self._table_function_sites + sites
 
     def check_samples_are_visible(self, sites: Sequence[Json], markers: Collection[str]) -> None:
         """Raise `UnsupportedError` if the binder folded a sample into an ordinary constant."""
         # The output of a table function is opaque anyway.
         for node in sites[len(self._table_function_sites) :]:
-            if self._get_marker(node) not in markers:
+            is_null = self._types[node["identifier"].lower()] == NULL_TYPE
+            if not is_null and self._get_marker(node) not in markers:
                 raise UnsupportedError(f"the binder evaluated ${node['identifier']}")
 
     def create_replacements(
@@ -56,7 +66,7 @@ class ParameterUses:
     ) -> Replacements:
         sample_ids = set(map(id, sample_sites))
         replacements: Replacements = {}
-        for index, node in enumerate(self.nodes):
+        for node in self.nodes:
             name = node["identifier"].lower()
             type_name = self._types[name]
             if type_name == NULL_TYPE:
@@ -64,8 +74,9 @@ class ParameterUses:
             elif id(node) in sample_ids:
                 value = f"coalesce('{_get_sample_text(type_name)}', '{self._get_marker(node)}')"
                 sql = f"CAST({value} AS {type_name})"
-            elif type_name == "VARCHAR" and id(node) in self._coerced_operand_ids:
-                sql = f"${name}{PARAMETER_SUFFIX}{index}" if is_for_binding else f"${name}"
+            elif type_name == "VARCHAR" and id(node) in self._coercion_contexts:
+                suffix = f"{PARAMETER_SUFFIX}{self._coercion_contexts[id(node)]}"
+                sql = f"${name}{suffix if is_for_binding else ''}"
             else:
                 sql = f"CAST(${name} AS {type_name})"
             replacements[id(node)] = partial(_replace_expression, parse_expression(sql))
@@ -85,14 +96,20 @@ class ParameterUses:
         ]
 
     @cached_property
-    def _coerced_operand_ids(self) -> set[int]:
-        """Where DuckDB casts a string to the type of another operand, as in `day >= $since`."""
-        return {
-            id(operand)
-            for node in iter_nodes(self._root)
-            if any(item["class"] not in ("PARAMETER", "CONSTANT") for item in _get_operands(node))
-            for operand in _get_operands(node)
-        }
+    def _coercion_contexts(self) -> dict[int, int]:
+        """Find where DuckDB casts a string to the type of another operand, as in `day >= $since`.
+
+        Uses in equal expressions get one number, so that a select item matches its GROUP BY key.
+        """
+        numbers: dict[str, int] = {}
+        contexts = {}
+        for node in iter_nodes(self._root):
+            operands = _get_operands(node)
+            classes = {operand["class"] for operand in operands}
+            if "PARAMETER" in classes and classes - {"PARAMETER", "CONSTANT"}:
+                number = numbers.setdefault(format_expression(node | {"alias": ""}), len(numbers))
+                contexts.update(dict.fromkeys(map(id, operands), number))
+        return contexts
 
 
 def _find_parameters(root: Json) -> list[Json]:

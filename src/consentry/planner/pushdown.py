@@ -16,6 +16,7 @@ from consentry.planner.expressions import (
     Expression,
     UnsupportedError,
     combine_predicates,
+    exceeds_size,
     get_column_indexes,
     has_exact_equality,
     is_comparison,
@@ -56,6 +57,7 @@ from consentry.planner.relations import (
 Predicates = dict[Expression, frozenset[int]]
 
 _DERIVED_PREDICATE_COUNT_MAX = 256  # Per relation; bounds the work for large joins
+_DISJUNCTION_SIZE_MAX = 1000  # Nodes; a chain of shared CTEs doubles the size at each level
 
 
 def push_down_filters(root: Relation, conjunct_counts: Sequence[int]) -> tuple[Relation, set[int]]:
@@ -128,7 +130,9 @@ class _Pushdown:
             alternatives.append([p for p in predicates if p not in common and not can_fail(p)])
         if all(alternatives):
             terms = (combine_predicates("AND", items) for items in alternatives)
-            _add_predicates(merged, [combine_predicates("OR", terms)])
+            disjunction = combine_predicates("OR", terms)
+            if not exceeds_size(disjunction, _DISJUNCTION_SIZE_MAX):
+                _add_predicates(merged, [disjunction])
         return merged
 
     def _visit(self, relation: Relation, predicates: Predicates) -> None:

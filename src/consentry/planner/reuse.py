@@ -158,7 +158,7 @@ class StepMatcher:
             return _rename_parameters(expression, candidate.parameter_names)
 
         def is_local(predicate: Expression) -> bool:
-            return bool(indexes := get_column_indexes(predicate)) and indexes <= set(covered)
+            return get_column_indexes(predicate) <= set(covered)
 
         own_predicates = block.predicates + block.owner_predicates
         step_predicates = list(map(translate, candidate.descriptor.predicates))

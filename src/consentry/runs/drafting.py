@@ -66,6 +66,7 @@ class Drafter:
             tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
             tuple((parameter.name, parameter.type) for parameter in parameters),
             draft.reuse.save if draft.reuse else (),
+            has_function=draft.function is not None,
         )
         plan = await resources.engine.create_plan(computation)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)

@@ -30,6 +30,11 @@ SELECT name FROM alliance.accounts WHERE "Home Address".zip > 4 AND score < 1e99
 SELECT id FROM alliance.payments WHERE amount >= $minimum AND paid_at > $since AND kind = $kind AND src IN $accounts;
 SELECT $kind, $minimum + 1, amount * $factor, date_trunc($unit, paid_at), (SELECT max(src) FROM bank_01.payments) FROM alliance.payments;
 SELECT id FROM alliance.payments WHERE ($nothing IS NULL OR src = $nothing) AND paid_at::DATE >= $day AND paid_at < $since::TIMESTAMPTZ + INTERVAL ($count) DAY;
+SELECT id FROM alliance.payments WHERE paid_at::DATE > CASE WHEN $kind = 'card' THEN DATE '2027-01-05' ELSE DATE '2020-01-01' END + INTERVAL 1 DAY AND memo != $since AND paid_at BETWEEN $since AND '2028-01-01';
+SELECT quantile_disc(amount, $factor) FROM alliance.payments WHERE paid_at > DATE '2027-01-02' + to_days(greatest(0, $count));
+SELECT coalesce(kind, $kind), CASE WHEN src = 1 THEN $kind ELSE $unit END, $kind = $unit FROM alliance.payments WHERE kind IN ($kind, $unit) OR kind IS NULL;
+SELECT kind = $kind, string_agg(memo, $unit ORDER BY id), max(strftime(paid_at, $unit)), count(*) FILTER (regexp_matches(memo, $kind)) FROM alliance.payments WHERE memo LIKE '%' || $count GROUP BY kind = $kind;
+SELECT id FROM (SELECT id, paid_at AS x FROM bank_01.payments) WHERE x > $since AND id IN (SELECT id FROM (SELECT id, memo AS x FROM bank_01.payments) WHERE x > $since);
 SELECT i, count(id) FROM range($count) r(i) LEFT JOIN alliance.payments ON src = i AND amount > $minimum GROUP BY i;
 SELECT quantile_disc(amount, $factor) FROM alliance.payments WHERE round(amount, $count) > 30;
 SELECT id FROM alliance.payments WHERE src IN (SELECT unnest($accounts)) AND dst NOT IN $empty;

@@ -8,7 +8,14 @@ from consentry.planner.api import SESSION_SQL, create_plan, create_reuse_plan, f
 
 
 def connect():
-    connection = duckdb.connect(config={"threads": 1, "async_threads": 0})
+    connection = duckdb.connect(
+        config={
+            "threads": 1,
+            "async_threads": 0,
+            "memory_limit": "1GB",
+            "max_temp_directory_size": "0B",
+        }
+    )
     connection.execute(SESSION_SQL)
     return connection
 
@@ -115,6 +122,8 @@ class Alliance:
         """Return the number of result rows."""
         self.stage(plan, values, intermediates)
         values = _get_bound_values(values)
+        if size_sql := plan.queries[0].group_size_sql:
+            assert fetch_table(self.escrow, size_sql, values)[1].shape == (1, 1)
         columns, rows = fetch_table(self.escrow, plan.queries[0].sql, values)
         expected_columns, expected_rows = fetch_table(self.pooled, sql, values)
         assert columns == expected_columns
