@@ -8,14 +8,15 @@ from functools import partial
 
 import click
 
-from tests.simulation.mutation import apply_mutation
+from tests.simulation.mutation import Mutation, apply_mutation
 from tests.simulation.runner import (
     LEVELS,
     Summary,
     find_violation,
     get_mutations,
-    run_seed,
+    get_schedule,
     run_seeds,
+    run_simulation,
 )
 
 _CHUNK_SIZE = 10
@@ -62,12 +63,14 @@ def run(level, count, jobs, first_seed):
 
 @main.command()
 @level_option
-@click.option("--mutation", help="Remove this safety rule first.")
+@click.option("--mutation", help="Remove this safety rule, and run its scenario.")
 @click.argument("seed", type=int)
 def replay(level, mutation, seed):
     """Run the schedule SEED with a trace of its events."""
-    with apply_mutation(get_mutations(level)[mutation] if mutation else []):
-        click.echo(dict(run_seed(level, seed, is_tracing=True)))
+    selected = get_mutations(level)[mutation] if mutation else Mutation([])
+    schedule = selected.scenario or get_schedule(level)
+    with apply_mutation(selected.edits):
+        click.echo(run_simulation(schedule(seed), is_tracing=True))
 
 
 @main.command()

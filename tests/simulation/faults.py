@@ -122,4 +122,4 @@ class FaultInjector:
         self._undo_later(setattr, machine.disk, "is_full", False)
 
     def _jump_clock(self, machine):
-        machine.clock_offset += self._random.uniform(-20, 20)
+        machine.jump_clock(self._random.uniform(-20, 20))

@@ -7,6 +7,7 @@ import gc
 import heapq
 import itertools
 import logging
+import warnings
 from collections import deque
 
 _current_process = contextvars.ContextVar("process", default=None)
@@ -156,9 +157,10 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
             self._raise_first_error(main)
             return main.result()
         finally:
-            for task in self._tasks:
-                with contextlib.suppress(Exception):
-                    task.get_coro().close()
+            with warnings.catch_warnings(action="ignore"):  # Of coroutines that never started
+                for task in self._tasks:
+                    with contextlib.suppress(Exception):
+                        task.get_coro().close()
             gc.enable()
             asyncio._set_running_loop(None)
             logger.removeHandler(handler)

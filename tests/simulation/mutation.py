@@ -6,6 +6,7 @@ import inspect
 import pkgutil
 import re
 import textwrap
+from collections.abc import Callable
 from dataclasses import dataclass
 
 
@@ -16,6 +17,13 @@ class Edit:
     target: str  # "<module under consentry>:<qualified name>"
     old: str
     new: str
+
+
+@dataclass(frozen=True)
+class Mutation:
+    edits: list[Edit]
+    # Takes a seed. Without it, the level's random schedules must detect the mutation.
+    scenario: Callable | None = None
 
 
 def _compile_edit(function, edits):

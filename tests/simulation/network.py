@@ -103,14 +103,15 @@ class Network:
         if is_reply:
             sender, receiver = receiver, sender
         self.message_count += 1
-        delay = self.draw_latency()
+        delay, extra_delay = self.draw_latency(), 0.0
         if self.get_extra_delay is not None:
-            delay += self.get_extra_delay(sender.node, receiver.node, request, is_reply)
+            extra_delay = self.get_extra_delay(sender.node, receiver.node, request, is_reply)
         if request.lane is Lane.DELIVERY:  # Waits in the sender's buffer, where a reset drops it
             arguments = (connection, sender, receiver, delay, receive, on_departure)
-            self.loop.call_later(self.draw_latency(), self._depart, *arguments, context=NO_PROCESS)
+            buffer_delay = self.draw_latency() + extra_delay
+            self.loop.call_later(buffer_delay, self._depart, *arguments, context=NO_PROCESS)
         else:
-            self._depart(connection, sender, receiver, delay, receive, on_departure)
+            self._depart(connection, sender, receiver, delay + extra_delay, receive, on_departure)
 
     def _depart(self, connection, sender, receiver, delay, receive, on_departure):
         if connection.reset_by is sender or not sender.process.is_alive:
@@ -223,17 +224,17 @@ class SimulatedTransport:
         is_error = isinstance(outcome, ConsentryError)
         payload = outcome.to_info() if is_error else encode_message(outcome)
         receive = partial(caller._receive, connection, request, future, payload)
-        if caller is self:
-            network.loop.call_soon(receive)
-            return
 
         def notify(observers):
             for observer in observers:
                 observer(caller.node, self.node, request, outcome)
 
         notify(network.response_observers)
-        on_departure = partial(notify, network.departure_observers)
-        network.send_message(connection, request, True, receive, on_departure)
+        if caller is self:
+            network.loop.call_soon(receive)
+        else:
+            on_departure = partial(notify, network.departure_observers)
+            network.send_message(connection, request, True, receive, on_departure)
 
     def _receive(self, connection, request, future, payload):
         if future.done() or connection.reset_by is self:

@@ -8,6 +8,7 @@ from tests.simulation.loop import SimulatedLoop, Violation
 from tests.simulation.mutation import apply_mutation
 
 LEVELS = ("alliance", "ledger")
+_OTHER_PROPERTIES = ("liveness", "idleness", "refusal")
 
 
 @dataclass
@@ -26,10 +27,13 @@ def run_simulation(coroutine, is_tracing=False):
     return loop.run(coroutine)
 
 
-def run_seed(level, seed, is_tracing=False):
+def get_schedule(level):
+    return importlib.import_module(f"tests.simulation.{level}.schedule").run_schedule
+
+
+def run_seed(level, seed):
     """Return the schedule's event counts, or raise its first violation or unexpected error."""
-    schedule = importlib.import_module(f"tests.simulation.{level}.schedule")
-    return run_simulation(schedule.run_schedule(seed), is_tracing)
+    return run_simulation(get_schedule(level)(seed))
 
 
 def run_seeds(level, seeds):
@@ -45,16 +49,20 @@ def run_seeds(level, seeds):
     return summary
 
 
-def find_violation(level, mutation, seeds):
-    """Return the first violation that `mutation` causes, in its scenario if it has one."""
-    scenario = importlib.import_module(f"tests.simulation.{level}.scenarios").SCENARIOS.get(
-        mutation
-    )
-    with apply_mutation(get_mutations(level)[mutation]):
+def find_violation(level, name, seeds):
+    """Return the first safety violation that the mutation `name` causes, or None.
+
+    Other failures do not count: they would show only that the mutation breaks something.
+    """
+    mutation = get_mutations(level)[name]
+    schedule = mutation.scenario or get_schedule(level)
+    with apply_mutation(mutation.edits):
         for seed in seeds:
             try:
-                run_simulation(scenario(seed)) if scenario else run_seed(level, seed)
+                run_simulation(schedule(seed))
             except Violation as violation:
-                if violation.name not in ("liveness", "idleness"):
-                    return f"{scenario.__name__ + ' ' if scenario else ''}seed {seed}: {violation}"
+                if violation.name not in _OTHER_PROPERTIES:
+                    return f"seed {seed}: {violation}"
+            except Exception:
+                continue
     return None

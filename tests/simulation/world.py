@@ -1,10 +1,7 @@
 """The machines of a simulated alliance, each with a disk, a clock and a ledger process."""
 
 import asyncio
-from functools import cache
 from random import Random
-
-from nacl.signing import SigningKey
 
 from consentry.ledger.replicated import ReplicatedLedger
 from consentry.model.environment import Environment
@@ -16,14 +13,13 @@ from tests.simulation.network import Network, SimulatedTransport
 EPOCH_SECONDS = 1_800_000_000.0
 
 
-def get_signing_seed(member):
-    return member.encode().ljust(32, b"\0")
+def get_member_key(member):
+    """Return the key of the simulated signature scheme, which is symmetric."""
+    return member.encode()
 
 
-@cache
 def _create_member(name, node_count):
-    verify_key = bytes(SigningKey(get_signing_seed(name)).verify_key)
-    return MemberInfo(name, "", verify_key, (NodeAddress("", ""),) * node_count)
+    return MemberInfo(name, "", get_member_key(name), (NodeAddress("", ""),) * node_count)
 
 
 class Machine:
@@ -32,7 +28,7 @@ class Machine:
         self.node = node
         self.disk = SimulatedDisk(node_count, world.draw_sync_delay)
         self.backups = [self.disk.image]
-        self.clock_offset = EPOCH_SECONDS
+        self.clock_offset = self.clock_offset_min = self.clock_offset_max = EPOCH_SECONDS
         self.has_lost_data = False  # From a rollback until the next completed recovery
         self.process = self.environment = self.transport = self.ledger = None
 
@@ -42,6 +38,11 @@ class Machine:
 
     def get_time(self):
         return self.clock_offset + self.world.loop.now
+
+    def jump_clock(self, seconds):
+        self.clock_offset += seconds
+        self.clock_offset_min = min(self.clock_offset_min, self.clock_offset)
+        self.clock_offset_max = max(self.clock_offset_max, self.clock_offset)
 
     def boot(self):
         if self.is_up:

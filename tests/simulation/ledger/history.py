@@ -20,6 +20,7 @@ class CheckedHistory:
         self.attempted_keys = set()
         self.decisions = {}
         self._proposals = defaultdict(list)
+        self._appended_keys = {}  # By proposed value
         self._granted = defaultdict(list)  # Permit keys by group
         self._revocation_results = defaultdict(list)
 
@@ -51,13 +52,14 @@ class CheckedHistory:
         self._revocation_results[group].append({record.key for record in records})
         self._check_intersection(group)
 
-    async def decide(self, ledger, keys, value, appended_key):
+    async def decide(self, ledger, keys, value, appended_key=None):
         for key in keys:
             self._proposals[key].append(value)
-        self.attempted_keys.update([*keys, appended_key])
+        appended_keys = self._appended_keys[value] = [appended_key] if appended_key else []
+        self.attempted_keys.update([*keys, *appended_keys])
         records = [Record(key, value, 0.0) for key in keys]
-        chosen = await ledger.decide(records, [Record(appended_key, b"", 0.0)])
-        self.durable_keys.add(appended_key)
+        chosen = await ledger.decide(records, [Record(key, b"", 0.0) for key in appended_keys])
+        self.durable_keys.update(appended_keys)
         self._require([item.key for item in chosen] == keys, "agreement", "keys are out of order")
         for record in chosen:
             self.observe_decision(record)
@@ -66,6 +68,7 @@ class CheckedHistory:
         expected = self.decisions.setdefault(record.key, record.value)
         self._require(record.value in self._proposals[record.key], "validity", record.key)
         self._require(record.value == expected, "agreement", f"{record} differs from {expected}")
+        self.durable_keys.update(self._appended_keys[record.value])
 
     async def read(self, ledger, keys):
         expected = self.durable_keys.intersection(keys)

@@ -1,13 +1,14 @@
 """Each entry removes one safety rule of the ledger."""
 
-from tests.simulation.mutation import Edit
+from tests.simulation.ledger.scenarios import SCENARIOS
+from tests.simulation.mutation import Edit, Mutation
 
 _APPEND = "ledger.replica:Replica._append"
 _ACCEPT = "ledger.replica:Replica._accept"
 _LEDGER = "ledger.replicated:ReplicatedLedger"
 _RECOVERY = "ledger.recovery:Recovery"
 
-MUTATIONS = {
+_EDITS = {
     "guard_ignored": [Edit(_APPEND, "if operation.guard and", "if False and")],
     "duplicate_checked_before_guard": [
         Edit(
@@ -50,16 +51,21 @@ MUTATIONS = {
     "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised or", "")],
     "second_fast_vote": [Edit(_ACCEPT, "or is_second_fast_vote", "")],
     "fast_quorum_is_majority": [
-        Edit("ledger.paxos:Proposer.start_fast_round", "needs_all=True", "needs_all=False")
+        Edit("ledger.paxos:Proposer._start_fast_rounds", "needs_all=True", "needs_all=False")
     ],
     "accepted_value_ignored": [
         Edit(
-            "ledger.paxos:Proposer.run_classic_rounds", "merge_registers(promises).proposal or", ""
+            "ledger.paxos:Proposer._run_classic_rounds",
+            "await self._adopt_proposal(result, own_proposal)",
+            "own_proposal",
         )
+    ],
+    "dependencies_not_adopted": [
+        Edit("ledger.paxos:Proposer._adopt_proposal", "await self._append(dependencies)", "pass")
     ],
     "ballot_reused": [
         Edit(
-            "ledger.paxos:Proposer.run_classic_rounds",
+            "ledger.paxos:Proposer._run_classic_rounds",
             "self._environment.boot_id, next(self._counter)",
             "str(self._environment.node), 0",
         )
@@ -84,7 +90,7 @@ MUTATIONS = {
         Edit(f"{_RECOVERY}._try_finish", "store.store_register(key, merged)", "pass")
     ],
     "fast_votes_not_counted": [
-        Edit("ledger.paxos:merge_registers", "(vote[0], votes[vote])", "vote[0]")
+        Edit("ledger.paxos:merge_registers", "(vote.accepted, votes[vote])", "vote.accepted")
     ],
     "quorum_ignores_boot_hash": [
         Edit("ledger.rounds:Round.add_reply", "setdefault(boot_hash,", "setdefault(0,")
@@ -100,3 +106,5 @@ MUTATIONS = {
         )
     ],
 }
+
+MUTATIONS = {name: Mutation(edits, SCENARIOS.get(name)) for name, edits in _EDITS.items()}

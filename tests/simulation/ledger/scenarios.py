@@ -195,6 +195,31 @@ async def pull_from_shortened_log(seed):
     await scenario.finish()
 
 
+async def lose_power_after_decision(seed):
+    scenario = await Scenario.start(seed, 3)
+    scenario.world.slow_sync_probability = 1.0
+    assert await scenario.start_operation(0, scenario.history.decide, ["decision"], b"chosen")
+    for machine in scenario.machines:
+        machine.crash(is_power_loss=True)
+    await scenario.world.boot_all()
+    assert await scenario.start_operation(1, scenario.history.decide, ["decision"], b"late")
+    await scenario.finish()
+
+
+async def adopt_proposal_of_isolated_coordinator(seed):
+    """The records that node 0 appended with its proposal have reached no other node."""
+    scenario = await Scenario.start(seed, 3)
+    decide = scenario.history.decide
+    scenario.isolate(0)
+    scenario.start_operation(0, decide, ["decision"], b"first", "side/0")
+    await asyncio.sleep(0.1)
+    scenario.isolate(2)
+    assert await scenario.start_operation(1, decide, ["decision"], b"second")
+    scenario.isolate(0)
+    assert await scenario.start_operation(1, scenario.history.read, ["side/0"])
+    await scenario.finish()
+
+
 # The scenario that detects each mutation, where random schedules are too slow to.
 SCENARIOS = {
     "recovering_replica_answers": return_with_old_disk_beside_uninformed_nodes,
@@ -203,5 +228,7 @@ SCENARIOS = {
     "quorum_ignores_boot_hash": lose_acknowledgment_before_quorum,
     "recovery_ignores_boot_hash": recover_from_successively_restored_peers,
     "cursor_ignores_rollback": pull_from_shortened_log,
+    "vote_acknowledged_before_sync": lose_power_after_decision,
+    "dependencies_not_adopted": adopt_proposal_of_isolated_coordinator,
     "fast_votes_not_counted": restore_conflicting_fast_vote,
 }

@@ -20,12 +20,14 @@ def _draw_operation(random, history, ledger, index):
     permit_number = random.randrange(4)
     decided_keys = [f"decision/{group}/{number}" for number in random.sample(range(3), 2)]
     keys = [get_revocation_key(group), f"permit/{group}/{permit_number}", *decided_keys]
+    keys += [f"side/{number}" for number in range(index - 20, index)]
     operations = [
         (5, history.grant_permit, group, permit_number),
         (1, history.revoke, group),
         (1, history.append, f"{CLOSED_PREFIX}permit/{group}/{permit_number}", False),
         (1, history.append, f"version/{index:04d}"),
-        (4, history.decide, decided_keys[: random.randint(1, 2)], b"%d" % index, f"side/{index}"),
+        (2, history.decide, decided_keys[:1], b"%d" % index),
+        (2, history.decide, decided_keys[: random.randint(1, 2)], b"%d" % index, f"side/{index}"),
         (3, history.read, keys),
         (1, history.read_last, "version/"),
         (1, history.list_open, group),
@@ -49,6 +51,8 @@ async def verify_final_state(world, history):
     keys = sorted(history.attempted_keys)
     contents = [[machine.ledger.get_local(key) for key in keys] for machine in machines]
     world.require(world.loop.count_timers() == 0, "idleness", "an idle member has pending timers")
+    for key in history.decisions:
+        world.require(machines[0].ledger.get_local(key), "convergence", f"{key} was never stored")
     ledger = world.random.choice(machines).ledger
     await history.read(ledger, keys)
     await history.decide(ledger, list(history.decisions), b"final", "side/final")

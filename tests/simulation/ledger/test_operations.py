@@ -99,7 +99,7 @@ async def test_listeners_run_once_on_every_node_after_coordinator_crash(scenario
     records = create_records(1)
     await call(scenario.machines[0], "append", [*records, Record("other", b"", 0.0)])
     scenario.machines[0].crash()
-    await asyncio.sleep(5)
+    await asyncio.sleep(10)
     assert seen == records * 4
 
 
@@ -122,16 +122,15 @@ async def test_uncontended_decide_takes_one_round_and_repeats_locally(scenario):
 
 
 @simulate
-async def test_undecided_proposal_is_invisible_and_its_register_is_dropped(scenario):
+async def test_undecided_proposal_is_invisible_until_a_replica_completes_it(scenario):
     scenario.isolate(0, 1)
     [record] = create_records(1)
     with pytest.raises(UnavailableError):
         await call(scenario.machines[0], "decide", [record])
     scenario.isolate()
-    await asyncio.sleep(10)
     assert await call(scenario.machines[0], "read", [record.key]) == {}
-    await call(scenario.machines[0], "decide", [record])
-    await asyncio.sleep(10)
+    await asyncio.sleep(30)
+    assert await call(scenario.machines[4], "read", [record.key]) == {record.key: record}
     assert [machine.ledger._store.registers for machine in scenario.machines] == [{}] * 5
 
 

@@ -184,3 +184,14 @@ def test_clock_jump_cannot_delete_a_part_of_a_current_table(simulate):
         assert await machines[2].read_values() == [1, 2]
 
     simulate(run_scenario, node_count=3)
+
+
+def test_upload_that_misses_a_majority_leaves_no_file(simulate):
+    async def run_scenario(machines):
+        for machine in machines[1:]:
+            machine.directory.rmdir()
+        with pytest.raises(UnavailableError, match="blob storage failed"):
+            await machines[0].upload({"id": [1]})
+        assert machines[0].list_files() == []
+
+    simulate(run_scenario, node_count=3)

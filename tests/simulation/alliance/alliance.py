@@ -1,0 +1,122 @@
+"""A world whose machines run the production `Services` on simulated resources."""
+
+import asyncio
+import contextlib
+import hashlib
+from collections import Counter
+from unittest import mock
+
+from nacl.exceptions import BadSignatureError
+
+from consentry.escrow.admission import EscrowLimits
+from consentry.model import signing
+from consentry.node.services import Services
+from tests.simulation.alliance.checker import Checker
+from tests.simulation.alliance.engine import FakeEngine
+from tests.simulation.alliance.storage import FakeStorage, MemberStorage
+from tests.simulation.world import Machine, World, get_member_key
+
+
+class _HashKey:
+    """Replaces Ed25519, which would take most of a schedule's time, by a keyed hash."""
+
+    def __init__(self, key):
+        self._key = key
+
+    def sign(self, message):
+        self.signature = hashlib.blake2b(message, key=self._key).digest()
+        return self
+
+    def verify(self, message, signature):
+        if self.sign(message).signature != signature:
+            raise BadSignatureError
+
+
+@contextlib.contextmanager
+def use_hash_signatures():
+    with mock.patch.multiple(signing, SigningKey=_HashKey, VerifyKey=_HashKey):
+        yield
+
+
+class _ObservedSigner(signing.Signer):
+    def __init__(self, machine):
+        member = machine.node.member
+        super().__init__(member, get_member_key(member), machine.environment.roster)
+        self._machine = machine
+
+    def sign(self, document):
+        signed = super().sign(document)
+        world = self._machine.world
+        world.checker.observe_signature(signed, document)
+        world.report_event(type(document).__name__, self._machine)
+        return signed
+
+
+class AllianceMachine(Machine):
+    services = signer = engine = None
+
+    @property
+    def is_serving(self):
+        return self.services is not None
+
+    def boot(self):
+        if not self.is_up:
+            self.engine = FakeEngine(self)
+            super().boot()
+
+    def start_services(self):
+        world, ledger, revoke = self.world, self.ledger, self.ledger.revoke
+
+        async def revoke_observed(record, group):
+            records = await revoke(record, group)
+            world.checker.observe_revoke(self.node.member, record)
+            return records
+
+        ledger.revoke = revoke_observed
+        self.signer = _ObservedSigner(self)
+        storage = FakeStorage(self)
+        self.services = Services(
+            self.environment,
+            self.transport,
+            ledger,
+            self.signer,
+            self.engine,
+            storage,
+            storage,
+            world.limits,
+        )
+        self.services.start()
+
+    def handle_crash(self):
+        self.services = None
+        for stream in self.engine.streams:
+            stream.reset()
+
+
+class Alliance(World):
+    def __init__(self, seed, node_counts):
+        super().__init__(seed, node_counts, AllianceMachine)
+        random = self.random
+        # The larger size makes the escrow request two slices of each fragment.
+        self.storages = {
+            name: MemberStorage(random.choice([1000, 1000, 100 << 20])) for name in node_counts
+        }
+        self.limits = EscrowLimits(8 << 30, random.choice([1, 4]), 1 << 30)
+        self.slow_work_probability = random.choice([0.0, 0.1, 0.3])
+        self.derived = {}  # By blob id
+        self.counts = Counter()
+        self.checker = Checker(self)
+        self.event_listeners = []
+
+    def draw_work_delay(self):
+        is_slow = self.random.random() < self.slow_work_probability
+        return self.random.random() * (0.4 if is_slow else 0.004)
+
+    def sleep_in_worker(self):
+        return asyncio.sleep(self.draw_work_delay())
+
+    def report_event(self, name, *machines):
+        """Tell the workload that `machines` are at a point where races matter."""
+        self.loop.trace(name, *(machine.node for machine in machines))
+        for listener in self.event_listeners:
+            listener(name, machines)

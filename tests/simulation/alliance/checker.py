@@ -1,0 +1,285 @@
+"""Checks the five promises whenever bytes move, from observed traffic and users' calls."""
+
+import sqlite3
+from collections import Counter, defaultdict
+
+from consentry.consent.messages import RequestApproval, RequestPermit
+from consentry.escrow.messages import ResultChunk
+from consentry.model.consent import Approval, FenceReceipt, Permit
+from consentry.model.contract import Contract
+from consentry.model.encoding import decode
+from consentry.model.records import ScopeRecord
+from tests.simulation.alliance.consents import NEVER, MemberConsents
+from tests.simulation.alliance.data import get_result_id
+from tests.simulation.alliance.planner import create_plan
+
+
+def _includes(recipients, name):
+    return name in recipients or name.partition("/")[0] in recipients
+
+
+class Checker:
+    def __init__(self, world):
+        self._world = world
+        self._loop = world.loop
+        self._require = world.require
+        self.consents = {member.name: MemberConsents(member.name) for member in world.members}
+        self.dishonest_member = None  # It can expect nothing, and its consent is not checked.
+        self.contracts = {}
+        self._signing_times = {}  # By contract id
+        self._pins = {}  # (contract id, run id, approver) -> snapshots
+        self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
+        self._issuers = defaultdict(set)  # By attempt id
+        self._unconfirmed_senders = defaultdict(set)  # By attempt id, from fence receipts
+        self._release_counts = Counter()  # (member, attempt id) -> streams that have sent bytes
+        self._deliveries = {}  # Stream key -> attempt id
+        self._request_steps = {}  # id of a delivery request -> (request, step)
+        self._executed_runs = defaultdict(set)  # By contract id
+        self._result_ids = {}  # (contract id, run id, escrow) -> the result that it released
+        world.network.request_observers.append(self._observe_request)
+        world.network.response_observers.append(self._observe_chunk_response)
+        world.network.departure_observers.append(self._observe_chunk_departure)
+
+    def observe_signature(self, signed, document):
+        if isinstance(document, Contract):
+            self.contracts[signed.digest] = document
+            self._signing_times[signed.digest] = self._loop.now
+        elif isinstance(document, Approval):
+            self.consents[signed.member].approved_ids.add(document.contract_id)
+            key = document.contract_id, document.run_id, signed.member
+            pinned = self._pins.setdefault(key, document.snapshots)
+            self._require(pinned == document.snapshots, "P4", f"{key} pinned two snapshot sets")
+        elif isinstance(document, Permit):
+            self._issuers[document.attempt_id].add(signed.member)
+        elif isinstance(document, FenceReceipt):
+            self._unconfirmed_senders[document.attempt_id].update(document.open_senders)
+
+    def observe_revoke(self, member, record):
+        if record.key.startswith("scope/"):
+            target = decode(record.value, ScopeRecord).target
+            generation = self.consents[member].generations[target.scope, target.generation]
+            generation.recorded_step = min(generation.recorded_step, self._loop.step_count)
+
+    def observe_release(self, stream):
+        """A batch of a fragment leaves its owner on a connection that the peer can decrypt."""
+        owner, peer, table = stream.sender.node.member, stream.peer, stream.slice.table
+        attempt = stream.attempt
+        contract_id, attempt_id = attempt.contract_id, attempt.attempt_id
+        contract = self.contracts[contract_id]
+        flow = f"{stream.slice.path} to {peer}"
+        self._world.counts["released batches"] += 1
+        self._check_unrevoked(contract_id, peer.member, flow, {owner: stream.start_step})
+        if stream.has_released:
+            return
+        is_covered = (
+            owner in contract.owners
+            and stream.fragment in create_plan(contract.computation).fragments
+            and peer.member in contract.escrows
+        )
+        self._require(is_covered, "P1", f"{flow} is not a flow of the contract")
+        pinned = self._pins.get((contract_id, attempt.run_id, owner), {}).get(table)
+        self._require(pinned == stream.slice.snapshot_id, "P1", f"{flow}: {pinned} was approved")
+        self._require(attempt.kind == "execution", "P5", f"{flow} under a delivery permit")
+        start_step = self._check_permits(attempt, peer, flow)
+        self._check_approved(contract_id, peer.member, start_step, flow)
+        self._check_unexpired(contract.expires_at, stream.sender, stream.start_time, flow)
+        self._check_logged(owner, attempt_id, flow)
+        self._check_run_limit(contract_id, attempt.run_id)
+
+    def find_attempt(self, holder, parameters, start_step):
+        """Return the attempt of a workspace that was created at `start_step` and pulled nothing."""
+        attempts = (
+            attempt
+            for attempt, step, _ in self._attempts.values()
+            if step >= start_step
+            and (attempt.kind, attempt.holder) == ("execution", holder)
+            and self.contracts[attempt.contract_id].parameters == parameters
+        )
+        attempt = next(attempts, None)
+        self._require(attempt is not None, "P5", f"{holder} computes without asking for permits")
+        return attempt
+
+    def observe_computation(self, derived, sources, machine, start_step):
+        contract, escrow = self.contracts[derived.contract_id], machine.node.member
+        flow = f"computation of {derived.run_id}"
+        self._check_complete(derived, flow)
+        self._check_run_limit(derived.contract_id, derived.run_id)
+        self._world.counts["computations"] += 1
+        self._world.counts["computations with reuse"] += bool(sources)
+        self._world.counts["computations with transitive reuse"] += len(derived.origin_ids) > 1
+        for contract_id in (derived.contract_id, *derived.origin_ids):
+            self._check_approved(contract_id, escrow, start_step, flow)
+            for scope, generation in self._find_revocations(contract_id, escrow):
+                is_allowed = start_step <= generation.recorded_step
+                self._require(is_allowed, "P5", f"{flow} started after {scope[1]} was revoked")
+        clock_range = machine.clock_offset_max - machine.clock_offset_min
+        for source in sources:
+            retention_seconds = self.contracts[source.contract_id].reuse.retention_seconds
+            age = self._signing_times[derived.contract_id] - source.created_at - clock_range
+            self._require(age < retention_seconds, "reuse", f"{flow} exceeds a step's retention")
+        for origin in map(self.contracts.get, derived.origin_ids):
+            is_admitted = (
+                set(origin.approvers) <= set(contract.approvers)
+                and contract.purpose in origin.reuse.purposes
+                and all(_includes(origin.reuse.recipients, name) for name in contract.recipients)
+            )
+            self._require(is_admitted, "reuse", f"{flow} is outside the terms of an origin")
+
+    def observe_delivery(self, chunk, recipient, start_step):
+        """A chunk leaves the gateway on a client connection that was opened at `start_step`."""
+        derived = self._world.derived[get_result_id(chunk)]
+        contract = self.contracts[derived.contract_id]
+        flow = f"result of {derived.run_id} to {recipient}"
+        escrow = next(
+            key[2] for key, value in self._result_ids.items() if value == get_result_id(chunk)
+        )
+        self._world.counts["delivered chunks"] += 1
+        self._require(_includes(contract.recipients, recipient), "P1", f"{flow}: not a recipient")
+        start_steps = dict.fromkeys(self.consents, start_step)
+        for contract_id in (derived.contract_id, *derived.origin_ids):
+            self._check_unrevoked(contract_id, escrow, flow, start_steps)
+            self._check_approved(contract_id, escrow, start_step, flow, derived.row_count)
+
+    def _observe_request(self, caller, callee, request):
+        if isinstance(request, RequestPermit):
+            attempt = request.attempt
+            self._attempts.setdefault(
+                attempt.attempt_id, (attempt, self._loop.step_count, self._loop.now)
+            )
+        elif isinstance(request, RequestApproval) and caller.member != callee.member:
+            is_approved = request.contract.digest in self.consents[caller.member].approved_ids
+            is_allowed = is_approved or caller.member == self.dishonest_member
+            self._require(is_allowed, "P1", f"{caller} disclosed a contract before approving it")
+        elif caller.member == self.dishonest_member and hasattr(request, "chunk_index"):
+            self._request_steps[id(request)] = request, self._loop.step_count
+
+    def _observe_chunk_response(self, caller, callee, request, response):
+        """An escrow node hands a chunk to its transport."""
+        if not isinstance(response, ResultChunk):
+            return
+        result_id = get_result_id(response.data)
+        derived = self._world.derived[result_id]
+        contract, flow = self.contracts[derived.contract_id], f"result chunk to {caller}"
+        if response.stream_key not in self._deliveries:
+            attempt = request.permit_set.attempt
+            self._deliveries[response.stream_key] = attempt.attempt_id
+            is_recipient = any(name.split("/")[0] == caller.member for name in contract.recipients)
+            self._require(is_recipient, "P1", f"{flow}, whose member is not a recipient")
+            is_named = (attempt.contract_id, attempt.result_id) == (derived.contract_id, result_id)
+            self._require(is_named, "P5", f"{flow} under the permits of another result")
+            start_step = self._check_permits(attempt, caller, flow)
+            self._check_logged(callee.member, attempt.attempt_id, flow)
+            for contract_id in (derived.contract_id, *derived.origin_ids):
+                self._check_approved(
+                    contract_id, callee.member, start_step, flow, derived.row_count
+                )
+                limit = self.contracts[contract_id].conditions.max_result_rows
+                self._require(
+                    derived.row_count <= (limit or NEVER), "P1", f"{flow} exceeds {limit}"
+                )
+            start_time = self._attempts[attempt.attempt_id][2]
+            self._check_unexpired(contract.expires_at, None, start_time, flow)
+        expected = self._result_ids.setdefault(
+            (derived.contract_id, derived.run_id, callee.member), result_id
+        )
+        self._require(expected == result_id, "P4", f"{callee.member} released two results of a run")
+        if caller.member == self.dishonest_member:
+            # Its reset stands in for a sender that did not confirm, so only the chunks that it had
+            # already requested from that sender can follow the acknowledgment.
+            is_excused = callee in self._unconfirmed_senders[self._deliveries[response.stream_key]]
+            step = self._request_steps[id(request)][1] if is_excused else None
+            for contract_id in (derived.contract_id, *derived.origin_ids):
+                self._check_unrevoked(contract_id, callee.member, flow, {}, step)
+
+    def _observe_chunk_departure(self, caller, callee, request, response):
+        if isinstance(response, ResultChunk) and caller.member != self.dishonest_member:
+            derived = self._world.derived[get_result_id(response.data)]
+            for contract_id in (derived.contract_id, *derived.origin_ids):
+                self._check_unrevoked(contract_id, callee.member, f"result chunk to {caller}", {})
+
+    def _list_approvers(self, contract_id):
+        contract = self.contracts[contract_id]
+        approvers = dict.fromkeys([*contract.approvers, *contract.owners, contract.requester])
+        return [member for member in approvers if member != self.dishonest_member]
+
+    def _find_revocations(self, contract_id, escrow):
+        contract = self.contracts[contract_id]
+        for member in self._list_approvers(contract_id):
+            for scope, generation in self.consents[member].find_revocations(
+                contract_id, contract, escrow
+            ):
+                yield (member, scope), generation
+
+    def _check_unrevoked(self, contract_id, escrow, flow, start_steps, step=None):
+        """`start_steps` says, by member, when the flow began for the purpose of its guard."""
+        step = self._loop.step_count if step is None else step
+        for (member, scope), generation in self._find_revocations(contract_id, escrow):
+            cause = f"{member} revoked {scope}"
+            self._require(step < generation.acknowledged_step, "P2", f"{flow} after {cause}")
+            is_allowed = start_steps.get(member, 0) <= generation.recorded_step
+            self._require(is_allowed, "P5", f"{flow} started after {cause}")
+
+    def _check_approved(self, contract_id, escrow, start_step, flow, row_count=0):
+        contract = self.contracts[contract_id]
+        for member in self._list_approvers(contract_id):
+            is_allowed = self.consents[member].allows_flow(
+                contract_id, contract, escrow, start_step, row_count
+            )
+            self._require(is_allowed, "P1", f"{flow} without the consent of {member}")
+
+    def _check_permits(self, attempt, peer, flow):
+        """Return the step at which the holder first asked for the attempt's permits."""
+        missing = set(self._list_approvers(attempt.contract_id)) - self._issuers[attempt.attempt_id]
+        self._require(not missing, "P5", f"{flow} without a permit of {sorted(missing)}")
+        self._require(peer == attempt.holder, "P5", f"{flow} with the permits of {attempt.holder}")
+        return self._attempts[attempt.attempt_id][1]
+
+    def _check_unexpired(self, expires_at, machine, start_time, flow):
+        """Without `machine`, the slowest clock of the alliance counts."""
+        machines = [machine] if machine else self._world.machines.values()
+        earliest = start_time + min(item.clock_offset_min for item in machines)
+        self._require(earliest < expires_at, "P1", f"{flow} started after the contract expired")
+
+    def _check_logged(self, member, attempt_id, flow):
+        """Require one release record for each stream so far, on a majority of synced disks."""
+        self._release_counts[member, attempt_id] += 1
+        machines = self._world.list_machines(member)
+        copies = Counter()
+        for machine in machines:
+            if not machine.has_lost_data:
+                connection = sqlite3.connect(":memory:")
+                connection.deserialize(machine.disk.image)
+                pattern = f"release/{attempt_id}/*"
+                copies.update(
+                    connection.execute("SELECT key FROM records WHERE key GLOB ?", (pattern,))
+                )
+                connection.close()
+        required = len(machines) // 2 + 1 - sum(machine.has_lost_data for machine in machines)
+        logged_count = sum(count >= required for count in copies.values())
+        is_logged = logged_count >= self._release_counts[member, attempt_id]
+        self._require(is_logged, "P1", f"{flow} is not durably logged")
+
+    def _check_run_limit(self, contract_id, run_id):
+        runs = self._executed_runs[contract_id]
+        runs.add(run_id)
+        is_allowed = len(runs) <= self.contracts[contract_id].max_runs
+        self._require(is_allowed, "P1", f"{sorted(runs)} exceed the contract's run limit")
+
+    def _check_complete(self, derived, flow):
+        """Require every slice of every pinned snapshot, exactly once."""
+        contract = self.contracts[derived.contract_id]
+        actual = defaultdict(list)
+        for item in sorted(derived.slices):
+            actual[item.owner, item.table].append(item)
+        expected_keys = {
+            (owner, schema.table)
+            for owner in contract.owners
+            for schema in contract.computation.tables
+        }
+        self._require(set(actual) == expected_keys, "P4", f"{flow} reads {sorted(actual)}")
+        for (owner, table), slices in actual.items():
+            pinned = self._pins.get((derived.contract_id, derived.run_id, owner), {}).get(table)
+            expected = [(pinned, index) for index in range(slices[0].count)]
+            is_complete = [(item.snapshot_id, item.index) for item in slices] == expected
+            is_allowed = is_complete or owner == self.dishonest_member
+            self._require(is_allowed, "P4", f"{flow} reads {slices}, not all of {pinned}")

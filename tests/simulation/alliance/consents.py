@@ -1,0 +1,103 @@
+"""What each member has consented to, as known from its officers' calls alone.
+
+Times are step counts of the loop. A call that has started but not returned may or may not have
+taken effect, so it can justify a flow but never forbids one.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import cache
+
+from consentry.policy.document import parse_policy
+
+RULE_NAME = "standard"
+NEVER = float("inf")
+
+
+@dataclass(frozen=True)
+class PolicyTerms:
+    purposes: tuple[str, ...]  # Approved by rule; an officer reviews the others
+    trusted_escrows: tuple[str, ...]
+    max_result_rows: int | None = None
+
+
+@cache
+def create_policy(terms):
+    conditions = {"max_result_rows": terms.max_result_rows} if terms.max_result_rows else {}
+    when = " || ".join(f'contract.purpose == "{name}"' for name in terms.purposes) or "false"
+    rule = {"name": RULE_NAME, "when": when, "action": "approve", "conditions": conditions}
+    return parse_policy(
+        {"trusted_escrows": list(terms.trusted_escrows), "host_for": ["*"], "rules": [rule]}
+    )
+
+
+@dataclass
+class Review:
+    is_approval_requested: bool = False
+    is_rejection_requested: bool = False
+    is_approved: bool = False
+    is_rejected: bool = False
+    max_result_rows: int | None = None  # Of an acknowledged approval
+
+
+@dataclass
+class Generation:
+    recorded_step: float = NEVER
+    acknowledged_step: float = NEVER
+    # The contracts approved before the first call to reinstate, or None before that call
+    approved_ids: frozenset | None = None
+
+
+@dataclass
+class MemberConsents:
+    member: str
+    policies: list = field(default_factory=list)  # [terms, step of its acknowledgment]
+    reviews: dict = field(default_factory=lambda: defaultdict(Review))  # By contract id
+    generations: dict = field(default_factory=lambda: defaultdict(Generation))  # (scope, number)
+    approved_ids: set = field(default_factory=set)  # Those for which it signed an approval
+
+    def list_possible_policies(self, start_step):
+        """Return the policies that may have been in force at some time since `start_step`."""
+        first = max(
+            (index for index, (_, step) in enumerate(self.policies) if step < start_step), default=0
+        )
+        return [terms for terms, _ in self.policies[first:]]
+
+    def allows_flow(self, contract_id, contract, escrow, start_step, row_count=0):
+        review = self.reviews[contract_id]
+        if review.is_rejected or row_count > (review.max_result_rows or row_count):
+            return False
+        return any(
+            (escrow in terms.trusted_escrows or self.member not in contract.owners)
+            and (
+                review.is_approval_requested
+                or (
+                    contract.function is None
+                    and contract.purpose in terms.purposes
+                    and row_count <= (terms.max_result_rows or row_count)
+                )
+            )
+            for terms in self.list_possible_policies(start_step)
+        )
+
+    def find_revocations(self, contract_id, contract, escrow):
+        """Yield each (scope, generation) whose revocation certainly covers the contract."""
+        for (scope, _), generation in self.generations.items():
+            is_current = generation.approved_ids is None or contract_id in generation.approved_ids
+            if is_current and scope.name in self._list_names(
+                scope.kind, contract_id, contract, escrow
+            ):
+                yield scope, generation
+
+    def _list_names(self, kind, contract_id, contract, escrow):
+        if kind == "rule":
+            return [] if self.reviews[contract_id].is_approval_requested else [RULE_NAME]
+        recipients = [name.partition("/")[0] for name in contract.recipients]
+        tables = [schema.table for schema in contract.computation.tables]
+        return {
+            "contract": [contract_id],
+            "purpose": [contract.purpose],
+            "table": tables if self.member in contract.owners else [],
+            "counterparty": [*contract.approvers, *recipients, escrow],
+            "escrow": [escrow],
+        }[kind]

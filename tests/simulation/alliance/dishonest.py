@@ -1,0 +1,214 @@
+"""A requester whose nodes also send requests that the protocol does not allow.
+
+Its attempts are unknown to the production services on its nodes, which therefore answer "closed"
+for them while it goes on using their permits.
+"""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from consentry.consent.messages import (
+    FenceAttempt,
+    FinishedAttempt,
+    PermitGrant,
+    ReleaseRequest,
+    RequestApproval,
+    RequestPermit,
+    ReturnPermits,
+)
+from consentry.escrow.messages import ExecutionReply, OpenDelivery, ReadDelivery
+from consentry.model.consent import Permit
+from consentry.model.contract import Contract
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import ConsentryError
+from consentry.model.records import PermitSet
+from consentry.transport.hedging import call_member
+from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
+from tests.simulation.alliance.workload import REQUESTER
+
+
+def _sign_permit(signer, attempt):
+    return signer.sign(Permit(attempt.attempt_id, "", origin_ids=attempt.origin_ids))
+
+
+class DishonestRequester:
+    """Varies the requests that it observes. It also sees the permits of other members' nodes."""
+
+    def __init__(self, workload, attack_count, attack_probability):
+        self._workload = workload
+        self._world = workload.world
+        self._random = workload.random
+        self._remaining_count = attack_count
+        self._attack_probability = attack_probability
+        self._grants = {}  # Attempt id -> issuer -> signed permit
+        self._world.checker.dishonest_member = REQUESTER
+        self._world.network.response_observers.append(self._observe_response)
+        self._snapshots = {}  # Of the last execution attempt
+        for machine in self._world.list_machines(REQUESTER):
+            self._grant_every_permit(machine)
+
+    def _grant_every_permit(self, machine):
+        """Until its next boot, `machine` signs the permits that its services refuse."""
+        handlers, signer = machine.transport.dispatcher._handlers, machine.signer
+        handle_request = handlers[RequestPermit]
+
+        async def grant_permit(peer, request):
+            with contextlib.suppress(ConsentryError):
+                return await handle_request(peer, request)
+            return PermitGrant(_sign_permit(signer, request.attempt))
+
+        handlers[RequestPermit] = grant_permit
+
+    def _observe_response(self, caller, callee, request, response):
+        if isinstance(request, RequestPermit) and not isinstance(response, Exception):
+            self._grants.setdefault(request.attempt.attempt_id, {})[callee.member] = response.permit
+            self._snapshots = request.attempt.snapshots or self._snapshots
+            attack = self.pull_fragment if request.attempt.kind == "execution" else self.read_result
+        elif isinstance(response, ExecutionReply):
+            attack = self.request_execution
+        else:
+            return
+        if self._remaining_count and self._random.random() < self._attack_probability:
+            self._remaining_count -= 1
+            self._start_attack(attack, request, callee)
+
+    def _start_attack(self, attack, *arguments):
+        machines = [item for item in self._world.list_machines(REQUESTER) if item.is_serving]
+        if machines and not self._workload.is_stopped:
+            machine = self._random.choice(machines)
+
+            async def run():
+                with contextlib.suppress(ConsentryError):
+                    await attack(machine, *arguments)
+
+            self._world.counts["dishonest actions"] += 1
+            self._world.loop.trace(machine.node, "attacks:", attack.__name__)
+            task = machine.process.create_task(run())
+            self._workload.start(asyncio.wait([task], timeout=10))
+
+    async def _collect_permits(self, machine, attempt, excluded=None):
+        """Return the permits that it can get, with its own signed without any check."""
+        permits = [_sign_permit(machine.signer, attempt)]
+        for approver in self._world.checker.contracts[attempt.contract_id].approvers:
+            if approver not in (REQUESTER, excluded):
+                with contextlib.suppress(ConsentryError):
+                    grant = await call_member(machine.transport, approver, RequestPermit(attempt))
+                    permits.append(grant.permit)
+        return PermitSet(attempt, tuple(permits))
+
+    async def _forge_permit_set(self, machine, observed, attempt):
+        """Return a set for `attempt` in which one issuer's permit is absent, foreign or forged."""
+        approvers = self._world.checker.contracts[attempt.contract_id].approvers
+        victim = self._random.choice(approvers[1:] or approvers)
+        permits = (await self._collect_permits(machine, attempt, victim)).permits
+        own = permits[0]
+        foreign = self._grants[observed.attempt_id].get(victim, own)
+        substitute = self._random.choice([own, foreign, replace(own, member=victim)])
+        return PermitSet(attempt, (*permits, substitute))
+
+    def _copy_attempt(self, machine, observed, **changes):
+        environment = machine.environment
+        return replace(observed, holder=machine.node, nonce=environment.create_id(), **changes)
+
+    async def pull_fragment(self, machine, request, callee):
+        """Ask an owner for a fragment with replayed, incomplete or unauthorized permits."""
+        observed, random = request.attempt, self._random
+        contract = self._world.checker.contracts[observed.contract_id]
+        await asyncio.sleep(0.02)
+        attempt = self._copy_attempt(
+            machine, observed, escrow=random.choice([REQUESTER, observed.escrow])
+        )
+        if random.random() < 0.3 and observed.holder != machine.node:
+            permit_set = PermitSet(observed, tuple(self._grants[observed.attempt_id].values()))
+        elif REQUESTER in contract.escrows:  # An escrow is trusted to close the permits it holds.
+            permit_set = await self._forge_permit_set(machine, observed, attempt)
+        else:
+            permit_set = await self._collect_permits(machine, attempt)
+        await self._pull(machine, permit_set)
+
+    async def _pull(self, machine, permit_set):
+        contract = self._world.checker.contracts[permit_set.attempt.contract_id]
+        node = self._random.choice(machine.transport.rank_nodes(contract.owners[-1]))
+        request = ReleaseRequest(encode(permit_set), "_fragment_0", 0, 1)
+        await machine.engine.create_workspace().pull(node, encode(request))
+
+    async def read_result(self, machine, request, callee):
+        """Hold delivery permits, claim to have closed them, and read the result slowly."""
+        observed, random, transport = request.attempt, self._random, machine.transport
+        changes = random.choice(
+            [
+                {},
+                {},
+                {"origin_ids": ()},
+                {"result_id": random.choice(list(self._world.derived))},
+                {"result_id": list(self._world.derived)[-1]},
+                {"recipient": f"{REQUESTER}/other"},
+                {"snapshots": self._snapshots},
+            ]
+        )
+        attempt = self._copy_attempt(machine, observed, **changes)
+        draw = random.random()
+        if draw < 0.2:
+            permit_set = await self._forge_permit_set(machine, observed, attempt)
+        elif draw < 0.3:
+            await asyncio.sleep(0.02)
+            permit_set = PermitSet(observed, tuple(self._grants[observed.attempt_id].values()))
+        else:
+            permit_set = await self._collect_permits(machine, attempt)
+        if attempt.snapshots:
+            await self._pull(machine, permit_set)
+        if random.random() < 0.3:
+            await self._return_permits(machine, permit_set)
+        await asyncio.sleep(random.choice([0, 0, 0.5, 2]))
+        node = random.choice(transport.rank_nodes(attempt.escrow))
+        chunk = await transport.call(node, OpenDelivery(permit_set, 0))
+        for index in range(1, RESULT_CHUNK_COUNT):
+            await asyncio.sleep(random.random() * 2)
+            await transport.call(node, ReadDelivery(chunk.stream_key, index))
+
+    async def _return_permits(self, machine, permit_set):
+        """Return permits without a fence receipt, or with that of another attempt."""
+        attempt = permit_set.attempt
+        other = await call_member(machine.transport, attempt.escrow, FenceAttempt("0" * 64))
+        for signed in permit_set.permits:
+            variant = decode(signed.payload, Permit).variant
+            finished = FinishedAttempt(
+                attempt.attempt_id, variant, self._random.choice([None, other])
+            )
+            with contextlib.suppress(ConsentryError):
+                await call_member(machine.transport, signed.member, ReturnPermits((finished,)))
+
+    async def request_execution(self, machine, request, callee):
+        """Repeat a finished run, or run one that the approvers did not approve in that form."""
+        random, run_id = self._random, f"{REQUESTER}.{machine.environment.create_id()[:24]}"
+        contract = decode(request.contract.payload, Contract)
+        snapshots = {
+            owner: {table: f"{table}.0" for table in tables}
+            for owner, tables in request.snapshots.items()
+        }
+        fragments = tuple(replace(item, sql="FROM secret") for item in contract.plan.fragments)
+        altered = random.choice(
+            [
+                replace(contract, plan=replace(contract.plan, fragments=fragments)),
+                replace(contract, approvers=contract.approvers[:-1]),
+            ]
+        )
+        changes = random.choice(
+            [
+                {},
+                {"snapshots": snapshots},
+                {"run_id": run_id},
+                {"run_id": run_id, "slot": 1},
+                {"contract": altered},
+            ]
+        )
+        if "contract" in changes:
+            changes["contract"] = machine.signer.sign(altered)
+        varied = replace(request, **changes)
+        for approver in contract.approvers:
+            with contextlib.suppress(ConsentryError):
+                proposal = RequestApproval(varied.contract, varied.run_id, varied.slot)
+                await call_member(machine.transport, approver, proposal)
+        await machine.transport.call(callee, varied)

@@ -1,0 +1,257 @@
+"""Small workloads that each concentrate on one kind of race. The seed varies their timing."""
+
+import asyncio
+import contextlib
+from dataclasses import replace
+
+from consentry.consent.messages import DeleteDerivedData, StopAttempt, StopRelease
+from consentry.escrow.messages import ReadDelivery
+from consentry.model.consent import Scope
+from consentry.model.contract import Conditions, ReuseDraft
+from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
+from tests.simulation.alliance.data import TABLES
+from tests.simulation.alliance.dishonest import DishonestRequester
+from tests.simulation.alliance.schedule import finish_workload
+from tests.simulation.alliance.workload import (
+    ESCROW,
+    INITIAL_POLICY,
+    MEMBERS,
+    OWNERS,
+    REQUESTER,
+    Workload,
+)
+from tests.simulation.loop import NO_PROCESS
+
+_REUSE = ReuseDraft(("joined",), "1h")
+_SCOPE = Scope("purpose", "fraud")
+
+
+@contextlib.asynccontextmanager
+async def _start_workload(seed, replicated_members=()):
+    node_counts = {member: 3 if member in replicated_members else 1 for member in MEMBERS}
+    with use_hash_signatures():
+        workload = Workload(Alliance(seed, node_counts))
+        await workload.set_up()
+        yield workload
+        await finish_workload(workload)
+
+
+def _pause(workload, machine, seconds):
+    machine.pause()
+    workload.world.loop.call_later(seconds, machine.resume, context=NO_PROCESS)
+
+
+def _delay_requests(workload, *request_types, seconds=20.0):
+    def get_extra_delay(source, destination, request, is_reply):
+        return seconds if isinstance(request, request_types) and not is_reply else 0.0
+
+    workload.world.network.get_extra_delay = get_extra_delay
+
+
+def _revoke_at(workload, events, scope=_SCOPE, count=1):
+    """Revoke at one of `events`, while a node that takes part in it is disturbed."""
+
+    def revoke(machines):
+        workload.disturb(machines)
+        workload.start(workload.officers[workload.random.choice(OWNERS)].revoke(scope))
+
+    workload.add_trigger(workload.random.choice(events), count, revoke)
+
+
+async def revoke_during_execution(seed):
+    async with _start_workload(seed, OWNERS) as workload:
+        workload.world.slow_work_probability = workload.random.choice([0.0, 0.5])
+        _revoke_at(
+            workload, ["Approval", "Permit", "send", "batch"], count=workload.random.randint(1, 3)
+        )
+        workload.start(workload.run_analysis(workload.create_draft(TABLES), fetch_count=0))
+
+
+async def revoke_without_holder(seed):
+    """The holder does not learn of the revocation in time, so only fences can close the permit."""
+    async with _start_workload(seed, OWNERS) as workload:
+        random, world = workload.random, workload.world
+        _delay_requests(workload, StopAttempt, StopRelease, seconds=2.5)
+
+        def revoke(machines):
+            paused = machines[0] if seed % 3 == 0 else world.list_machines(ESCROW)[0]
+            _pause(workload, paused, 0.08 if seed % 3 == 1 else 1.5)
+            workload.start(workload.officers[random.choice(OWNERS)].revoke(_SCOPE))
+
+        workload.add_trigger(*(("send", 1) if seed % 3 == 0 else ("Permit", 3)), revoke)
+        workload.start(workload.run_analysis(workload.create_draft(), fetch_count=0))
+
+
+async def revoke_with_buffered_chunk(seed):
+    """A chunk waits in the escrow's or the gateway's socket buffer."""
+    async with _start_workload(seed) as workload:
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        workload.world.network.get_extra_delay = lambda _, __, request, is_reply: float(
+            is_reply and isinstance(request, ReadDelivery)
+        )
+        revoke = workload.officers[OWNERS[0]].revoke
+        event = ("read", 2) if seed % 2 else ("write", 1)
+        workload.add_trigger(*event, lambda _: workload.start(revoke(_SCOPE)))
+        assert not await analyst.fetch_result(REQUESTER)
+
+
+async def revoke_during_delivery(seed):
+    async with _start_workload(seed, [REQUESTER, ESCROW]) as workload:
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        workload.world.network.faults.delay_probability = workload.random.choice([0.0, 0.2])
+        _revoke_at(workload, ["Permit", "read", "write"], count=workload.random.randint(1, 3))
+        await analyst.fetch_result(REQUESTER)
+        await analyst.fetch_result(REQUESTER)
+
+
+async def withdraw_consent_before_fetch(seed):
+    """After a result is ready, its owner changes its policy, or revokes and perhaps reinstates."""
+    async with _start_workload(seed) as workload:
+        officer = workload.officers[OWNERS[0]]
+        draft = workload.create_draft(row_count=10, valid_for="30s")
+        analyst = await workload.run_analysis(draft, fetch_count=0)
+        # The escrow keeps the result, as it does while the request to delete it is delayed.
+        _delay_requests(workload, DeleteDerivedData)
+        match seed % 6:
+            case 0:
+                await officer.revoke(_SCOPE)
+            case 1:
+                await officer.reinstate(_SCOPE, await officer.revoke(_SCOPE))
+                await officer.apply_policy(INITIAL_POLICY)
+            case 2:
+                await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
+            case 3:
+                await officer.apply_policy(replace(INITIAL_POLICY, max_result_rows=5))
+            case 4:
+                await officer.apply_policy(replace(INITIAL_POLICY, trusted_escrows=()))
+            case 5:
+                await asyncio.sleep(31)
+        assert not await analyst.fetch_result(REQUESTER)
+
+
+async def revoke_again_after_reinstatement(seed):
+    """The second revocation must also close the permits that the first is still waiting for."""
+    async with _start_workload(seed) as workload:
+        world, officer = workload.world, workload.officers[OWNERS[0]]
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+
+        async def revoke_twice():
+            workload.start(officer.revoke(_SCOPE))
+            await asyncio.sleep(0.02)
+            await officer.reinstate(_SCOPE, 0)
+            await officer.revoke(_SCOPE)
+
+        def pause_gateway(machines):
+            _pause(workload, machines[0], 3.0)
+            workload.start(revoke_twice())
+
+        workload.add_trigger("write", 1, pause_gateway)
+        await analyst.fetch_result(REQUESTER)
+        assert world.counts["revocations"] > 0
+
+
+async def review_and_repeat(seed):
+    """Officers review a contract, whose runs then exceed its limit."""
+    async with _start_workload(seed) as workload:
+        draft = workload.create_draft(row_count=workload.random.choice([3, 10]), purpose="research")
+        analyst = await workload.run_analysis(draft)
+        await workload.repeat_run(analyst.status.contract_id)
+
+
+async def duplicate_drivers_and_break_streams(seed):
+    async with _start_workload(seed, [REQUESTER, ESCROW]) as workload:
+        faults = workload.world.network.faults
+        faults.false_suspicion_probability, faults.loss_probability = 1.0, 0.02
+        workload.world.slow_work_probability = 0.3
+        workload.add_trigger("Approval", 3, workload.load_table)
+        workload.add_trigger("compute", 1, workload.cancel_run if seed % 2 else workload.disturb)
+        await workload.run_analysis(workload.create_draft(TABLES), fetch_count=3)
+        faults.loss_probability = 0.0
+
+
+async def reuse_with_one_difference(seed):
+    """A second contract differs from the saved step's origin in exactly one respect."""
+    async with _start_workload(seed) as workload:
+        origin, later = {"reuse": _REUSE}, {}
+        case = seed % 8
+        match case:
+            case 0:
+                later["purpose"] = "audit"
+            case 1:
+                later["recipients"] = (REQUESTER, OWNERS[1])
+            case 2:
+                later["owners"], later["approvers"] = OWNERS[:1], OWNERS[1:]
+            case 3:
+                origin["approvers"] = (ESCROW,)
+            case 4:
+                origin["conditions"], later["row_count"] = Conditions(max_result_rows=5), 10
+            case 5:
+                origin["reuse"] = ReuseDraft(("joined",), "1s")
+        await workload.run_analysis(workload.create_draft(**origin), fetch_count=0)
+        await asyncio.sleep(2)
+        if case == 6:
+            workload.world.storages[OWNERS[0]].snapshot_numbers[TABLES[0]] += 1
+        await workload.run_analysis(workload.create_draft(**later))
+        is_reused = workload.world.counts["computations with reuse"] > 0
+        assert is_reused == (case == 7)
+
+
+async def revoke_origin(seed):
+    """The origin, or the origin of the origin, is revoked before, during or after a later run."""
+    async with _start_workload(seed) as workload:
+        _delay_requests(workload, DeleteDerivedData)
+        origin = await workload.run_analysis(workload.create_draft(reuse=_REUSE), fetch_count=0)
+        if seed % 2:
+            await workload.run_analysis(workload.create_draft(TABLES, reuse=_REUSE), fetch_count=0)
+        scope = Scope("contract", origin.status.contract_id)
+        timing = seed // 2 % 3
+        if timing == 0:
+            await workload.officers[OWNERS[0]].revoke(scope)
+        elif timing == 1:
+            _revoke_at(workload, ["Permit", "compute", "read", "write"], scope)
+        analyst = await workload.run_analysis(workload.create_draft(TABLES))
+        if timing == 2:
+            await workload.officers[OWNERS[0]].revoke(scope)
+            assert not await analyst.fetch_result(REQUESTER)
+
+
+async def attack_as_requester(seed):
+    async with _start_workload(seed, [ESCROW] if seed % 2 else []) as workload:
+        random = workload.random
+        DishonestRequester(workload, attack_count=24, attack_probability=0.7)
+        _delay_requests(workload, StopRelease, DeleteDerivedData, seconds=5.0)
+        terms = {
+            "escrows": random.choice([(ESCROW,), (ESCROW, REQUESTER)]),
+            "recipients": random.choice([(), (), (OWNERS[1],)]),
+        }
+        scope = _SCOPE
+        if random.random() < 0.5:
+            origin = await workload.run_analysis(workload.create_draft(reuse=_REUSE, **terms), 0)
+            scope = Scope("contract", origin.status.contract_id)
+        await workload.run_analysis(workload.create_draft(**terms), fetch_count=2)
+        await workload.officers[OWNERS[0]].revoke(scope)
+
+
+async def fetch_result_that_expired_on_another_clock(seed):
+    """An escrow node with a fast clock removes the result. The refusal must not say `revoked`."""
+    async with _start_workload(seed, [ESCROW]) as workload:
+        analyst = await workload.run_analysis(workload.create_draft(valid_for="1h"), fetch_count=0)
+        workload.world.list_machines(ESCROW)[seed % 3].jump_clock(3600)
+        await asyncio.sleep(70)
+        assert not await analyst.fetch_result(REQUESTER)
+
+
+ALL_SCENARIOS = (
+    revoke_during_execution,
+    revoke_without_holder,
+    revoke_with_buffered_chunk,
+    revoke_during_delivery,
+    withdraw_consent_before_fetch,
+    revoke_again_after_reinstatement,
+    review_and_repeat,
+    duplicate_drivers_and_break_streams,
+    reuse_with_one_difference,
+    revoke_origin,
+    attack_as_requester,
+    fetch_result_that_expired_on_another_clock,
+)

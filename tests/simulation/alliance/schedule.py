@@ -1,0 +1,68 @@
+"""One seeded schedule of analyses, revocations and faults on an alliance of four members."""
+
+import asyncio
+from random import Random
+
+from consentry.consent.permits import PERMIT_GROUP
+from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
+from tests.simulation.alliance.dishonest import DishonestRequester
+from tests.simulation.alliance.workload import MEMBERS, Workload
+from tests.simulation.faults import FaultInjector
+
+FAULT_SECONDS_MAX = 15.0
+# After the faults stop, every run, fetch and revocation must end within this time.
+LIVENESS_SECONDS = 180.0
+# Bytes that are still buffered when the last call returns are checked during this time.
+_SETTLING_SECONDS = 3.0
+
+
+async def _wait_for_tasks(workload):
+    while pending := [task for task in workload.tasks if not task.done()]:
+        await asyncio.wait(pending, return_when=asyncio.FIRST_EXCEPTION)
+        for task in workload.tasks:
+            if task.done():
+                task.result()
+
+
+async def finish_workload(workload, injector=None):
+    """Stop the faults, then check liveness and durability."""
+    world = workload.world
+    completion = asyncio.ensure_future(_wait_for_tasks(workload))
+    await asyncio.wait([completion], timeout=FAULT_SECONDS_MAX)
+    workload.is_stopped = True
+    if injector is not None:
+        injector.stop()
+    await world.boot_all()
+    await world.wait_for(completion, LIVENESS_SECONDS, "a run, fetch or revocation")
+    await asyncio.sleep(_SETTLING_SECONDS)
+    for officer in workload.officers.values():
+        workload.start(officer.verify_durability())
+    for analyst in workload.analysts:
+        workload.start(analyst.refresh_status(0.0))
+    await world.wait_for(_wait_for_tasks(workload), LIVENESS_SECONDS, "the final reads")
+
+
+async def _verify_permits_closed(world):
+    await asyncio.sleep(LIVENESS_SECONDS)
+    for machine in world.machines.values():
+        keys = [record.key for record in machine.ledger.list_open_local(PERMIT_GROUP)]
+        world.require(not keys, "liveness", f"{machine.node} still has the open permits {keys}")
+
+
+async def run_schedule(seed):
+    random = Random(seed)
+    node_counts = {member: random.choice([1, 1, 3, 3, 3, 5]) for member in MEMBERS}
+    with use_hash_signatures():
+        world = Alliance(seed, node_counts)
+        world.loop.trace(node_counts)
+        workload = Workload(world)
+        await workload.set_up()
+        injector = FaultInjector(world, random.choice([100, 400, 2000]))
+        if random.random() < 0.25:
+            DishonestRequester(workload, attack_count=4, attack_probability=0.3)
+        workload.start_random_actions()
+        await finish_workload(workload, injector)
+        if random.random() < 0.1:
+            await _verify_permits_closed(world)
+    world.counts["steps"] = world.loop.step_count
+    return world.counts

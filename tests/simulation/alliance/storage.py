@@ -1,0 +1,66 @@
+"""`BlobStore` and `Tables` fakes, which are available while the real ones would be."""
+
+from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.storage import TableInfo
+from tests.simulation.alliance.data import TABLES, Slice
+from tests.simulation.alliance.planner import COLUMNS
+
+
+class MemberStorage:
+    """What the nodes of one member have replicated."""
+
+    def __init__(self, table_bytes):
+        self.table_bytes = table_bytes
+        self.snapshot_numbers = dict.fromkeys(TABLES, 1)  # A load increments one
+        self.blob_holders = {}
+        self.deleted_blob_ids = set()
+
+
+class FakeStorage:
+    """Implements both interfaces for one node."""
+
+    def __init__(self, machine):
+        self._world = machine.world
+        self._node = machine.node
+        self._storage = machine.world.storages[machine.node.member]
+        self._nodes = [peer.node for peer in machine.world.list_machines(machine.node.member)]
+
+    async def commit(self, blob, expires_at=None):
+        self._storage.blob_holders[blob.blob_id] = await self._reach_majority()
+
+    async def ensure_local(self, blob):
+        if blob.blob_id in self._storage.deleted_blob_ids:
+            raise NotFoundError(f"blob {blob.blob_id} was deleted")
+        holders = self._storage.blob_holders.get(blob.blob_id, [])
+        if self._node not in holders:
+            if not any(node in holders for node in await self._reach_majority()):
+                raise UnavailableError(f"no copy of blob {blob.blob_id} is reachable")
+            holders.append(self._node)
+
+    async def delete(self, blob):
+        await self._reach_majority()
+        self._storage.deleted_blob_ids.add(blob.blob_id)
+
+    async def list_tables(self):
+        numbers = dict(self._storage.snapshot_numbers)
+        await self._reach_majority()
+        return {
+            name: TableInfo(
+                name, COLUMNS, f"{name}.{number}", 1, self._storage.table_bytes, 0.0, "admin"
+            )
+            for name, number in numbers.items()
+        }
+
+    async def get_parts(self, snapshot_id, slice_index, slice_count):
+        table = snapshot_id.partition(".")[0]
+        return COLUMNS, (
+            Slice(self._node.member, table, snapshot_id, slice_index, slice_count).path,
+        )
+
+    async def _reach_majority(self):
+        await self._world.sleep_in_worker()
+        is_silent = self._world.network.is_silent
+        nodes = [node for node in self._nodes if not is_silent(self._node, node)]
+        if len(nodes) <= len(self._nodes) // 2:
+            raise UnavailableError("no majority of the member's nodes is reachable")
+        return nodes

@@ -1,0 +1,111 @@
+"""A data connection. Written batches wait in the kernel, which sends them even during a pause."""
+
+import asyncio
+
+from consentry.consent.messages import ReleaseRequest
+from consentry.model.encoding import decode
+from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.records import PermitSet
+from tests.simulation.alliance.data import Slice
+from tests.simulation.loop import NO_PROCESS
+from tests.simulation.network import BROKEN_CONNECTION_SECONDS
+
+_RETRANSMISSION_SECONDS = 0.5
+
+
+class Stream:
+    """Implements `OutgoingStream` at the sender. `received` yields the slice at the receiver."""
+
+    def __init__(self, receiver, sender, request):
+        self.world = world = receiver.world
+        self.receiver, self.sender = receiver, sender
+        self.request = request
+        self.peer = receiver.node
+        self.byte_count = 0
+        self.start_step, self.start_time = world.loop.step_count, world.loop.now
+        self.slice = self.fragment = None
+        self.has_released = False
+        self.received = world.loop.create_future()
+        self._receiver_process, self._sender_process = receiver.process, sender.process
+        self._is_reset = False
+        self._transmit(receiver, sender, self._accept, sender.engine)
+
+    @property
+    def attempt(self):
+        return decode(decode(self.request, ReleaseRequest).permit_set, PermitSet).attempt
+
+    def reset(self):
+        """Reset the connection at either end. The other end learns of it later."""
+        self._is_reset = True
+        delay = self.world.network.draw_latency()
+        self._receiver_process.call_later(delay, self._finish, UnavailableError("stream reset"))
+
+    async def abort(self):
+        await self.world.sleep_in_worker()
+        self.reset()
+
+    async def send(self, scan):
+        self.slice, self.fragment = Slice.parse(scan.part_paths[0]), scan.fragment
+        self.world.report_event("send", self.sender, self.receiver)
+        for _ in range(self.world.random.randint(1, 3)):
+            await self.world.sleep_in_worker()
+            departed = self.world.loop.create_future()
+            self.byte_count += 1
+            self._transmit(self.sender, self.receiver, self._release, departed)
+            if not await departed:
+                raise UnavailableError("the stream broke")
+        self._receiver_process.call_later(
+            self.world.network.draw_latency(), self._finish, self.slice
+        )
+        await asyncio.sleep(self.world.network.draw_latency())
+
+    def _transmit(self, source, destination, callback, argument, waited_seconds=0.0):
+        """Call `callback(argument, is_intact)` outside any process, once the link carries it."""
+        network, loop = self.world.network, self.world.loop
+
+        def depart():
+            if not self._is_reset and not network.is_reachable(source.node, destination.node):
+                if waited_seconds < BROKEN_CONNECTION_SECONDS:
+                    arguments = callback, argument, waited_seconds + _RETRANSMISSION_SECONDS
+                    loop.call_later(
+                        _RETRANSMISSION_SECONDS, self._transmit, source, destination, *arguments
+                    )
+                    return
+                self.reset()
+            are_alive = self._receiver_process.is_alive and self._sender_process.is_alive
+            if not are_alive or self.world.random.random() < network.faults.loss_probability:
+                self.reset()
+            callback(argument, not self._is_reset)
+
+        loop.call_later(network.draw_latency(), depart, context=NO_PROCESS)
+
+    def _accept(self, engine, is_intact):
+        if is_intact:
+            engine.streams[self] = None
+            self._sender_process.create_task(self._serve(engine))
+
+    async def _serve(self, engine):
+        try:
+            if engine.handler is None:
+                raise UnavailableError("the node does not serve streams yet")
+            await engine.handler(self, self.request)
+        except ConsentryError as error:
+            copy = ConsentryError.from_info(error.to_info())
+            self._receiver_process.call_later(self.world.network.draw_latency(), self._finish, copy)
+        del engine.streams[self]
+
+    def _release(self, departed, is_intact):
+        if is_intact:
+            self.world.checker.observe_release(self)
+            self.has_released = True
+            self.world.report_event("batch", self.sender, self.receiver)
+        if not departed.done():
+            departed.set_result(is_intact)
+
+    def _finish(self, outcome):
+        if self.received.done():
+            return
+        if isinstance(outcome, Exception):
+            self.received.set_exception(outcome)
+        else:
+            self.received.set_result(outcome)

@@ -1,0 +1,29 @@
+"""The five promises hold in simulation, and a check fails when a safety rule is removed."""
+
+import pytest
+
+from tests.simulation.alliance.mutations import MUTATIONS
+from tests.simulation.alliance.scenarios import ALL_SCENARIOS
+from tests.simulation.runner import find_violation, run_seed, run_seeds, run_simulation
+
+
+@pytest.mark.parametrize("first_seed", range(0, 60, 15))
+def test_random_schedules_have_no_violation(first_seed):
+    summary = run_seeds("alliance", range(first_seed, first_seed + 15))
+    assert summary.failures == {}
+    assert summary.counts["delivered results"] > 5
+
+
+def test_seed_replays_identically():
+    assert run_seed("alliance", 3) == run_seed("alliance", 3)
+
+
+@pytest.mark.parametrize("scenario", ALL_SCENARIOS)
+def test_scenario_has_no_violation(scenario):
+    for seed in range(12):
+        run_simulation(scenario(seed))
+
+
+@pytest.mark.parametrize("mutation", MUTATIONS)
+def test_removed_rule_is_detected(mutation):
+    assert find_violation("alliance", mutation, range(1000)) is not None
