@@ -10,6 +10,7 @@ import msgspec
 
 from consentry.model.api import ErrorResponse
 from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.overload import SilenceCounter
 
 ResponseT = TypeVar("ResponseT")
 
@@ -24,6 +25,7 @@ SILENCE_ROUND_TRIPS = 4
 SILENCE_SECONDS_MIN = 0.1
 SILENCE_SECONDS_MAX = 1.0
 SILENCE_HALF_LIFE_SECONDS = 2.0
+_TIMER_RESOLUTION_SECONDS = 0.01
 
 
 class NodeFaultError(UnavailableError):
@@ -31,7 +33,9 @@ class NodeFaultError(UnavailableError):
 
 
 class Endpoint:
-    def __init__(self, http: aiohttp.ClientSession, url: str) -> None:
+    def __init__(self, http: aiohttp.ClientSession, url: str, silences: SilenceCounter) -> None:
+        self._silences = silences
+        self._is_silent = False
         self.url = url.rstrip("/")
         self._http = http
         self._loop = asyncio.get_running_loop()
@@ -83,7 +87,7 @@ class Endpoint:
                 method, self.url + path, params=parameters, data=content, allow_redirects=False
             )
             if response.status < 300:
-                self._responded_at = self._loop.time()
+                self._responded_at, self._is_silent = self._loop.time(), False
                 return response
             data = await response.read()
         try:
@@ -118,9 +122,24 @@ class Endpoint:
             if self._probe is None or self._probe.done():
                 self._probe = self._loop.create_task(self._send_probe())
             probe, probed_at = self._probe, self._loop.time()
-            await asyncio.wait([probe], timeout=self._get_silence_seconds())
+            await self._wait_for_probe(probe, probed_at)
             if self._responded_at < probed_at:
+                if not self._is_silent:
+                    self._is_silent = True
+                    self._silences.record_silence(self._loop.time())
                 return
+
+    async def _wait_for_probe(self, probe: asyncio.Task[None], probed_at: float) -> None:
+        deadline, lag_seconds = probed_at, 0.0
+        while not probe.done() and self._responded_at < probed_at:
+            now = self._loop.time()
+            # While this event loop lags, the answer may be unread in the socket.
+            lag_seconds += max(now - deadline, 0.0)
+            factor = self._silences.get_timeout_factor(now)
+            deadline = probed_at + self._get_silence_seconds() * factor + 2 * lag_seconds
+            if deadline - now < _TIMER_RESOLUTION_SECONDS:
+                return
+            await asyncio.wait([probe], timeout=deadline - now)
 
     async def _send_probe(self) -> None:
         started_at = self._loop.time()

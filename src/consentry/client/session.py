@@ -22,6 +22,7 @@ from consentry.model.errors import (
     OverloadedError,
     UnavailableError,
 )
+from consentry.model.overload import SilenceCounter
 from consentry.model.tls import create_tls_context
 
 ResultT = TypeVar("ResultT")
@@ -29,7 +30,7 @@ ResultT = TypeVar("ResultT")
 Operation = Callable[[Endpoint], Awaitable[ResultT]]
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
-CONNECT_TIMEOUT_SECONDS = 5.0
+CONNECT_TIMEOUT_SECONDS = 20.0
 KEEPALIVE_SECONDS = 240.0  # Below the node's, so that the client closes idle connections first
 BACKOFF_SECONDS_MIN = 0.02
 BACKOFF_SECONDS_MAX = 1.0
@@ -92,7 +93,8 @@ class Session:
     def endpoints(self) -> list[Endpoint]:
         """The nodes in order of preference: random at first, and failed nodes last."""
         urls = random.SystemRandom().sample(self.profile.urls, len(self.profile.urls))
-        return [Endpoint(self._http, url) for url in urls]
+        silences = SilenceCounter(tolerated_count=0)
+        return [Endpoint(self._http, url, silences) for url in urls]
 
     async def request(
         self,

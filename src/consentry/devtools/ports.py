@@ -17,8 +17,10 @@ import msgspec
 
 from consentry.model.errors import ConflictError
 
-# Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
-AUTOMATIC_PORTS = range(16384, 32768)
+# Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+_FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+_END_PORT = min(max(_FIRST_EPHEMERAL_PORT, 16384), 32768)
+AUTOMATIC_PORTS = range(_END_PORT // 2, _END_PORT)
 
 
 class _Registry(msgspec.Struct):

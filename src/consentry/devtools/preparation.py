@@ -152,10 +152,10 @@ def _spread_endpoints(options: AllianceOptions) -> list[Endpoint]:
         slot, host_index = divmod(position, len(options.hosts))
         port = options.base_port + slot * PORTS_PER_NODE
         endpoints.append(Endpoint(options.hosts[host_index], port, port + 1, port + 2, "0.0.0.0"))
-    if endpoints[-1].api_port >= AUTOMATIC_PORTS[0]:
+    if endpoints[-1].api_port >= AUTOMATIC_PORTS.stop:
         raise InvalidRequestError(
             f"base port {options.base_port} needs ports up to {endpoints[-1].api_port}; "
-            f"choose a lower one, since ports from {AUTOMATIC_PORTS[0]} are allocated automatically"
+            f"choose a lower one, since ports from {AUTOMATIC_PORTS.stop} are ephemeral"
         )
     return endpoints
 

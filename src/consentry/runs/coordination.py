@@ -30,6 +30,7 @@ from consentry.model.runs import (
     get_requester,
     get_run_key,
 )
+from consentry.model.tasks import wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.driver import Driver
 from consentry.runs.routing import Router
@@ -235,7 +236,16 @@ class Coordinator:
                     self.drive_run(run)
 
     async def _is_serving(self, node: NodeId) -> bool:
-        with suppress(UnavailableError):
-            await self._resources.transport.call(node, Ping(), _TAKEOVER_INTERVAL_SECONDS)
+        transport = self._resources.transport
+
+        async def ping_node() -> bool:
+            await transport.call(node, Ping())
             return True
+
+        async def watch_node() -> bool:
+            await transport.wait_until_silent(node)
+            return False
+
+        with suppress(UnavailableError):
+            return await wait_for_first([ping_node(), watch_node()])
         return False

@@ -8,9 +8,12 @@ import asyncio
 from collections.abc import Callable
 from time import monotonic
 
+from consentry.model.overload import SilenceCounter
+
 MIN_SLACK_SECONDS = 0.03
 MAX_SLACK_SECONDS = 1.0
 
+_MAX_OVERLOAD_SECONDS = 10.0
 _INITIAL_ROUND_TRIP_SECONDS = 0.1
 _PEAK_HALF_LIFE_SECONDS = 2.0
 _MAX_SHARED_DELAY_SECONDS = 0.1  # Bounds the effect of one slow peer on the others' timeouts
@@ -38,17 +41,26 @@ class DecayingPeak:
             self._time = now
 
 
+class LoadEstimate:
+    """What all detectors of a node have seen."""
+
+    def __init__(self) -> None:
+        self.delay = DecayingPeak()
+        self.silences = SilenceCounter(tolerated_count=2)
+
+
 class FailureDetector:
     """Suspects one peer once it has sent nothing for a round trip plus slack after a ping.
 
     The slack follows the recent delays of this peer's pongs, of other peers' pongs and of the local
-    event loop. The last two are in `shared_delay`, which all detectors of a node share.
+    event loop. The last two are in `load`, which all detectors of a node share.
     """
 
-    def __init__(self, send_ping: Callable[[], None], shared_delay: DecayingPeak) -> None:
+    def __init__(self, send_ping: Callable[[], None], load: LoadEstimate) -> None:
         self.is_suspected = False
         self._send_ping = send_ping
-        self._shared_delay = shared_delay
+        self._shared_delay = load.delay
+        self._silences = load.silences
         self._delay = DecayingPeak()
         self._loop = asyncio.get_running_loop()
         self._round_trip_seconds = _INITIAL_ROUND_TRIP_SECONDS
@@ -140,10 +152,12 @@ class FailureDetector:
             self._ensure_ping()
             if self._probe_time is None:  # The write failed
                 return
-        deadline = self._probe_time + self._round_trip_seconds + self._get_slack(now)
+        slack = self._get_slack(now) * self._silences.get_timeout_factor(now)
+        deadline = self._probe_time + self._round_trip_seconds + min(slack, _MAX_OVERLOAD_SECONDS)
         if now < deadline:
-            self._set_timer(deadline - now)
+            self._set_timer(min(deadline - now, MAX_SLACK_SECONDS))  # The slack decays meanwhile
         elif has_polled:
+            self._silences.record_silence(now)
             self._suspect()
         else:
             # After a local stall the answer may be unread in the socket: let the loop poll first.

@@ -10,7 +10,7 @@ from consentry.model.identity import MemberInfo, NodeId, Roster
 from consentry.transport.dispatch import Dispatcher, Handler
 from consentry.transport.inbound import Server
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Lane, Peer, Request, ResponseT
-from consentry.transport.liveness import DecayingPeak
+from consentry.transport.liveness import LoadEstimate
 from consentry.transport.outbound import Link
 from consentry.transport.pending import PendingCalls, complete_future
 from consentry.transport.tls import TlsIdentity
@@ -32,7 +32,7 @@ class TlsTransport:
         self._local_calls = PendingCalls(node)
         self._links: dict[NodeId, Link] = {}
         self._node_ids: dict[str, list[NodeId]] = {}
-        self._shared_delay = DecayingPeak()
+        self._load = LoadEstimate()
         self._members = self._get_members()
         self._is_closed = False
         roster.add_listener(self._apply_roster)
@@ -116,7 +116,7 @@ class TlsTransport:
             address = self._find_address(node)
             if address is None:
                 raise UnavailableError(f"node {node} is not in the roster")
-            link = self._links[node] = Link(node, address, self._identity, self._shared_delay)
+            link = self._links[node] = Link(node, address, self._identity, self._load)
         return link
 
     def _find_address(self, node: NodeId) -> str | None:

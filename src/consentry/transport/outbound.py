@@ -23,7 +23,7 @@ from consentry.transport.connection import MAX_BACKLOG_BYTES, Connection, create
 from consentry.transport.dispatch import DECODE_ERRORS, decode_response, encode_message
 from consentry.transport.framing import Frame, ProtocolError
 from consentry.transport.interface import Lane, Request
-from consentry.transport.liveness import DecayingPeak, FailureDetector
+from consentry.transport.liveness import FailureDetector, LoadEstimate
 from consentry.transport.pending import PendingCalls
 from consentry.transport.tls import TlsIdentity
 
@@ -40,12 +40,12 @@ class Link:
     """The state that this node keeps about one peer."""
 
     def __init__(
-        self, node: NodeId, address: str, identity: TlsIdentity, shared_delay: DecayingPeak
+        self, node: NodeId, address: str, identity: TlsIdentity, load: LoadEstimate
     ) -> None:
         self.node = node
         self.address = address
         self.identity = identity
-        self.detector = FailureDetector(self._send_ping, shared_delay)
+        self.detector = FailureDetector(self._send_ping, load)
         self._connections: dict[Lane, OutboundConnection] = {}
 
     def send_request(

@@ -6,7 +6,7 @@ from collections import Counter
 from consentry.model.identity import NodeId
 from consentry.transport import liveness
 from consentry.transport.hedging import call_member
-from consentry.transport.liveness import DecayingPeak, FailureDetector
+from consentry.transport.liveness import FailureDetector, LoadEstimate
 from tests.unit.transport.network_harness import Echo, Network, run_async, wait_until
 
 
@@ -16,7 +16,7 @@ class Pinger:
     def __init__(self):
         self.ping_count = 0
         self.is_paused = False
-        self.detector = FailureDetector(self._send_ping, DecayingPeak())
+        self.detector = FailureDetector(self._send_ping, LoadEstimate())
         self.detector.record_connect(0.0)
         self._reader, self._writer = socket.socketpair()
         asyncio.get_running_loop().add_reader(self._reader.fileno(), self._read_pong)

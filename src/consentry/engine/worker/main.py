@@ -27,6 +27,8 @@ from consentry.engine.worker import sandbox, warm_up
 from consentry.model.errors import ConsentryError
 
 _PLANNER_MEMORY_BYTES = 2 << 30
+# Nodes must answer pings and revocations however busy their workers are.
+_NICENESS = 10
 
 
 def identify_process() -> tuple[int, io.FileIO]:
@@ -142,6 +144,7 @@ def _run_worker(is_concurrent: bool, socket_descriptor: int, liveness_descriptor
         _exit_with_node(liveness_descriptor)
         control_socket = socket.socket(fileno=socket_descriptor)
         _join_node_group(control_socket)
+        os.nice(_NICENESS)
         channel = Channel(control_socket)
         if is_concurrent:
             uvloop.run(_serve_concurrently(channel))
