@@ -20,12 +20,10 @@ def policy(context: click.Context) -> None:
 @policy.command()
 def show() -> None:
     """Print the current policy as YAML that `apply` accepts."""
-    import yaml
-
     info = connect().get_policy()
-    text = yaml.safe_dump(info.policy, sort_keys=False, default_flow_style=None, width=100)
     author = f", applied by {info.user}" if info.user else ""
-    print_result(info, lambda: print_line(f"# Version {info.version}{author}\n{text.rstrip()}"))
+    text = f"# Version {info.version}{author}\n{info.text.rstrip()}"
+    print_result(info, lambda: print_line(text))
 
 
 @policy.command()

@@ -58,6 +58,7 @@ class PolicyInfo(Struct, frozen=True):
     version: int
     user: str
     policy: dict[str, Any]
+    text: str  # `policy` as YAML
 
 
 class UserInfo(Struct, frozen=True):

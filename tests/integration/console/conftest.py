@@ -5,7 +5,6 @@ from playwright.sync_api import expect, sync_playwright
 
 from consentry.client.profile import load_profile
 
-# Only bank_02 sends the purpose `case_review` to an officer.
 POLICY = {
     "trusted_escrows": ["*"],
     "host_for": ["*"],
@@ -16,6 +15,7 @@ REVIEW_RULE = {"name": "review", "when": 'contract.purpose == "case_review"', "a
 
 @pytest.fixture(scope="module")
 def alliance(browser, create_module_alliance):
+    """Only bank_02 sends a purpose, `case_review`, to an officer."""
     alliance = create_module_alliance(bank_count=4, nodes_per_bank=3, policy=POLICY)
     alliance.connect("bank_02", "officer").apply_policy(
         POLICY | {"rules": [REVIEW_RULE, *POLICY["rules"]]}
@@ -34,8 +34,8 @@ def browser():
 
 
 @pytest.fixture
-def open_console(browser, alliance):
-    """Return a function that signs in. Script errors and CSP violations fail the test."""
+def create_page(browser):
+    """Return a function that opens a tab. Script errors and CSP violations fail the test."""
     problems = []
     # The browser does not know the CAs that the test generated.
     context = browser.new_context(ignore_https_errors=True, viewport={"width": 1360, "height": 860})
@@ -44,19 +44,26 @@ def open_console(browser, alliance):
         if message.type == "error" and "Failed to load resource" not in message.text:
             problems.append(message.text)
 
+    context.on("weberror", lambda event: problems.append(event.error))
+    context.on("console", record_message)
+    yield context.new_page
+    context.close()
+    assert problems == []
+
+
+@pytest.fixture
+def open_console(create_page, alliance):
+    """Return a function that opens a tab at node 0 of `bank` and signs in."""
+
     def open_page(bank, role, fragment="", token=None):
-        page = context.new_page()
-        page.on("pageerror", problems.append)
-        page.on("console", record_message)
+        page = create_page()
         page.goto(f"{alliance.get_node(bank, 0).api_url}/{fragment}")
         token = token or load_profile(alliance.get_profile_path(bank, role)).token
         page.get_by_label("API token").fill(token)
         page.get_by_role("button", name="Sign in").click()
         return page
 
-    yield open_page
-    context.close()
-    assert problems == []
+    return open_page
 
 
 @pytest.fixture

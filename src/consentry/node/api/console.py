@@ -1,47 +1,45 @@
-"""Serves the web console's files. They are public; all data comes from the authenticated API."""
-
-from functools import cache
-from pathlib import Path
+"""Routes that serve the web console. Its files are public; its data comes from the API."""
 
 from aiohttp import web
 
-from consentry.console import STATIC_DIRECTORY
-from consentry.node.api.handling import handle_unknown_route
+from consentry.console.assets import INDEX_PATH, load_assets
+from consentry.model.errors import NotFoundError
+from consentry.node.api.routing import Call, Router
 
-CONSOLE_PATHS = ("/", "/console/{name:.+}")
-
-_MEDIA_TYPES = {
-    ".html": "text/html",
-    ".css": "text/css",
-    ".js": "text/javascript",
-    ".svg": "image/svg+xml",
-}
-_HEADERS = {
-    # Trusted Types without any policy makes every assignment of a string as HTML throw.
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
-        "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-        "require-trusted-types-for 'script'; trusted-types 'none'"
-    ),
-    "Cache-Control": "no-cache",
-    "Cross-Origin-Opener-Policy": "same-origin",
-    "Referrer-Policy": "no-referrer",
-    "X-Content-Type-Options": "nosniff",
-}
+router = Router()
 
 
-async def serve_console(request: web.Request) -> web.StreamResponse:
-    path = _list_files().get(request.match_info.get("name", "index.html"))
-    if path is None:
-        return await handle_unknown_route(request)
-    content_type = f"{_MEDIA_TYPES[path.suffix]}; charset=utf-8"
-    return web.FileResponse(path, headers=_HEADERS | {"Content-Type": content_type})
+@router.route(
+    "GET",
+    "/",
+    is_public=True,
+    needs_ledger=False,
+    is_rate_limited=False,
+    has_open_query=True,
+    response_media_type="text/html",
+)
+async def get_console(call: Call) -> web.Response:
+    """Return the web console."""
+    return _create_response(call, INDEX_PATH)
 
 
-@cache
-def _list_files() -> dict[str, Path]:
-    return {
-        path.relative_to(STATIC_DIRECTORY).as_posix(): path
-        for path in STATIC_DIRECTORY.rglob("*")
-        if path.suffix in _MEDIA_TYPES
-    }
+@router.route(
+    "GET",
+    "/console/{directory}/{name}",
+    is_public=True,
+    needs_ledger=False,
+    is_rate_limited=False,
+    response_media_type="*/*",
+)
+async def get_console_asset(call: Call, directory: str, name: str) -> web.Response:
+    """Return a script, style sheet or image of the web console."""
+    return _create_response(call, f"{directory}/{name}")
+
+
+def _create_response(call: Call, path: str) -> web.Response:
+    asset = load_assets().get(path)
+    if asset is None:
+        raise NotFoundError(f"the console has no file {path[:200]!a}")
+    if call.request.headers.get("If-None-Match") == asset.headers["ETag"]:
+        return web.Response(status=304, headers=asset.headers)
+    return web.Response(body=asset.body, headers=asset.headers)

@@ -3,6 +3,7 @@
 from typing import Annotated
 
 import msgspec
+import yaml
 
 from consentry.model.api import PolicyInfo
 from consentry.node.api.routing import Call, Router
@@ -17,7 +18,7 @@ Version = Annotated[int, msgspec.Meta(ge=0)]
 async def get_policy(call: Call) -> PolicyInfo:
     """Return the current policy. Version 0 is the empty policy of a new member."""
     current = await call.context.services.policies.get_policy()
-    return PolicyInfo(current.version, current.user, msgspec.to_builtins(current.policy))
+    return _describe_policy(current.version, current.user, current.policy)
 
 
 @router.route("PUT", "/v1/policy")
@@ -26,4 +27,10 @@ async def apply_policy(
 ) -> PolicyInfo:
     """Replace the policy. With `expected_version`, only if that version is the current one."""
     version = await call.context.services.policies.apply_policy(call.user, body, expected_version)
-    return PolicyInfo(version, call.user.name, msgspec.to_builtins(body))
+    return _describe_policy(version, call.user.name, body)
+
+
+def _describe_policy(version: int, user: str, policy: Policy) -> PolicyInfo:
+    document = msgspec.json.decode(msgspec.json.encode(policy))
+    text = yaml.safe_dump(document, sort_keys=False, default_flow_style=None, width=100)
+    return PolicyInfo(version, user, document, text)

@@ -11,7 +11,6 @@ from consentry.model.documents import DOCUMENT_BYTES_MAX
 from consentry.model.tls import create_tls_context
 from consentry.node.api.authenticator import Authenticator
 from consentry.node.api.connection import ClientConnection
-from consentry.node.api.console import CONSOLE_PATHS, serve_console
 from consentry.node.api.handling import RouteDispatcher, handle_unknown_route
 from consentry.node.api.openapi import create_description
 from consentry.node.api.routing import Call, Route, Router
@@ -31,6 +30,7 @@ ROUTE_MODULES = (
     "tokens",
     "sign_in",
     "health",
+    "console",
 )
 
 KEEPALIVE_SECONDS = 300.0
@@ -76,8 +76,6 @@ class ApiServer:
         application = web.Application(client_max_size=DOCUMENT_BYTES_MAX)
         for route in ROUTES:
             application.router.add_route(route.method, route.path, dispatcher.create_handler(route))
-        for path in CONSOLE_PATHS:
-            application.router.add_get(path, serve_console)
         application.router.add_route("*", "/{path:.*}", handle_unknown_route)
         self._runner = web.AppRunner(application, shutdown_timeout=STOP_TIMEOUT_SECONDS)
 

@@ -1,26 +1,27 @@
-import { openResponse, session } from "../api.js";
+import { createActionButton, createField, createForm, createSelect } from "../components/forms.js";
+import { createEmptyState } from "../components/notices.js";
+import { createPagedTable } from "../components/tables.js";
 import {
   createBadge,
-  createButton,
-  createCard,
-  createChips,
   createContractLink,
-  createField,
-  createForm,
-  createHeading,
-  createPagedTable,
-  createSelect,
-} from "../components.js";
-import { createElement as h, saveFile } from "../dom.js";
-import { formatBytes, formatTime } from "../format.js";
+  createFields,
+  createPageHeader,
+  createSubtext,
+} from "../components/widgets.js";
+import { saveFile, tags } from "../core/dom.js";
+import { formatBytes, formatLabel, formatTime } from "../core/format.js";
+import { encodeQuery, sendRequest, throwTransferError } from "../core/http.js";
+import { openRoute } from "../core/router.js";
+import { getToken, hasRole, session } from "../core/session.js";
 
-const DAY_SECONDS = 86400;
-const AUDIT_KINDS = [
+const { a, button, code, details, div, input, span, summary } = tags;
+
+const KINDS = [
   "release",
   "delivery",
   "approval",
-  "endorsement",
   "rejection",
+  "endorsement",
   "permit",
   "revocation",
   "revocation_acknowledgment",
@@ -29,77 +30,109 @@ const AUDIT_KINDS = [
   "policy",
   "table_load",
   "table_drop",
+  "token_created",
+  "token_revoked",
+  "roster_change",
+  "forced_recovery",
 ];
+const SECONDS_PER_DAY = 86400;
 
-const COLUMNS = {
-  Time: (record) => h("time", formatTime(record.time)),
-  Kind: (record) => createBadge(record.kind),
-  Contract: (record) => record.contract_id && createContractLink(record.contract_id),
-  Data: (record) => [record.table && h("div", record.table), createChips(record.columns ?? [])],
-  Destination: (record) => record.destination,
-  Size: (record) => formatBytes(record.byte_count),
-  User: (record) => record.user,
-  "": (record) => h("details", h("summary", "Record"), h("pre", JSON.stringify(record, null, 2))),
-};
+function describeRecord({ kind, table, columns = [], destination, user, details = {} }) {
+  if (kind === "release")
+    return [`${table} → ${destination}`, createSubtext(code(columns.join(", ")))];
+  if (kind === "delivery") return `Result → ${details.recipient}`;
+  if (kind === "permit") return `For ${details.attempt_kind} at ${details.holder}`;
+  const actor = user ?? (details.rule ? `rule ${details.rule}` : details.escrow);
+  const scope = details.scope?.replace(/^contract .*/, "One contract"); // It has its own column
+  const subject = scope ?? table ?? details.token_user ?? details.message;
+  return [actor ? `By ${actor}` : "By the policy", subject && createSubtext(subject)];
+}
 
-export async function renderAudit({ query, signal }) {
-  const output = h("div");
-  const { kind, contract_id: contractId, table, destination, since, until } = query;
-  const records = await createPagedTable("/audit", {
-    columns: COLUMNS,
-    emptyText: "No record matches.",
-    query: {
-      kind,
-      table,
-      destination,
-      contract_id: contractId,
-      since: since && Date.parse(since) / 1000,
-      until: until && Date.parse(until) / 1000 + DAY_SECONDS,
-      order: "desc",
-    },
-    signal,
-  });
-  const exportTrail = async () => {
-    const response = await openResponse("GET", "/audit/export", { signal });
-    saveFile(`${session.member}-audit.jsonl`, [await response.blob()], "application/x-ndjson");
+function formatDetail(name, value) {
+  if (name.endsWith("_at")) return formatTime(value);
+  return typeof value === "string" ? value : JSON.stringify(value);
+}
+
+function createRecordDetails(record) {
+  const fields = {
+    run: record.run_id,
+    attempt: record.attempt_id,
+    ...record.details,
+    ledger_key: record.key,
   };
+  const entries = Object.entries(fields)
+    .filter(([, value]) => value != null && value !== "")
+    .map(([name, value]) => [formatLabel(name), code(formatDetail(name, value))]);
+  return details(summary(span(describeRecord(record))), createFields(Object.fromEntries(entries)));
+}
+
+function describeSize(record) {
+  if (!record.destination) return null;
+  if (record.byte_count == null) return "Not closed";
   return [
-    createHeading(
-      "Audit log",
-      `Each release is logged before its bytes leave ${session.member}.`,
-      session.hasRole("auditor") &&
-        createButton("button", "Export signed trail", output, exportTrail),
-    ),
-    createCard(null, createFilterForm(query, output), output, records),
+    formatBytes(record.byte_count),
+    !record.details.is_complete && createSubtext("Incomplete"),
   ];
 }
 
-function createFilterForm(query, output) {
-  const kindInput = createSelect("kind", ["", ...AUDIT_KINDS]);
-  kindInput.value = query.kind ?? "";
-  const createInput = (name, type = "text") => h("input", { name, type, value: query[name] ?? "" });
-  // The filters are part of the URL, so that a search can be bookmarked and passed on.
-  const search = (values) => {
-    const filters = Object.entries(values).map(([name, value]) => [name, value.trim()]);
-    history.pushState(
-      null,
-      "",
-      `#/audit?${new URLSearchParams(filters.filter(([, value]) => value))}`,
-    );
-    dispatchEvent(new Event("hashchange"));
+const COLUMNS = [
+  ["Time", (record) => formatTime(record.time), "nowrap"],
+  ["Kind", (record) => createBadge(record.kind)],
+  ["Record", createRecordDetails, "wide"],
+  ["Contract", (record) => record.contract_id && createContractLink(record.contract_id)],
+  ["Size", describeSize, "number"],
+];
+
+function createFilterForm(query) {
+  const createInput = (name, type = "text") => input({ name, type, value: query[name] });
+  const kindLabels = {
+    "": "All kinds",
+    ...Object.fromEntries(KINDS.map((kind) => [kind, formatLabel(kind)])),
   };
   return createForm(
-    output,
-    search,
-    h(
-      "div.row",
-      createField("Kind", kindInput),
-      createField("Contract id", createInput("contract_id")),
+    (values) => openRoute(`#/audit${encodeQuery(values)}`),
+    div(
+      { class: "filters" },
+      createField("Kind", createSelect("kind", kindLabels, query.kind)),
       createField("Table", createInput("table")),
       createField("Destination", createInput("destination")),
-      createField("From (UTC)", createInput("since", "date")),
-      createField("To (UTC)", createInput("until", "date")),
-      h("button.primary", "Search"),
+      createField("Contract id", createInput("contract_id")),
+      createField("From (UTC)", createInput("first_day", "date")),
+      createField("Through (UTC)", createInput("last_day", "date")),
+      button({ class: "primary" }, "Search"),
+      a({ class: "button", href: "#/audit" }, "Clear"),
     ),
   );
+}
+
+async function downloadExport() {
+  const response = await sendRequest(getToken(), "GET", "audit/export");
+  saveFile(await response.blob().catch(throwTransferError), `${session.member}-audit.ndjson`);
+}
+
+export async function renderPage({ query, signal }) {
+  const parseDay = (text, offsetSeconds) => (text ? Date.parse(text) / 1000 + offsetSeconds : null);
+  const filters = {
+    kind: query.kind,
+    table: query.table?.trim(),
+    destination: query.destination?.trim(),
+    contract_id: query.contract_id?.trim(),
+    since: parseDay(query.first_day, 0),
+    until: parseDay(query.last_day, SECONDS_PER_DAY),
+  };
+  return [
+    createPageHeader(
+      "Audit log",
+      `Every release, decision and change at ${session.member}, newest first.`,
+      hasRole("auditor") && createActionButton("Download signed export", downloadExport),
+    ),
+    div({ class: "card" }, createFilterForm(query)),
+    await createPagedTable({
+      path: "audit",
+      query: { ...filters, order: "desc" },
+      columns: COLUMNS,
+      emptyState: createEmptyState("No records", "No record matches these filters."),
+      signal,
+    }),
+  ];
 }

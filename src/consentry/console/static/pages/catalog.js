@@ -1,98 +1,64 @@
-import { request } from "../api.js";
-import { createCard, createChips, createHeading, createTable } from "../components.js";
-import { createElement as h, setChildren } from "../dom.js";
-import { formatBytes, formatCount, formatNumber, formatTime } from "../format.js";
+import { mergeCatalogs } from "../components/catalog.js";
+import { createField } from "../components/forms.js";
+import { createEmptyState } from "../components/notices.js";
+import { createTable } from "../components/tables.js";
+import { createCard, createPageHeader, createSubtext } from "../components/widgets.js";
+import { setChildren, tags } from "../core/dom.js";
+import { formatCount, formatNames } from "../core/format.js";
+import { callApi } from "../core/session.js";
 
-/** Group the members' tables by name and schema: [{name, variants: [{columns, members}]}]. */
-export function groupTables(catalogs) {
-  const variantsByName = new Map();
-  for (const { member, tables } of catalogs) {
-    for (const { name, columns } of tables) {
-      const variants = variantsByName.get(name) ?? new Map();
-      const key = JSON.stringify(
-        columns.map((column) => [column.name.toLowerCase(), column.type]).sort(),
-      );
-      if (!variants.has(key)) variants.set(key, { columns, members: [] });
-      variants.get(key).members.push(member);
-      variantsByName.set(name, variants);
-    }
-  }
-  return [...variantsByName.keys()]
-    .sort()
-    .map((name) => ({ name, variants: [...variantsByName.get(name).values()] }));
-}
+const { code, details, div, input, summary } = tags;
 
-export function createColumnList(columns) {
-  return h(
-    "dl.columns",
-    columns.map(({ name, type }) => [h("dt", h("code", name)), h("dd", type)]),
-  );
-}
-
-function createTableCard({ name, variants }) {
+function createTableCard({ name, members, columns }) {
+  const describeType = (column) => [
+    column.type,
+    column.members.length < members.length &&
+      createSubtext(`Only at ${formatNames(column.members)}`),
+  ];
   return createCard(
-    [name, variants.length > 1 && h("span.badge.warning", `${variants.length} different schemas`)],
-    variants.map(({ columns, members }) => [
-      createColumnList(columns),
-      h(
-        "details",
-        { open: variants.length > 1 },
-        h("summary", formatCount(members.length, "member")),
-        createChips(members),
-      ),
-    ]),
+    name,
+    details(
+      summary(`Published by ${formatCount(members.length, "member")}`),
+      createSubtext(members.join(", ")),
+    ),
+    createTable(
+      [
+        ["Column", (column) => code(column.name)],
+        ["Type", describeType],
+      ],
+      columns,
+    ),
   );
 }
 
-export async function renderCatalog({ signal }) {
-  const tables = groupTables(await request("GET", "/catalogs", { signal }));
-  const cards = h("div.grid");
-  const showMatches = (text) => {
-    const matches = tables.filter(({ name, variants }) =>
-      [
-        name,
-        ...variants.flatMap(({ columns, members }) => [
-          ...members,
-          ...columns.map((column) => column.name),
-        ]),
-      ].some((candidate) => candidate.toLowerCase().includes(text.trim().toLowerCase())),
-    );
+export async function renderPage({ signal }) {
+  const tables = mergeCatalogs(await callApi("GET", "catalogs", { signal }));
+  const cards = div({ class: "card-grid" });
+  function showTables(searchText) {
+    const isMatch = ({ name }) => name.toLowerCase().includes(searchText.trim().toLowerCase());
+    const matches = tables.filter((table) => isMatch(table) || table.columns.some(isMatch));
+    const hint = tables.length
+      ? "No table or column has that name."
+      : "No member has loaded a table yet.";
     setChildren(
       cards,
-      matches.length ? matches.map(createTableCard) : h("p.empty", "No table matches."),
+      matches.length ? matches.map(createTableCard) : createEmptyState("No tables", hint),
     );
-  };
-  showMatches("");
-  const search = h("input", {
-    type: "search",
-    ariaLabel: "Search",
-    placeholder: "Table, column or member",
-  });
-  search.oninput = () => showMatches(search.value);
+  }
+  showTables("");
   return [
-    createHeading(
+    createPageHeader(
       "Catalog",
-      "Query one member's table as bank_02.name, or all owners' as alliance.name.",
-      search,
+      [
+        "The schemas that members publish. In SQL, ",
+        code("alliance.<table>"),
+        " is the union over a contract's owners.",
+      ],
+      createField(
+        "Find a table or column",
+        input({ type: "search", oninput: (event) => showTables(event.target.value) }),
+      ),
     ),
     cards,
-  ];
-}
-
-export async function renderTables({ signal }) {
-  const columns = {
-    Table: (table) => h("strong", table.name),
-    Columns: (table) => createChips(table.columns.map((column) => column.name)),
-    Rows: (table) => formatNumber(table.row_count),
-    Size: (table) => formatBytes(table.byte_count),
-    Loaded: (table) => `${formatTime(table.loaded_at)} by ${table.loaded_by}`,
-  };
-  const tables = await request("GET", "/tables", { signal });
-  return [
-    createHeading(
-      "Our tables",
-      "Other members see only the names and types. Load data with consentry table load.",
-    ),
-    createCard(null, createTable(columns, tables, "No table has been loaded.")),
   ];
 }

@@ -1,72 +1,91 @@
-import { request, session } from "../api.js";
+import { createActionButton } from "../components/forms.js";
+import { createNotice } from "../components/notices.js";
 import {
   createBadge,
-  createButton,
   createCard,
-  createFields,
-  createHeading,
-  createTable,
-  poll,
-} from "../components.js";
-import { createElement as h, setChildren } from "../dom.js";
-import { formatBytes, formatTime } from "../format.js";
+  createPageHeader,
+  createStatistics,
+  createSubtext,
+  createTime,
+} from "../components/widgets.js";
+import { tags } from "../core/dom.js";
+import { formatBytes } from "../core/format.js";
+import { createLiveView } from "../core/polling.js";
+import { callApi, session } from "../core/session.js";
 
-const REFRESH_MILLISECONDS = 5000;
+const { div, li, span, strong, ul } = tags;
 
-export async function renderHealth({ signal }) {
-  const [content, output] = [h("div"), h("div")];
-  const refresh = async (query) => {
-    setChildren(content, createHealthView(await request("GET", "/health", { query, signal })));
-  };
-  await refresh();
-  poll(signal, REFRESH_MILLISECONDS, output, refresh);
-  return [
-    createHeading(
-      "Health",
-      "As this node sees it. It suspects only nodes that it has called; a probe calls them all.",
-      createButton("button", "Probe all nodes", output, () => refresh({ probe_peers: true })),
+function createMemberTile({ member, node_count: nodeCount, suspected_nodes: suspectedNodes }) {
+  const tone =
+    suspectedNodes.length === 0
+      ? "success"
+      : 2 * suspectedNodes.length < nodeCount
+        ? "warning"
+        : "danger";
+  const indicators = Array.from({ length: nodeCount }, (_, index) =>
+    span({ class: `indicator ${suspectedNodes.includes(index) ? "danger" : "success"}` }, index),
+  );
+  return li(
+    { class: tone },
+    strong(member === session.member ? `${member} (ours)` : member),
+    div({ class: "row", "aria-hidden": "true" }, indicators),
+    createSubtext(
+      suspectedNodes.length
+        ? `No answer from node ${suspectedNodes.join(", ")}`
+        : "No node suspected",
     ),
-    output,
-    content,
-  ];
+  );
 }
 
-function createHealthView(health) {
+function renderHealth(health) {
+  const nodeCount = health.peers.reduce((sum, peer) => sum + peer.node_count, 0);
+  const suspectedCount = health.peers.reduce((sum, peer) => sum + peer.suspected_nodes.length, 0);
   const getRank = (peer) =>
     peer.member === session.member ? Infinity : peer.suspected_nodes.length;
-  const peers = health.peers.toSorted((left, right) => getRank(right) - getRank(left));
-  const columns = {
-    Member: (peer) => [
-      peer.member,
-      peer.member === session.member && h("span.badge.info", "your bank"),
-    ],
-    Nodes: createNodeIndicators,
-    State: (peer) => createBadge(getPeerState(peer)),
-  };
   return [
+    health.state !== "ready" &&
+      createNotice("danger", `Node ${health.node} is not ready`, health.message),
+    createStatistics({
+      [`Node ${health.node}`]: createBadge(health.state),
+      "Suspected nodes": `${suspectedCount} of ${nodeCount}`,
+      "Free disk": health.freeDisk,
+      "Certificate expires": createTime(health.certificate_expires_at),
+    }),
     createCard(
-      [`Node ${health.node}`, createBadge(health.state)],
-      createFields({
-        Problem: health.message,
-        Address: health.url,
-        "Free disk space": formatBytes(health.disk_free_bytes),
-        "Certificate expires":
-          health.certificate_expires_at && formatTime(health.certificate_expires_at),
-      }),
+      "Members",
+      createSubtext(
+        "A node suspects only the nodes that it has called. Probing calls all of them.",
+      ),
+      ul(
+        { class: "tiles" },
+        health.peers
+          .toSorted((first, second) => getRank(second) - getRank(first))
+          .map(createMemberTile),
+      ),
     ),
-    createCard("Members", createTable(columns, peers)),
   ];
 }
 
-function getPeerState({ node_count: nodeCount, suspected_nodes: suspected }) {
-  if (2 * suspected.length > nodeCount) return "no_quorum";
-  return suspected.length ? "degraded" : "no_known_fault";
-}
-
-function createNodeIndicators({ node_count: nodeCount, suspected_nodes: suspected }) {
-  const createIndicator = (_, index) =>
-    suspected.includes(index)
-      ? h("span.badge.danger", `${index}: no answer`)
-      : h("span.badge.success", index);
-  return h("span.chips", Array.from({ length: nodeCount }, createIndicator));
+export async function renderPage({ signal }) {
+  async function loadHealth() {
+    // Rounded here, so that a few written bytes do not count as a change of the view.
+    const { disk_free_bytes: freeBytes, ...health } = await callApi("GET", "health", { signal });
+    return { ...health, freeDisk: formatBytes(freeBytes) };
+  }
+  const view = await createLiveView({
+    load: loadHealth,
+    render: renderHealth,
+    getDelaySeconds: () => 5,
+    signal,
+  });
+  const probePeers = () =>
+    callApi("GET", "health", { query: { probe_peers: true }, signal }).then(view.refresh);
+  return [
+    createPageHeader(
+      "Health",
+      "This node, and the alliance as this node sees it.",
+      createActionButton("Probe all nodes", probePeers),
+    ),
+    view,
+  ];
 }

@@ -1,0 +1,130 @@
+// The local member's decision on a contract, and an officer's actions.
+
+import { tags } from "../core/dom.js";
+import { formatNumber, formatTitle } from "../core/format.js";
+import { encodePath, encodeQuery } from "../core/http.js";
+import { reloadRoute } from "../core/router.js";
+import { callApi, getQualifiedName, hasRole, session } from "../core/session.js";
+import { createField, openFormDialog } from "./forms.js";
+import { createNotice } from "./notices.js";
+import { createBadge, createCard, createFields, createRevokeLink } from "./widgets.js";
+
+const { a, button, code, details, div, input, p, strong, summary, textarea } = tags;
+
+async function sendDecision(info, action, body) {
+  await callApi("POST", encodePath`contracts/${info.contract_id}/${action}`, { body });
+  reloadRoute();
+}
+
+function parseConditions(values) {
+  const parseCount = (text) => (text === "" ? undefined : Number(text));
+  const parseLine = (text) => (text.trim() ? [text] : []);
+  return {
+    max_result_rows: parseCount(values.max_result_rows),
+    min_group_size: parseCount(values.min_group_size),
+    pre: parseLine(values.pre),
+    post: parseLine(values.post),
+  };
+}
+
+function openApprovalDialog(info) {
+  const createCountInput = (name) => input({ name, type: "number", min: 1 });
+  const createExpressionInput = (name, placeholder) =>
+    textarea({ name, placeholder, rows: 2, class: "monospace", spellcheck: "false" });
+  openFormDialog({
+    title: "Approve this contract?",
+    content: [
+      p(strong(formatTitle(info.title))),
+      p(
+        "Once every approver agrees, the data is released. You can revoke later, but a result that was already delivered cannot be recalled.",
+      ),
+      details(
+        summary("Add conditions"),
+        div(
+          { class: "stack" },
+          p(
+            { class: "muted" },
+            "A run that fails a condition is refused. Its result is never trimmed.",
+          ),
+          div(
+            { class: "field-grid" },
+            createField("Most result rows", createCountInput("max_result_rows")),
+            createField("Smallest group behind a row", createCountInput("min_group_size")),
+          ),
+          createField(
+            "Precondition (CEL)",
+            createExpressionInput("pre", "input.row_count >= 100"),
+            "Checked here before any release.",
+          ),
+          createField(
+            "Postcondition (SQL)",
+            createExpressionInput("post", "SELECT count(*) < 500 FROM result"),
+            "Checked at the escrow before any delivery.",
+          ),
+        ),
+      ),
+    ],
+    submitLabel: "Approve",
+    submit: (values) => sendDecision(info, "approve", { conditions: parseConditions(values) }),
+  });
+}
+
+function openRejectionDialog(info) {
+  openFormDialog({
+    title: "Reject this contract?",
+    content: createField(
+      "Reason",
+      textarea({ name: "reason", rows: 3, maxlength: 2000 }),
+      `${info.requester} sees this text. A rejection is final.`,
+    ),
+    submitLabel: "Reject",
+    submitClass: "destructive",
+    submit: (values) => sendDecision(info, "reject", values),
+  });
+}
+
+function getApprovalObstacle(info) {
+  if (info.requester === getQualifiedName())
+    return "You proposed this contract, so another officer must approve it.";
+  if (info.decided_by.includes(session.name))
+    return "You approved. The policy requires a second officer.";
+  return null;
+}
+
+function createActions(info) {
+  if (info.state === "approved") return createRevokeLink("contract", info.contract_id, "Revoke…");
+  if (info.state !== "pending") return null;
+  const obstacle = getApprovalObstacle(info);
+  return [
+    obstacle && createNotice("info", obstacle),
+    div(
+      { class: "row fill" },
+      !obstacle &&
+        button({ class: "primary", onclick: () => openApprovalDialog(info) }, "Approve…"),
+      button({ class: "caution", onclick: () => openRejectionDialog(info) }, "Reject…"),
+    ),
+  ];
+}
+
+export function createDecisionCard(info) {
+  const { max_result_rows: rowCountMax, min_group_size: groupSizeMin, pre, post } = info.conditions;
+  const createExpressions = (expressions) => expressions?.map((text) => p(code(text)));
+  return createCard(
+    `Decision of ${session.member}`,
+    createFields({
+      State: createBadge(info.state),
+      [info.state === "pending" ? "Approved so far" : "Decided by"]: info.decided_by.join(", "),
+      Note: info.message,
+      "Most result rows": rowCountMax != null && formatNumber(rowCountMax),
+      "Smallest group": groupSizeMin != null && formatNumber(groupSizeMin),
+      Preconditions: createExpressions(pre),
+      Postconditions: createExpressions(post),
+    }),
+    hasRole("officer") && createActions(info),
+    hasRole("officer", "auditor") &&
+      a(
+        { href: `#/audit${encodeQuery({ contract_id: info.contract_id })}` },
+        "Audit records of this contract",
+      ),
+  );
+}

@@ -1,0 +1,49 @@
+// What a draft would do, before it is proposed.
+
+import { tags } from "../core/dom.js";
+import { createFlowDiagram } from "./flow-diagram.js";
+import { createNotice } from "./notices.js";
+import { createTable } from "./tables.js";
+import { createBadge, createBulletList, createCard, createChips } from "./widgets.js";
+
+const { div } = tags;
+
+const ACTION_LABELS = {
+  reject: "Rejects",
+  review: "An officer reviews",
+  unknown: "Not known yet",
+  approve: "Approves automatically",
+};
+
+function createDecisionTable(decisions) {
+  const groups = [
+    ...Map.groupBy(decisions, (decision) =>
+      decision.action === "approve" ? "" : `${decision.action} ${decision.message}`,
+    ).values(),
+  ];
+  const getRank = ([decision]) => Object.keys(ACTION_LABELS).indexOf(decision.action);
+  const columns = [
+    ["Approvers", (group) => createChips(group.map((decision) => decision.member))],
+    [
+      "Expected decision",
+      ([decision]) => createBadge(decision.action, ACTION_LABELS[decision.action]),
+    ],
+    ["Note", ([decision]) => decision.action !== "approve" && decision.message, "wide"],
+  ];
+  return createTable(
+    columns,
+    groups.sort((first, second) => getRank(first) - getRank(second)),
+  );
+}
+
+export function createExplanation(explanation) {
+  const reusedSteps = explanation.reused_intermediates;
+  return createCard(
+    "What this contract would do",
+    createFlowDiagram({ ...explanation, resultColumns: explanation.result_columns }),
+    reusedSteps.length > 0 &&
+      createNotice("success", `The escrow can reuse the saved step ${reusedSteps.join(", ")}.`),
+    createDecisionTable(explanation.expected_decisions),
+    div(createBulletList(explanation.summary)),
+  );
+}

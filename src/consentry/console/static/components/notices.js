@@ -1,0 +1,28 @@
+// Loading, empty and error states.
+
+import { tags } from "../core/dom.js";
+import { formatLabel } from "../core/format.js";
+
+const { div, p, span, strong } = tags;
+
+export function createSpinner(...label) {
+  return p({ class: "loading", role: "status" }, span({ class: "spinner" }), label);
+}
+
+export function createEmptyState(title, ...details) {
+  return div({ class: "empty" }, strong(title), p(details));
+}
+
+/** `tone` is "info", "success", "warning" or "danger". */
+export function createNotice(tone, title, ...details) {
+  const role = tone === "danger" ? "alert" : "status";
+  return div({ class: `notice ${tone}`, role }, strong(title), details.length > 0 && div(details));
+}
+
+/** Show an `Error`, or the `reason`, `member` and `message` of a refused run. */
+export function createErrorNotice({ reason, member, message }, title = "The request failed") {
+  const refusal =
+    reason && `Refused${member ? ` by ${member}` : ""}: ${formatLabel(reason).toLowerCase()}`;
+  const className = message.includes("\n") ? "preformatted" : null;
+  return createNotice("danger", refusal || title, p({ class: className }, message));
+}

@@ -1,0 +1,122 @@
+// The result of a run: a paged, sortable table, and downloads.
+
+import { saveFile, setChildren, tags } from "../core/dom.js";
+import { formatBytes, formatCount } from "../core/format.js";
+import { getToken } from "../core/session.js";
+import { ResultWorker } from "../results/worker-client.js";
+import { createActionButton } from "./forms.js";
+import { createEmptyState, createErrorNotice, createNotice, createSpinner } from "./notices.js";
+import { createPager, createTableFrame } from "./tables.js";
+
+const { button, div, h2, p, section, span, td, th, tr } = tags;
+
+const CELLS_PER_PAGE_MAX = 5000;
+const ROWS_PER_PAGE_MAX = 100;
+
+/** Each download is a new delivery with fresh permits, so a revocation stops it. */
+function createDownloadButton(runId, label, extension) {
+  return createActionButton(label, async () => {
+    const worker = new ResultWorker();
+    try {
+      saveFile(
+        await worker.call("createFile", getToken(), runId, extension),
+        `${runId}.${extension}`,
+      );
+    } finally {
+      worker.terminate();
+    }
+  });
+}
+
+async function createResultTable(worker, { columns, rowCount, isComplete }) {
+  const pageSize = Math.min(ROWS_PER_PAGE_MAX, Math.ceil(CELLS_PER_PAGE_MAX / columns.length));
+  const getCellClass = (index) => (columns[index].isNumeric ? "number" : null);
+  const headings = columns.map((column, index) =>
+    th(
+      { scope: "col", class: getCellClass(index) },
+      // Sorting only the first rows would misrepresent the extremes of the result.
+      isComplete && column.isSortable
+        ? button({ class: "sort", onclick: () => sortRows(index) }, column.name)
+        : column.name,
+    ),
+  );
+  const frame = createTableFrame(headings, []);
+  frame.classList.add("result");
+  const pager = createPager((step) => showRows(offset + step * pageSize));
+  let offset = 0;
+
+  async function showRows(newOffset) {
+    if (newOffset < 0 || newOffset >= rowCount) return;
+    offset = newOffset;
+    const rows = await worker.call("getRows", newOffset, pageSize);
+    const createCell = (text, index) =>
+      td({ class: getCellClass(index) }, text ?? span({ class: "null" }, "NULL"));
+    setChildren(
+      frame.querySelector("tbody"),
+      rows.map((row) => tr(row.map(createCell))),
+    );
+    pager.update(newOffset, rows.length, newOffset + pageSize < rowCount, rowCount);
+    frame.scrollTop = 0;
+  }
+
+  async function sortRows(index) {
+    const order = headings[index].ariaSort === "ascending" ? "descending" : "ascending";
+    for (const heading of headings) heading.ariaSort = heading === headings[index] ? order : null;
+    await worker.call("sortRows", index, order === "descending");
+    await showRows(0);
+  }
+
+  await showRows(0);
+  return [frame, pager];
+}
+
+export function createResultCard(runId, signal) {
+  const size = span({ class: "muted" });
+  const content = div({ class: "stack" });
+  const downloads = div(
+    { class: "row" },
+    createDownloadButton(runId, "Download CSV", "csv"),
+    createDownloadButton(runId, "Download Arrow", "arrows"),
+  );
+  const worker = new ResultWorker();
+  signal.addEventListener("abort", () => worker.terminate());
+
+  async function loadResult() {
+    setChildren(content, createSpinner("Obtaining permits and receiving the result"));
+    try {
+      const preview = await worker.call("loadPreview", getToken(), runId);
+      const rows = formatCount(preview.rowCount, "row");
+      setChildren(
+        size,
+        preview.isComplete ? `${rows}, ${formatBytes(preview.byteCount)}` : `First ${rows}`,
+      );
+      setChildren(
+        content,
+        !preview.isComplete &&
+          createNotice(
+            "warning",
+            "This is only the start of the result.",
+            "A download contains all rows.",
+          ),
+        preview.rowCount
+          ? await createResultTable(worker, preview)
+          : createEmptyState("No rows", "The query ran on the full input, and no row matched."),
+        p(
+          { class: "subtext" },
+          "Each view and download needs fresh permits from every approver, and is audited.",
+        ),
+      );
+    } catch (error) {
+      downloads.hidden = error.code === "refused";
+      const retry = error.isRetryable && div(button({ onclick: loadResult }, "Try again"));
+      setChildren(content, createErrorNotice(error, "The result could not be shown"), retry);
+    }
+  }
+
+  loadResult();
+  return section(
+    { class: "card stack" },
+    div({ class: "row spread" }, div({ class: "row" }, h2("Result"), size), downloads),
+    content,
+  );
+}

@@ -1,0 +1,146 @@
+// Chooses a scope, previews what its revocation stops, and revokes it.
+
+import { setChildren, tags } from "../core/dom.js";
+import { formatNumber } from "../core/format.js";
+import { callApi, hasRole, session } from "../core/session.js";
+import { createField, createForm, createSelect } from "./forms.js";
+import { createNotice } from "./notices.js";
+import { createBulletList, createCard, createContractLink, createStatistics } from "./widgets.js";
+
+const { button, code, datalist, div, h3, input, option, p, textarea } = tags;
+
+const SCOPE_LABELS = {
+  contract: "One contract",
+  table: "One of our tables",
+  purpose: "A purpose",
+  counterparty: "A counterparty",
+  escrow: "An escrow",
+  rule: "A policy rule or template",
+};
+
+async function listScopeNames(kind) {
+  if (kind === "table") return (await callApi("GET", "tables")).map((table) => table.name);
+  if (kind === "counterparty" || kind === "escrow") {
+    return (await callApi("GET", "roster")).entries.map((entry) => entry.member.name);
+  }
+  if (kind === "rule") {
+    const { rules = [], templates = [] } = (await callApi("GET", "policy")).policy;
+    return [...rules, ...templates].map((rule) => rule.name);
+  }
+  return [];
+}
+
+function createPreview(scope, preview) {
+  const hiddenCount = preview.contract_count - preview.contracts.length;
+  return [
+    h3(`Revoking ${scope.kind} `, code(scope.name), " would stop"),
+    createStatistics({
+      "Approved contracts": formatNumber(preview.contract_count),
+      "Open permits (work in flight)": formatNumber(preview.open_permit_count),
+    }),
+    preview.contract_count === 0
+      ? createNotice(
+          "warning",
+          "No unexpired approval matches. Check the spelling.",
+          "The revocation would still block new approvals in this scope.",
+        )
+      : div(
+          { class: "scroll-box" },
+          createBulletList([
+            ...preview.contracts.map(([id, title]) => createContractLink(id, title)),
+            ...(hiddenCount ? [`and ${formatNumber(hiddenCount)} more`] : []),
+          ]),
+        ),
+    p(
+      { class: "muted" },
+      `Once it is acknowledged, no covered data leaves ${session.member} and no result derived from it is delivered. Covered approvals never come back, even after a reinstatement.`,
+    ),
+  ];
+}
+
+/** `onChange` is called once a revocation is recorded. */
+export async function createRevocationCard(initialScope, signal, onChange) {
+  const outcome = div({ class: "stack" });
+  const suggestions = datalist({ id: "scope-names" });
+  const kindSelect = createSelect("kind", SCOPE_LABELS, initialScope.kind);
+  const nameInput = input({
+    name: "name",
+    required: true,
+    list: suggestions.id,
+    autocomplete: "off",
+    value: initialScope.name,
+  });
+
+  async function revokeScope(scope, reason) {
+    while (!signal.aborted) {
+      try {
+        await callApi("POST", "revocations", { body: { ...scope, reason, wait_seconds: 1 } });
+        setChildren(
+          outcome,
+          createNotice(
+            "success",
+            "The revocation is acknowledged.",
+            `Nothing covered by ${scope.kind} ${scope.name} is released or delivered any more.`,
+          ),
+        );
+        return onChange();
+      } catch (error) {
+        if (error.code !== "revocation_pending") throw error;
+        if (error.isRecorded) {
+          setChildren(
+            outcome,
+            createNotice(
+              "warning",
+              "The revocation is recorded, and continues even if you leave.",
+              "It is in force once the list below shows it as acknowledged.",
+            ),
+          );
+          return onChange();
+        }
+      }
+    }
+  }
+
+  async function showPreview(scope) {
+    setChildren(outcome);
+    const preview = await callApi("GET", "revocations/preview", { query: scope, signal });
+    // In a textarea, Enter cannot submit the irreversible form.
+    const reasonField = createField(
+      "Reason, for the audit log",
+      textarea({ name: "reason", rows: 1, maxlength: 2000 }),
+    );
+    setChildren(
+      outcome,
+      createPreview(scope, preview),
+      hasRole("officer") &&
+        createForm(
+          ({ reason }) => revokeScope(scope, reason),
+          div({ class: "filters" }, reasonField, button({ class: "destructive" }, "Revoke now")),
+        ),
+    );
+  }
+
+  async function updateSuggestions() {
+    const names = await listScopeNames(kindSelect.value);
+    setChildren(
+      suggestions,
+      names.map((value) => option({ value })),
+    );
+  }
+
+  const scopeForm = createForm(
+    showPreview,
+    div(
+      { class: "filters" },
+      createField("Scope", kindSelect),
+      createField("Name or id", nameInput),
+      button("Preview"),
+    ),
+    suggestions,
+  );
+  scopeForm.addEventListener("input", () => setChildren(outcome));
+  kindSelect.addEventListener("change", updateSuggestions);
+  await updateSuggestions();
+  if (initialScope.name) await showPreview({ kind: kindSelect.value, name: initialScope.name });
+  return createCard("Withdraw approvals", scopeForm, outcome);
+}

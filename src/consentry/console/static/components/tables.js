@@ -1,0 +1,91 @@
+// Tables of records. A column is `[heading, createCell(item), className]`.
+
+import { setChildren, tags } from "../core/dom.js";
+import { formatNumber } from "../core/format.js";
+import { createLiveView } from "../core/polling.js";
+import { callApi } from "../core/session.js";
+
+const { button, div, span, table, tbody, td, th, thead, tr } = tags;
+
+const PAGE_SIZE = 50;
+
+/** The frame is focusable so that a keyboard can scroll a wide table. */
+export function createTableFrame(headingCells, rows) {
+  return div({ class: "table-frame", tabindex: 0 }, table(thead(tr(headingCells)), tbody(rows)));
+}
+
+export function createTable(columns, items) {
+  return createTableFrame(
+    columns.map(([heading, , className]) => th({ scope: "col", class: className }, heading)),
+    items.map((item) =>
+      tr(columns.map(([, createCell, className]) => td({ class: className }, createCell(item)))),
+    ),
+  );
+}
+
+/** Return previous and next buttons, which call `move(-1)` and `move(1)`. Call `update` on it. */
+export function createPager(move) {
+  const range = span({ class: "muted", role: "status" });
+  const previousButton = button({ onclick: () => move(-1) }, "Previous");
+  const nextButton = button({ onclick: () => move(1) }, "Next");
+  const element = div({ class: "row end" }, range, previousButton, nextButton);
+  function update(offset, itemCount, hasNext, totalCount) {
+    const total = totalCount === undefined ? "" : ` of ${formatNumber(totalCount)}`;
+    setChildren(
+      range,
+      itemCount > 0 && `${formatNumber(offset + 1)}–${formatNumber(offset + itemCount)}${total}`,
+    );
+    previousButton.disabled = offset === 0;
+    nextButton.disabled = !hasNext;
+    element.hidden = offset === 0 && !hasNext;
+  }
+  return Object.assign(element, { update });
+}
+
+/** Show the paginated API list at `path`. `getDelaySeconds(items)` enables automatic reloads. */
+export async function createPagedTable({
+  path,
+  query,
+  columns,
+  emptyState,
+  signal,
+  getDelaySeconds = () => null,
+}) {
+  const cursors = [null]; // The cursor of each page up to the next one
+  let pageIndex = 0;
+  const pager = createPager((step) => {
+    if (cursors[pageIndex + step] === undefined) return;
+    pageIndex += step;
+    view.refresh();
+  });
+
+  async function loadPage() {
+    const index = pageIndex;
+    const page = await callApi("GET", path, {
+      query: { ...query, cursor: cursors[index], limit: PAGE_SIZE },
+      signal,
+    });
+    cursors[index + 1] = page.next_cursor ?? undefined;
+    pager.update(index * PAGE_SIZE, page.items.length, page.next_cursor !== null);
+    return page.items;
+  }
+
+  const render = (items) => (items.length ? createTable(columns, items) : emptyState);
+  const view = await createLiveView({ load: loadPage, render, getDelaySeconds, signal });
+  return [view, pager];
+}
+
+/** Show `items` one page at a time. */
+export function createLocalPagedTable(columns, items) {
+  const content = div();
+  let offset = 0;
+  function showPage(step) {
+    offset += step * PAGE_SIZE;
+    const pageItems = items.slice(offset, offset + PAGE_SIZE);
+    setChildren(content, createTable(columns, pageItems));
+    pager.update(offset, pageItems.length, offset + PAGE_SIZE < items.length, items.length);
+  }
+  const pager = createPager(showPage);
+  showPage(0);
+  return [content, pager];
+}

@@ -1,0 +1,57 @@
+// The progress of a run: submission, approvals, execution and outcome.
+
+import { tags } from "../core/dom.js";
+import { formatDuration, formatTime } from "../core/format.js";
+import { createBadge, createSubtext } from "./widgets.js";
+
+const { div, li, ol, strong } = tags;
+
+function createStep(state, title, ...details) {
+  return li({ class: state, "aria-current": state === "active" && "step" }, strong(title), details);
+}
+
+export function createTimeline(run) {
+  const formatOffset = (event) => `after ${formatDuration(event.time - run.submitted_at)}`;
+  const findEvent = (name) => run.events.findLast((event) => event.name === name);
+  const approvals = Map.groupBy(
+    run.events.filter((event) => event.name === "approved"),
+    (event) => event.member,
+  );
+  const execution = findEvent("executing");
+  const outcome = findEvent(run.state);
+  const isRefused = run.state === "refused";
+  const isApproving = run.state === "pending_approval";
+  const hasStarted = !isApproving && (!isRefused || execution !== undefined);
+
+  const createWaitingBadges = () =>
+    run.waiting_for.map((member) => createBadge("pending", `Waiting for ${member}`));
+  const approvalBadges = [...approvals.keys()].map((member) =>
+    createBadge("approved", `✓ ${member}`),
+  );
+  const lastApproval = findEvent("approved");
+  const executionState = { running: "active", ready: "done", refused: "failed" }[run.state];
+
+  return ol(
+    { class: "timeline", "aria-label": "Progress" },
+    createStep("done", "Submitted", createSubtext(formatTime(run.submitted_at))),
+    createStep(
+      isApproving ? "active" : hasStarted ? "done" : "failed",
+      "Approvals",
+      hasStarted && lastApproval && createSubtext(`Complete ${formatOffset(lastApproval)}`),
+      div({ class: "row" }, isApproving && createWaitingBadges(), approvalBadges),
+    ),
+    createStep(
+      hasStarted ? executionState : "upcoming",
+      "Execution",
+      run.escrow && createSubtext(`At the escrow ${run.escrow}`),
+      run.reused_intermediates.length > 0 &&
+        createSubtext(`Reused ${run.reused_intermediates.join(", ")}`),
+      run.state === "running" && div({ class: "row" }, createWaitingBadges()),
+    ),
+    createStep(
+      { ready: "done", refused: "failed" }[run.state] ?? "upcoming",
+      isRefused ? "Refused" : "Result",
+      outcome && createSubtext(`${isRefused ? "Ended" : "Ready"} ${formatOffset(outcome)}`),
+    ),
+  );
+}

@@ -1,0 +1,90 @@
+// Small presentational elements that several pages share.
+
+import { tags } from "../core/dom.js";
+import { formatLabel, formatRelativeTime, formatTime, formatTitle } from "../core/format.js";
+import { encodePath, encodeQuery } from "../core/http.js";
+
+const { a, code, dd, div, dl, dt, h1, h2, header, li, p, section, span, time, ul } = tags;
+
+const TONES = {
+  success: ["approved", "approve", "approval", "ready", "acknowledged"],
+  warning: ["pending", "pending_approval", "review", "recorded", "recovering"],
+  danger: [
+    "rejected",
+    "reject",
+    "rejection",
+    "refused",
+    "revoked",
+    "revocation",
+    "no_quorum",
+    "storage_error",
+  ],
+  info: ["running", "release", "delivery"],
+};
+
+export function createBadge(state, label = formatLabel(state)) {
+  const tone = Object.keys(TONES).find((name) => TONES[name].includes(state)) ?? "neutral";
+  return span({ class: `badge ${tone}` }, label);
+}
+
+export function createPageHeader(title, description, ...actions) {
+  return header(
+    { class: "page-header" },
+    div(h1(title), p({ class: "muted" }, description)),
+    div({ class: "row" }, actions),
+  );
+}
+
+export function createCard(title, ...content) {
+  return section({ class: "card stack" }, h2(title), content);
+}
+
+export function createChips(names) {
+  return ul(
+    { class: "chips" },
+    names.map((name) => li(name)),
+  );
+}
+
+export function createBulletList(items) {
+  return ul(
+    { class: "bullets" },
+    items.map((item) => li(item)),
+  );
+}
+
+/** Return a definition list of the entries of `fields` that have a value. */
+export function createFields(fields) {
+  const entries = Object.entries(fields).filter(
+    ([, value]) => value != null && value !== "" && value !== false,
+  );
+  return dl(
+    { class: "fields" },
+    entries.map(([name, value]) => [dt(name), dd(value)]),
+  );
+}
+
+export function createStatistics(values) {
+  return dl(
+    { class: "statistics" },
+    Object.entries(values).map(([name, value]) => div(dt(name), dd(value))),
+  );
+}
+
+export function createTime(unixSeconds) {
+  return time({ title: formatTime(unixSeconds) }, formatRelativeTime(unixSeconds));
+}
+
+export function createSubtext(...text) {
+  return span({ class: "subtext" }, text);
+}
+
+/** Link to a contract by its title, or by the start of its id if `title` is omitted. */
+export function createContractLink(contractId, title) {
+  const label = title === undefined ? code(contractId.slice(0, 10)) : formatTitle(title);
+  return a({ href: encodePath`#/contracts/${contractId}` }, label);
+}
+
+export function createRevokeLink(kind, name, label) {
+  return a({ class: "button caution", href: `#/revocations${encodeQuery({ kind, name })}` }, label);
+}

@@ -1,0 +1,54 @@
+// Formats values for display. Times are in UTC, as in contracts and SQL.
+
+const RELATIVE_TIME = new Intl.RelativeTimeFormat("en");
+const TIME_UNITS = [
+  ["day", 86400],
+  ["hour", 3600],
+  ["minute", 60],
+];
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
+
+export function formatTime(unixSeconds) {
+  return `${new Date(unixSeconds * 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+export function formatRelativeTime(unixSeconds) {
+  const seconds = unixSeconds - Date.now() / 1000;
+  const match = TIME_UNITS.find(([, unitSeconds]) => Math.abs(seconds) >= unitSeconds);
+  if (match) return RELATIVE_TIME.format(Math.round(seconds / match[1]), match[0]);
+  return seconds > 5 ? "in under a minute" : "just now";
+}
+
+export function formatDuration(seconds) {
+  if (seconds < 1) return `${Math.max(0, Math.round(seconds * 1000))} ms`;
+  if (seconds < 120) return `${seconds.toFixed(1)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export function formatNumber(number) {
+  return number.toLocaleString("en-US");
+}
+
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatBytes(byteCount) {
+  const exponent = Math.min(BYTE_UNITS.length - 1, Math.floor(Math.log10(byteCount || 1) / 3));
+  return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${BYTE_UNITS[exponent]}`;
+}
+
+/** Turn an identifier such as `pending_approval` into "Pending approval". */
+export function formatLabel(identifier) {
+  return identifier.charAt(0).toUpperCase() + identifier.slice(1).replaceAll("_", " ");
+}
+
+export function formatNames(names, countMax = 3) {
+  const hiddenCount = names.length - countMax;
+  if (hiddenCount <= 1) return names.join(", ");
+  return `${names.slice(0, countMax).join(", ")} and ${hiddenCount} more`;
+}
+
+export function formatTitle(title) {
+  return title || "Untitled contract";
+}

@@ -1,0 +1,58 @@
+// Renders the page that the URL fragment names.
+
+import { createEmptyState, createErrorNotice, createSpinner } from "../components/notices.js";
+import { setChildren, tags } from "./dom.js";
+import { HOME_PATHS, ROUTES } from "./routes.js";
+import { hasRole } from "./session.js";
+
+const { button, div } = tags;
+
+let pageController = new AbortController();
+
+/** Navigate to `fragment`, and render it again if it is the current page. */
+export function openRoute(fragment) {
+  if (location.hash === fragment) dispatchEvent(new HashChangeEvent("hashchange"));
+  else location.hash = fragment;
+}
+
+export function reloadRoute() {
+  openRoute(location.hash);
+}
+
+function parseRoute() {
+  const [, path, id, query] = location.hash.match(/^#\/([^/?]*)\/?([^?]*)(.*)/) ?? [];
+  const homePath = HOME_PATHS[Object.keys(HOME_PATHS).find((role) => hasRole(role))];
+  const route = ROUTES.find((item) => item.path === (path || homePath));
+  return { route, id, query: Object.fromEntries(new URLSearchParams(query)) };
+}
+
+async function createContent({ route, id, query }, signal) {
+  const moduleName = id ? route?.itemModule : route?.path;
+  if (!moduleName) return createEmptyState("No such page", "Choose a page from the navigation.");
+  try {
+    const { renderPage } = await import(`../pages/${moduleName}.js`);
+    return await renderPage({ id: id && decodeURIComponent(id), query, signal });
+  } catch (error) {
+    const retry = div(button({ onclick: () => location.reload() }, "Try again"));
+    return [createErrorNotice(error, "The page could not be loaded"), retry];
+  }
+}
+
+export async function renderRoute(main, navigation) {
+  pageController.abort();
+  pageController = new AbortController();
+  const { signal } = pageController;
+  const target = parseRoute();
+  for (const link of navigation.querySelectorAll("a")) {
+    link.ariaCurrent = link.hash === `#/${target.route?.path}` ? "page" : null;
+  }
+  main.ariaBusy = "true";
+  setChildren(main, createSpinner("Loading"));
+  const content = await createContent(target, signal);
+  if (signal.aborted) return;
+  setChildren(main, content);
+  main.ariaBusy = "false";
+  document.title = `${target.route?.label ?? "Not found"} · Consentry`;
+  main.focus({ preventScroll: true });
+  scrollTo(0, 0);
+}

@@ -1,0 +1,36 @@
+import { createEmptyState } from "../components/notices.js";
+import { createLocalPagedTable } from "../components/tables.js";
+import {
+  createBadge,
+  createContractLink,
+  createPageHeader,
+  createRevokeLink,
+  createTime,
+} from "../components/widgets.js";
+import { callApi, hasRole, session } from "../core/session.js";
+
+const COLUMNS = [
+  ["Object", (holding) => holding.label, "wide"],
+  ["Kind", (holding) => createBadge(holding.kind)],
+  ["Escrow", (holding) => holding.escrow],
+  ["From our tables", (holding) => holding.tables.join(", ")],
+  ["Contract", (holding) => createContractLink(holding.contract_id)],
+  ["Deleted", (holding) => createTime(holding.expires_at)],
+  [
+    "Action",
+    (holding) => hasRole("officer") && createRevokeLink("contract", holding.contract_id, "Revoke…"),
+  ],
+];
+
+export async function renderPage({ signal }) {
+  const holdings = await callApi("GET", "holdings", { signal });
+  return [
+    createPageHeader(
+      "Holdings",
+      `Results and saved steps that derive from the data of ${session.member}, as the escrows report them.`,
+    ),
+    holdings.length
+      ? createLocalPagedTable(COLUMNS, holdings)
+      : createEmptyState("No holdings", "No escrow reports an object that derives from our data."),
+  ];
+}

@@ -1,0 +1,24 @@
+import { CONTRACT_COLUMNS } from "../components/contract-columns.js";
+import { createEmptyState } from "../components/notices.js";
+import { createPagedTable } from "../components/tables.js";
+import { createPageHeader, createTime } from "../components/widgets.js";
+import { session } from "../core/session.js";
+
+export async function renderPage({ signal }) {
+  return [
+    createPageHeader(
+      "Inbox",
+      `Contracts that wait for an officer of ${session.member}, oldest first.`,
+    ),
+    await createPagedTable({
+      path: "pending",
+      columns: [...CONTRACT_COLUMNS, ["Expires", (info) => createTime(info.contract.expires_at)]],
+      emptyState: createEmptyState(
+        "Nothing to review",
+        "A proposal appears here when no rule of the policy decides it.",
+      ),
+      getDelaySeconds: (items) => (items.length ? 10 : 2),
+      signal,
+    }),
+  ];
+}

@@ -1,0 +1,93 @@
+import { createCodeBlock } from "../components/code.js";
+import { createEditor } from "../components/editor.js";
+import { createForm } from "../components/forms.js";
+import { createTable } from "../components/tables.js";
+import {
+  createBadge,
+  createCard,
+  createPageHeader,
+  createStatistics,
+} from "../components/widgets.js";
+import { tags } from "../core/dom.js";
+import { formatNames } from "../core/format.js";
+import { reloadRoute } from "../core/router.js";
+import { callApi, hasRole } from "../core/session.js";
+
+const { button, code, div, p } = tags;
+
+const RULE_COLUMNS = [
+  ["Name", (rule) => rule.name],
+  [
+    "When",
+    (rule) =>
+      rule.hash
+        ? ["The computation is template ", code(rule.hash.slice(0, 10))]
+        : rule.when
+          ? code(rule.when)
+          : "Nothing above matches",
+    "wide",
+  ],
+  ["Action", (rule) => createBadge(rule.action ?? "approve")],
+];
+
+function describeMembers(patterns = []) {
+  return patterns.includes("*") ? "Every member" : formatNames(patterns) || "Nobody";
+}
+
+function createPolicyForm({ version, text }) {
+  const editor = createEditor({ name: "text", label: "Policy as YAML", language: "yaml", text });
+  async function applyPolicy(values) {
+    try {
+      await callApi("PUT", "policy", { query: { expected_version: version }, body: values.text });
+    } catch (error) {
+      editor.markError(error.message);
+      throw error;
+    }
+    reloadRoute();
+  }
+  const note = p(
+    { class: "muted" },
+    "A new version also applies to approved contracts, from their next permit.",
+  );
+  return createForm(
+    applyPolicy,
+    editor,
+    div(
+      { class: "row spread" },
+      note,
+      button({ class: "primary" }, `Apply as version ${version + 1}`),
+    ),
+  );
+}
+
+export async function renderPage({ signal }) {
+  const info = await callApi("GET", "policy", { signal });
+  const {
+    trusted_escrows,
+    host_for,
+    required_officers = 1,
+    rules = [],
+    templates = [],
+  } = info.policy;
+  return [
+    createPageHeader(
+      "Policy",
+      info.version
+        ? `Version ${info.version}, applied by ${info.user}.`
+        : "No policy has been applied.",
+    ),
+    createStatistics({
+      "Trusted escrows": describeMembers(trusted_escrows),
+      "We host jobs for": describeMembers(host_for),
+      "Officers per approval": required_officers,
+    }),
+    createCard(
+      "Rules, in order of evaluation",
+      createTable(RULE_COLUMNS, [...rules, ...templates, { name: "Default", action: "review" }]),
+    ),
+    createCard(
+      "Full policy",
+      hasRole("officer") ? createPolicyForm(info) : createCodeBlock(info.text, "yaml"),
+    ),
+  ];
+}

@@ -1,0 +1,63 @@
+import { openFormDialog } from "../components/forms.js";
+import { createErrorNotice } from "../components/notices.js";
+import { createResultCard } from "../components/result.js";
+import { createTimeline } from "../components/timeline.js";
+import { createBadge, createPageHeader } from "../components/widgets.js";
+import { tags } from "../core/dom.js";
+import { formatTitle } from "../core/format.js";
+import { encodePath } from "../core/http.js";
+import { createLiveView } from "../core/polling.js";
+import { reloadRoute } from "../core/router.js";
+import { callApi, getQualifiedName, hasRole } from "../core/session.js";
+
+const { a, button, div, p } = tags;
+
+const isFinished = (run) => run.state === "ready" || run.state === "refused";
+
+function openCancellationDialog(runId) {
+  openFormDialog({
+    title: "Cancel this run?",
+    content: p("It ends without a result. The contract can be submitted again."),
+    submitLabel: "Cancel the run",
+    submitClass: "destructive",
+    submit: () => callApi("POST", encodePath`runs/${runId}/cancel`).then(reloadRoute),
+  });
+}
+
+function renderRun(run, signal) {
+  const canCancel =
+    !isFinished(run) && (run.requester === getQualifiedName() || hasRole("officer"));
+  return [
+    createPageHeader(
+      formatTitle(run.title),
+      [createBadge(run.state), ` Run ${run.run_id} by ${run.requester}`],
+      a({ class: "button", href: encodePath`#/contracts/${run.contract_id}` }, "View contract"),
+      canCancel &&
+        button(
+          { class: "caution", onclick: () => openCancellationDialog(run.run_id) },
+          "Cancel run…",
+        ),
+    ),
+    div({ class: "card" }, createTimeline(run)),
+    run.state === "refused" && createErrorNotice(run),
+    run.state === "ready" && hasRole("analyst") && createResultCard(run.run_id, signal),
+  ];
+}
+
+export function renderPage({ id, signal }) {
+  let waitSeconds = 0;
+  async function loadRun() {
+    const run = await callApi("GET", encodePath`runs/${id}`, {
+      query: { wait_seconds: waitSeconds },
+      signal,
+    });
+    waitSeconds = 1; // The node answers at once when the run finishes; other progress is polled
+    return run;
+  }
+  return createLiveView({
+    load: loadRun,
+    render: (run) => renderRun(run, signal),
+    getDelaySeconds: (run) => (isFinished(run) ? null : 0.05),
+    signal,
+  });
+}

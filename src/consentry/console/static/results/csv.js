@@ -1,0 +1,37 @@
+// Converts a result to CSV in which text from other members cannot be a spreadsheet formula.
+
+import { iterateMessages } from "./messages.js";
+import { decodeTable, formatValue, isFixedFormat } from "./values.js";
+
+const FORMULA_PATTERN = /^([\t\r\n]| *[=+\-@])/; // The same rule as model/text.py
+const BYTE_ORDER_MARK = "\ufeff"; // Without it, Excel reads the file in a legacy code page
+
+function quoteText(text) {
+  return `"${text.replace(FORMULA_PATTERN, "'$1").replaceAll('"', '""')}"`;
+}
+
+function encodeRows(table) {
+  const columns = table.children.map((column) => {
+    const isQuoted = !isFixedFormat(column.type);
+    return Array.from(column, (value) => {
+      const text = formatValue(value, column.type);
+      return text !== null && isQuoted ? quoteText(text) : (text ?? "");
+    });
+  });
+  return Array.from(
+    { length: table.numRows },
+    (_, index) => `${columns.map((column) => column[index]).join(",")}\r\n`,
+  ).join("");
+}
+
+/** Only one batch is in the worker's memory at a time; the browser stores the finished parts. */
+export async function createCsvBlob(stream) {
+  const contextMessages = []; // The schema and the dictionaries
+  const parts = [];
+  for await (const { bytes, isRecordBatch } of iterateMessages(stream)) {
+    if (isRecordBatch) parts.push(new Blob([encodeRows(decodeTable([...contextMessages, bytes]))]));
+    else contextMessages.push(bytes);
+  }
+  const header = decodeTable(contextMessages).names.map(quoteText).join(",");
+  return new Blob([BYTE_ORDER_MARK, header, "\r\n", ...parts], { type: "text/csv" });
+}
