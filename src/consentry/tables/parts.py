@@ -7,7 +7,7 @@ from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
-from consentry.model.errors import NotFoundError
+from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.storage import PartDescription
 from consentry.model.tasks import gather_or_cancel
 from consentry.tables.blobs import ReplicatedBlobStore
@@ -79,5 +79,9 @@ class PartStore:
         # The record comes first, so that retention finds the blob after a crash. No load can name
         # the part before it is on a majority, because its random id is returned only afterwards.
         await self._ledger.append([Record(PART_PREFIX + blob_id, encode(upload), now, PART_GROUP)])
-        await self._blobs.commit(blob)
+        try:
+            await self._blobs.commit(blob)
+        except UnavailableError:
+            await self.delete(upload.part)  # Otherwise each retry would add to a full disk.
+            raise
         return upload

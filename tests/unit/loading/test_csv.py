@@ -122,6 +122,8 @@ def test_bad_value_is_reported_with_line_and_column(values, options, expected_pr
         (b'a,b\n1,x\n2,"y\n3,z\n', "line 3: a quoted field"),
         (b"a,b\n" + b"1,x\n" * 200 + b"2,\xe9\n", "line 202 is not valid utf-8"),
         (b"1,2\n3,4\n", "line 1, column 1: '1' looks like a value"),
+        (b"Account;Main;\na;b;c\nx;y;z\n", "line 1, column 3: the column has values but no name"),
+        (b"a,\nx,\ny,z\n", "line 1, column 2"),
         (b"\n\n", "no header"),
         (b"_owner,b\nx,y\n", "reserved"),
     ],
@@ -133,10 +135,10 @@ def test_bad_file_is_reported(content, expected_message):
 
 
 def test_repeated_and_empty_header_names_keep_every_column():
-    assert list(convert(b"Name,name,,name_2\na,b,c,d\n")) == [
+    assert list(convert(b",Name,name,name_2\na,b,c,d\n")) == [
+        "column_1",
         "name",
         "name_3",
-        "column_3",
         "name_2",
     ]
 

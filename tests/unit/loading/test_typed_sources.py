@@ -65,6 +65,7 @@ def test_declared_type_parses_a_string_column():
 @pytest.mark.parametrize(
     ("data", "options", "expected_message"),
     [
+        (pa.table({"delay": pa.array([1500], pa.duration("us"))}), {}, "row 1, column 'delay'"),
         (42, {}, "cannot load a int"),
         (pa.table(VALUES), {"schema": {"count": "MONEY"}}, "not a DuckDB type"),
         (pa.table(VALUES), {"schema": {"count": "HUGEINT"}}, "cannot store HUGEINT"),

@@ -95,6 +95,13 @@ class _RowFile:
             raise InvalidRequestError(f"invalid CSV: {str(error).splitlines()[0]}") from None
         # A delimiter at the end of every line makes a column with neither a name nor values.
         indexes = [index for index, name in enumerate(names) if name or value_counts[index]]
+        # Only the first column, often a row number, commonly has no name in a real header.
+        unnamed_indexes = [index for index in indexes[1:] if not names[index]]
+        if unnamed_indexes and self._options.skip_lines is None:
+            raise InvalidRequestError(
+                f"line {self._line_offset}, column {unnamed_indexes[0] + 1}: the column has values "
+                "but no name. Set skip_lines to the number of lines above the header"
+            )
         columns = ", ".join(f"f{index} AS c{position}" for position, index in enumerate(indexes))
         has_value = " OR ".join(f"trim({field}) <> ''" for field in fields)
         connection.execute(
@@ -162,11 +169,9 @@ def _read_header(
     ]
     if not records:
         raise InvalidRequestError("the file has no header")
-    header_index = 0
-    is_table_wide = 2 * sum(_count_values(cells) > 1 for _, _, cells in records[-3:]) > 1
-    if options.skip_lines is None and is_table_wide:
-        # A title has one cell. Anything wider could be the header, so it is never skipped.
-        header_index = next(i for i, record in enumerate(records) if _count_values(record[2]) > 1)
+    # A title has one cell, and a table follows it. Anything wider is never skipped.
+    wide_indexes = [index for index, record in enumerate(records) if _count_values(record[2]) > 1]
+    header_index = wide_indexes[0] if options.skip_lines is None and len(wide_indexes) > 1 else 0
     start, end, cells = records[header_index]
     if options.skip_lines is None:
         for index, cell in enumerate(cells):

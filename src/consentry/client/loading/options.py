@@ -1,5 +1,6 @@
 """The arguments and progress reports of a load."""
 
+import codecs
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
@@ -22,6 +23,10 @@ class CsvOptions:
     def __post_init__(self) -> None:
         if self.delimiter is not None and (len(self.delimiter) != 1 or self.delimiter in '"\r\n'):
             raise InvalidRequestError(f"delimiter={self.delimiter!r} is not a separator character")
+        try:
+            codecs.lookup(self.encoding)
+        except LookupError:
+            raise InvalidRequestError(f"encoding={self.encoding!r} is unknown") from None
         if self.decimal_separator not in (None, ".", ","):
             raise InvalidRequestError(
                 f"decimal_separator={self.decimal_separator!r} is neither '.' nor ','"

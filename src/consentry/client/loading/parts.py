@@ -82,7 +82,9 @@ def _connect(directory: str) -> duckdb.DuckDBPyConnection:
     connection = duckdb.connect(config=settings)
     connection.execute(
         "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL arrow_lossless_conversion = true; "
-        "SET enable_progress_bar = false"
+        "SET enable_progress_bar = false; "
+        # Its planning time is quadratic in the number of converted columns.
+        "SET disabled_optimizers = 'common_subexpressions'"
     )
     return connection
 

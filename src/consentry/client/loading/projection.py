@@ -14,8 +14,7 @@ from consentry.client.loading.text_column import (
     NUMBER_TYPE_IDS,
     Conversion,
     TextColumn,
-    get_profile_sql,
-    parse_profile,
+    compute_profiles,
 )
 from consentry.client.loading.text_forms import clean_text
 from consentry.model.conversion import suggest_name
@@ -134,6 +133,8 @@ class Projection:
                     f"schema: {type_name!r} of column {name!r} is not a DuckDB type, such as "
                     "VARCHAR, BIGINT, DECIMAL(18,2), DATE or TIMESTAMP"
                 ) from None
+            if output.target_type.id in ("timestamp_s", "timestamp_ms"):  # As Parquet reads them
+                output.target_type = self._connection.sqltype("TIMESTAMP")
             output.is_declared = True
 
     def _plan_conversions(self) -> int:
@@ -141,6 +142,10 @@ class Projection:
         text_columns = []
         for output in self._outputs:
             source_type, target_type = output.source_type, output.target_type
+            if source_type.id == "interval" and target_type in (None, source_type):
+                # Parquet stores milliseconds.
+                sql = f"CASE WHEN microsecond({output.column}) % 1000 = 0 THEN {output.column} END"
+                output.conversion = Conversion("INTERVAL", sql, output.column)
             if target_type == source_type:
                 continue
             if output.index in self._source.text_indexes or (
@@ -154,22 +159,15 @@ class Projection:
                 is_exact = f"TRY_CAST({cast} AS {source_type}) = {output.column}"
                 sql = cast if source_type.id == "null" else f"CASE WHEN {is_exact} THEN {cast} END"
                 output.conversion = Conversion(str(target_type), sql, output.column)
-        values, forms, aggregates = ["1"], ["*"], ["count(*)"]
-        for index, (_, column) in enumerate(text_columns):
-            values.append(f"{column.value} AS v{index}")
-            forms.append(f"({column.classify(f'v{index}')})::UTINYINT AS f{index}")
-            aggregates.append(get_profile_sql(f"v{index}", f"f{index}"))
-        [(row_count, *profiles)] = self._connection.execute(
-            f"SELECT {', '.join(aggregates)} FROM (SELECT {', '.join(forms)} "
-            f"FROM (SELECT {', '.join(values)} FROM {SOURCE_VIEW}))"
-        ).fetchall()
+        columns = [column for _, column in text_columns]
+        row_count, profiles = compute_profiles(self._connection, columns, self._source.text_options)
         for (output, column), profile in zip(text_columns, profiles, strict=True):
             output.conversion = column.convert(
-                parse_profile(profile),
+                profile,
                 is_declared=output.is_declared,
                 is_decimal=output.index in self._source.decimal_indexes,
             )
-        return int(row_count)
+        return row_count
 
     def _reject(self, output: _Output, condition: str, problem: str) -> NoReturn:
         self._reject_first(output, condition, problem)

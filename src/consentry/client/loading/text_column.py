@@ -1,12 +1,14 @@
 """Chooses the type of a text column from all of its values, and converts it without loss."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NoReturn
 
+from duckdb import DuckDBPyConnection
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.options import CsvOptions
+from consentry.client.loading.source import SOURCE_VIEW
 from consentry.client.loading.text_forms import (
     CODE_FORMS,
     DATE_FORMS,
@@ -23,7 +25,7 @@ INTEGER_TYPE_IDS = frozenset(
 )
 NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "float", "double"}
 ZONED_TYPE = "TIMESTAMP WITH TIME ZONE"
-DATE_TYPE_IDS = frozenset({"date", "timestamp", ZONED_TYPE.lower()})
+DATE_TYPE_IDS = frozenset({"date", "timestamp", "timestamp_ns", ZONED_TYPE.lower()})
 
 # Money gets the same type in every file and at every member, whatever its values happen to be.
 _SCALE_MIN = 2
@@ -48,31 +50,6 @@ class TextProfile:
     number_lengths: dict[str, tuple[int, int]]
 
 
-def get_profile_sql(value: str, form: str) -> str:
-    """Return an aggregate whose result is the argument of `parse_profile`."""
-    aggregates = [
-        f"histogram({form})",
-        f"bool_or(CASE WHEN {form} >= {Form.YEAR_FIRST:d} THEN contains({value}, ':') END)",
-    ]
-    is_number = f"{form} BETWEEN {Form.INTEGER:d} AND {Form.POINT_OR_COMMA:d}"
-    length = f"length({value}) - (suffix({value}, '-') OR suffix({value}, ')'))::INTEGER"
-    for separator in ".,":
-        position = f"nullif(instr({value}, '{separator}'), 0)"
-        aggregates += [
-            f"max(CASE WHEN {is_number} THEN coalesce({position} - 1, strlen({value})) END)",
-            f"max(CASE WHEN {is_number} AND {position} > 0 THEN {length} - {position} END)",
-        ]
-    return f"({', '.join(aggregates)})"
-
-
-def parse_profile(result: tuple[dict[int, int] | None, bool, int, int, int, int]) -> TextProfile:
-    histogram, has_time, *lengths = result
-    form_counts = {Form(form): count for form, count in (histogram or {}).items()}
-    point_whole, point_scale, comma_whole, comma_scale = (length or 0 for length in lengths)
-    number_lengths = {".": (point_whole, point_scale), ",": (comma_whole, comma_scale)}
-    return TextProfile(form_counts, bool(has_time), number_lengths)
-
-
 class TextColumn:
     """`reject(condition, problem)` raises an error for the first row that meets `condition`."""
 
@@ -83,14 +60,12 @@ class TextColumn:
         target_type: DuckDBPyType | None,
         reject: Callable[[str, str], NoReturn],
     ) -> None:
+        self.name = column
         self.value = clean_text(column, options)
         self._options = options
         self._target_type = target_type
         self._reject = reject
-        self._is_date = target_type is not None and target_type.id in DATE_TYPE_IDS
-
-    def classify(self, value: str) -> str:
-        return classify_text(value, self._options, is_date=self._is_date)
+        self.is_date = target_type is not None and target_type.id in DATE_TYPE_IDS
 
     def convert(
         self, profile: TextProfile, *, is_declared: bool, is_decimal: bool
@@ -108,7 +83,7 @@ class TextColumn:
                     "with this column as VARCHAR, or declare its type in schema",
                 )
             return self._convert_number(profile, NUMBER_FORMS | CODE_FORMS)
-        if self._is_date:
+        if self.is_date:
             return self._convert_date(profile)
         return Conversion(str(target_type), f"TRY_CAST({self.value} AS {target_type})", self.value)
 
@@ -163,7 +138,9 @@ class TextColumn:
                 # A cast would round, so digits beyond the scale of the type must be zeros.
                 type_scale = dict(target_type.children)["scale"] if "(" in sql_type else 0
                 if scale > int(str(type_scale)) or forms & {Form.EXPONENT, Form.CODE}:
-                    is_exact = rf"regexp_full_match({number}, '-?\d*(\.\d{{0,{type_scale}}}0*)?')"
+                    is_exact = (
+                        rf"regexp_full_match({number}, '[-+]?\d*(\.\d{{0,{type_scale}}}0*)?')"
+                    )
                     number = f"CASE WHEN {is_exact} THEN {number} END"
         elif Form.EXPONENT in forms:
             sql_type = "DOUBLE"
@@ -237,5 +214,49 @@ class TextColumn:
         return Conversion(sql_type, sql, self.value)
 
     def _reject_forms(self, forms: Iterable[Form], problem: str) -> NoReturn:
-        values = ", ".join(f"{form:d}" for form in forms)
-        self._reject(f"{self.classify(self.value)} IN ({values})", problem)
+        values = ", ".join(f"{item:d}" for item in forms)
+        form = classify_text(self.value, self._options, str(self.is_date))
+        self._reject(f"{form} IN ({values})", problem)
+
+
+def compute_profiles(
+    connection: DuckDBPyConnection, columns: Sequence[TextColumn], options: CsvOptions
+) -> tuple[int, list[TextProfile]]:
+    """Return the source's row count and the profile of each of `columns`, in one scan."""
+    if not columns:
+        return connection.execute(f"SELECT count(*) FROM {SOURCE_VIEW}").fetchall()[0][0], []
+    is_number = f"form BETWEEN {Form.INTEGER:d} AND {Form.POINT_OR_COMMA:d}"
+    length = "length(value) - (suffix(value, '-') OR suffix(value, ')'))::INTEGER"
+    lengths = []
+    for separator in ".,":
+        position = f"nullif(instr(value, '{separator}'), 0)"
+        lengths += [
+            f"max(CASE WHEN {is_number} THEN coalesce({position} - 1, strlen(value)) END)",
+            f"max(CASE WHEN {is_number} AND {position} > 0 THEN {length} - {position} END)",
+        ]
+    date_indexes = [-1, *(index for index, column in enumerate(columns) if column.is_date)]
+    form = classify_text("value", options, f"index IN ({', '.join(map(str, date_indexes))})")
+    # All cells pass through one expression, because DuckDB compiles each occurrence of a pattern
+    # again in each thread.
+    rows = connection.execute(f"""
+        SELECT count(*), histogram(form),
+               bool_or(CASE WHEN form >= {Form.YEAR_FIRST:d} THEN contains(value, ':') END),
+               {", ".join(lengths)}
+        FROM (SELECT *, {form} AS form
+              FROM (SELECT index, {clean_text("cell", options)} AS value
+                    FROM (SELECT unnest({list(range(len(columns)))}) AS index,
+                                 unnest([{", ".join(column.name for column in columns)}]) AS cell
+                          FROM {SOURCE_VIEW})))
+        GROUP BY index ORDER BY index
+    """).fetchall()
+    rows = rows or [(0, None, False, 0, 0, 0, 0)] * len(columns)
+    return rows[0][0], [_create_profile(*row[1:]) for row in rows]
+
+
+def _create_profile(
+    histogram: dict[int, int] | None, has_time: bool | None, *lengths: int | None
+) -> TextProfile:
+    form_counts = {Form(form): count for form, count in (histogram or {}).items()}
+    point_whole, point_scale, comma_whole, comma_scale = (length or 0 for length in lengths)
+    number_lengths = {".": (point_whole, point_scale), ",": (comma_whole, comma_scale)}
+    return TextProfile(form_counts, bool(has_time), number_lengths)

@@ -32,7 +32,7 @@ NUMBER_FORMS = frozenset({Form.INTEGER, Form.POINT, Form.COMMA, Form.POINT_OR_CO
 CODE_FORMS = frozenset({Form.PLUS_INTEGER, Form.CODE})
 DATE_FORMS = frozenset(form for form in Form if form >= Form.YEAR_FIRST)
 
-_SPACING = r"[ '\x{2019}\x{a0}\x{202f}]"
+_SPACING_CHARACTERS = " '\u2019\u00a0\u202f"
 _CLOCK = r"\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?)?"  # TIMESTAMP has microsecond resolution
 _TIME = rf"( {_CLOCK}( [AaPp][Mm])?)?"
 _OVER_TWELVE = "(1[3-9]|2[0-9]|3[01])"
@@ -45,7 +45,7 @@ def _add_signs(number: str) -> str:
 
 
 def _create_decimal_pattern(separator: str, groups: str) -> str:
-    whole = rf"0|[1-9]\d*|[1-9]\d{{0,2}}({_SPACING}\d{{3}})+"
+    whole = rf"0|[1-9]\d*|[1-9]\d{{0,2}}([{_SPACING_CHARACTERS}]\d{{3}})+"
     return _add_signs(rf"({whole})?{separator}\d+|[1-9]\d{{0,2}}{groups}({separator}\d+)?")
 
 
@@ -84,8 +84,8 @@ def clean_text(column: str, options: CsvOptions) -> str:
     return f"CASE WHEN {trimmed} NOT IN ({null_values}) THEN {trimmed} END"
 
 
-def classify_text(value: str, options: CsvOptions, *, is_date: bool) -> str:
-    """Return SQL for the `Form` of `value`. With `is_date`, `date_format` also matches digits."""
+def classify_text(value: str, options: CsvOptions, is_date: str) -> str:
+    """Return SQL for the `Form` of `value`. Where `is_date`, `date_format` also matches digits."""
     cases = [
         f"WHEN regexp_full_match({value}, {quote_literal(pattern)}) THEN {form.value}"
         for form, pattern in _PATTERNS
@@ -93,24 +93,24 @@ def classify_text(value: str, options: CsvOptions, *, is_date: bool) -> str:
     if options.date_format is not None:
         parsed = _parse_formats(value, [options.date_format])
         # `%Y` also accepts one or two digits, which would be a year of the first century.
-        case = f"WHEN year({parsed}) >= 1000 THEN {Form.DATE_FORMAT.value}"
-        cases.insert(0 if is_date else 3, case)
+        is_candidate = rf"({is_date} OR NOT regexp_full_match({value}, '\d+'))"
+        cases.insert(0, f"WHEN {is_candidate} AND year({parsed}) >= 1000 THEN {Form.DATE_FORMAT:d}")
     return f"CASE WHEN {value} IS NULL THEN NULL {' '.join(cases)} ELSE {Form.TEXT.value} END"
 
 
 def normalize_number(value: str, decimal_separator: str) -> str:
     """Return SQL that rewrites a number as `-1234.5`."""
-    digits = f"regexp_replace({value}, '[^0-9{decimal_separator}]', '', 'g')"
-    sign = rf"CASE WHEN regexp_matches({value}, '[-(\x{{2212}}]') THEN '-' ELSE '' END"
-    plain_pattern = rf"-?\d+([{decimal_separator}]\d+)?"
-    if decimal_separator == ".":
-        plain_pattern += r"|.*[eE].*"
-    # A group separator cannot follow a leading zero, so such a value is NULL.
-    number = (
-        f"CASE WHEN regexp_full_match({value}, '{plain_pattern}') THEN {value} "
-        f"WHEN NOT regexp_matches({value}, '^0[0-9]') THEN {sign} || {digits} END"
+    group_separator = "," if decimal_separator == "." else "."
+    removed = quote_literal(f"{group_separator}+-\u2212(){_SPACING_CHARACTERS}")
+    is_negative = " OR ".join(f"contains({value}, '{sign}')" for sign in "-(\u2212")
+    # A group separator cannot follow a leading zero, so such a value becomes NULL.
+    rewritten = (
+        f"CASE WHEN NOT (prefix({value}, '0') AND contains({value}, '{group_separator}')) "
+        f"THEN if({is_negative}, '-', '') || translate({value}, {removed}, '') END"
     )
-    return number if decimal_separator == "." else f"replace({number}, ',', '.')"
+    if decimal_separator == ",":
+        return f"replace({rewritten}, ',', '.')"
+    return f"CASE WHEN TRY_CAST({value} AS DOUBLE) IS NULL THEN {rewritten} ELSE {value} END"
 
 
 def parse_date(value: str, forms: frozenset[Form], options: CsvOptions, sql_type: str) -> str:
