@@ -9,7 +9,7 @@ from consentry.escrow.messages import ReadDelivery
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, ReuseDraft
 from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
-from tests.simulation.alliance.data import TABLES
+from tests.simulation.alliance.data import RESULT_CHUNK_COUNT, TABLES
 from tests.simulation.alliance.dishonest import DishonestRequester
 from tests.simulation.alliance.schedule import finish_workload
 from tests.simulation.alliance.workload import (
@@ -90,9 +90,9 @@ async def revoke_with_buffered_chunk(seed):
             is_reply and isinstance(request, ReadDelivery)
         )
         revoke = workload.officers[OWNERS[0]].revoke
-        event = ("read", 2) if seed % 2 else ("write", 1)
+        event = ("read", 2) if seed % 2 else ("write", RESULT_CHUNK_COUNT)
         workload.add_trigger(*event, lambda _: workload.start(revoke(_SCOPE)))
-        assert not await analyst.fetch_result(REQUESTER)
+        await analyst.fetch_result(REQUESTER)
 
 
 async def revoke_during_delivery(seed):

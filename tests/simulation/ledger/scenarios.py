@@ -220,6 +220,18 @@ async def adopt_proposal_of_isolated_coordinator(seed):
     await scenario.finish()
 
 
+async def split_fast_votes(seed):
+    """Nodes 0 and 1 vote for one value and node 2 for another; then node 0 falls silent."""
+    scenario = await Scenario.start(seed, 3)
+    decide = scenario.history.decide
+    scenario.isolate(2)
+    scenario.start_operation(2, decide, ["decision"], b"second")
+    assert await scenario.start_operation(0, decide, ["decision"], b"first")
+    scenario.isolate(0)
+    await scenario.start_operation(2, decide, ["decision"], b"third")
+    await scenario.finish()
+
+
 # The scenario that detects each mutation, where random schedules are too slow to.
 SCENARIOS = {
     "recovering_replica_answers": return_with_old_disk_beside_uninformed_nodes,
@@ -230,5 +242,8 @@ SCENARIOS = {
     "cursor_ignores_rollback": pull_from_shortened_log,
     "vote_acknowledged_before_sync": lose_power_after_decision,
     "dependencies_not_adopted": adopt_proposal_of_isolated_coordinator,
+    "no_recovery": return_with_old_disk_beside_uninformed_nodes,
+    "fast_quorum_is_majority": split_fast_votes,
+    "registers_not_recovered": restore_conflicting_fast_vote,
     "fast_votes_not_counted": restore_conflicting_fast_vote,
 }

@@ -19,7 +19,7 @@ def test_seed_replays_identically():
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("scenario", SCENARIOS.values())
+@pytest.mark.parametrize("scenario", dict.fromkeys(SCENARIOS.values()))
 def test_scenario_has_no_violation(scenario, seed):
     run_simulation(scenario(seed))
 
