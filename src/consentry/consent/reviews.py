@@ -113,7 +113,7 @@ class Reviews:
         user.require_role("officer")
         resources, member = self._resources, self._resources.member
         conditions = conditions or Conditions()
-        entry = await self._contracts.get_contract(contract_id)
+        entry = await self._get_reviewable_contract(contract_id)
         contract = entry.contract
         if (contract.requester, contract.requester_user) == (member, user.name):
             raise PermissionDeniedError("nobody approves their own proposal; ask another officer")
@@ -151,7 +151,7 @@ class Reviews:
 
     async def reject(self, user: User, contract_id: str, reason: str) -> ContractInfo:
         user.require_role("officer")
-        entry = await self._contracts.get_contract(contract_id)
+        entry = await self._get_reviewable_contract(contract_id)
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
         rejection = DecisionRecord(
             is_approved=False,
@@ -165,6 +165,14 @@ class Reviews:
                 f"contract {contract_id} is already approved; revoke it to withdraw the approval"
             )
         return await self._describe(contract_id)
+
+    async def _get_reviewable_contract(self, contract_id: str) -> SignedContract:
+        entry = await self._contracts.get_contract(contract_id)
+        if (member := self._resources.member) not in entry.contract.approvers:
+            raise PermissionDeniedError(
+                f"{member} only hosts contract {contract_id} and is not one of its approvers"
+            )
+        return entry
 
     async def _endorse(
         self, contract_id: str, user: User, conditions: Conditions
