@@ -46,6 +46,16 @@ def test_health_shows_a_dead_node(alliance, open_console, save_screenshot):
     alliance.restart_node("bank_03", 2)
 
 
+def test_node_without_a_majority_shows_its_health(alliance, open_console):
+    for index in (1, 2):
+        alliance.kill_node("bank_03", index)
+    try:
+        page = open_console("bank_03", "admin")
+        expect(page.get_by_role("alert")).to_contain_text("no answer from bank_03/1, bank_03/2")
+    finally:
+        alliance.start_nodes([("bank_03", 1), ("bank_03", 2)])
+
+
 def test_entered_token_survives_sign_out(open_console, save_screenshot):
     page = open_console("bank_01", "analyst", token="wrong")
     expect(page.get_by_role("alert")).to_be_visible()

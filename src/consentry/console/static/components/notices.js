@@ -5,6 +5,13 @@ import { formatLabel } from "../core/format.js";
 
 const { div, p, span, strong } = tags;
 
+const ERROR_TITLES = {
+  invalid_contract: "The contract is not valid",
+  invalid_policy: "The policy is not valid",
+  unauthenticated: "The token was not accepted",
+  permission_denied: "Not permitted",
+};
+
 export function createSpinner(...label) {
   return p({ class: "loading", role: "status" }, span({ class: "spinner" }), label);
 }
@@ -20,9 +27,13 @@ export function createNotice(tone, title, ...details) {
 }
 
 /** Show an `Error`, or the `reason`, `member` and `message` of a refused run. */
-export function createErrorNotice({ reason, member, message }, title = "The request failed") {
+export function createErrorNotice({ code, reason, member, message }, title = ERROR_TITLES[code]) {
   const refusal =
     reason && `Refused${member ? ` by ${member}` : ""}: ${formatLabel(reason).toLowerCase()}`;
   const className = message.includes("\n") ? "preformatted" : null;
-  return createNotice("danger", refusal || title, p({ class: className }, message));
+  return createNotice(
+    "danger",
+    refusal || title || "The request failed",
+    p({ class: className }, message),
+  );
 }

@@ -90,9 +90,9 @@ export async function createRevocationCard(initialScope, signal, onChange) {
           setChildren(
             outcome,
             createNotice(
-              "warning",
+              "info",
               "The revocation is recorded, and continues even if you leave.",
-              "It is in force once the list below shows it as acknowledged.",
+              "Rely on it only once the list below shows it as acknowledged.",
             ),
           );
           return onChange();

@@ -4,7 +4,21 @@ import { tags } from "../core/dom.js";
 import { formatDuration, formatTime } from "../core/format.js";
 import { createBadge, createSubtext } from "./widgets.js";
 
-const { div, li, ol, strong } = tags;
+const { details, div, li, ol, strong, summary } = tags;
+
+const EXPANDED_APPROVAL_COUNT_MAX = 8;
+
+function createApprovalList(run) {
+  const members = run.events
+    .filter((event) => event.name === "approved")
+    .map((event) => event.member);
+  const badges = div(
+    { class: "row" },
+    members.sort().map((member) => createBadge("approved", `✓ ${member}`)),
+  );
+  if (members.length <= EXPANDED_APPROVAL_COUNT_MAX) return badges;
+  return details(summary(`${members.length} members approved`), badges);
+}
 
 function createStep(state, title, ...details) {
   return li({ class: state, "aria-current": state === "active" && "step" }, strong(title), details);
@@ -13,10 +27,6 @@ function createStep(state, title, ...details) {
 export function createTimeline(run) {
   const formatOffset = (event) => `after ${formatDuration(event.time - run.submitted_at)}`;
   const findEvent = (name) => run.events.findLast((event) => event.name === name);
-  const approvals = Map.groupBy(
-    run.events.filter((event) => event.name === "approved"),
-    (event) => event.member,
-  );
   const execution = findEvent("executing");
   const outcome = findEvent(run.state);
   const isRefused = run.state === "refused";
@@ -25,9 +35,6 @@ export function createTimeline(run) {
 
   const createWaitingBadges = () =>
     run.waiting_for.map((member) => createBadge("pending", `Waiting for ${member}`));
-  const approvalBadges = [...approvals.keys()].map((member) =>
-    createBadge("approved", `✓ ${member}`),
-  );
   const lastApproval = findEvent("approved");
   const executionState = { running: "active", ready: "done", refused: "failed" }[run.state];
 
@@ -38,7 +45,8 @@ export function createTimeline(run) {
       isApproving ? "active" : hasStarted ? "done" : "failed",
       "Approvals",
       hasStarted && lastApproval && createSubtext(`Complete ${formatOffset(lastApproval)}`),
-      div({ class: "row" }, isApproving && createWaitingBadges(), approvalBadges),
+      div({ class: "row" }, isApproving && createWaitingBadges()),
+      createApprovalList(run),
     ),
     createStep(
       hasStarted ? executionState : "upcoming",

@@ -18,7 +18,7 @@ import {
 const { a, aside, button, div, main, nav, option, p, select, span, strong } = tags;
 
 function createNavigation() {
-  const routes = ROUTES.filter((route) => hasRole(...route.roles));
+  const routes = ROUTES.filter((route) => !route.roles || hasRole(...route.roles));
   return nav(
     { "aria-label": "Pages" },
     [...Map.groupBy(routes, (route) => route.section)].map(([section, items]) =>
@@ -54,7 +54,10 @@ function showConsole() {
   const navigation = createNavigation();
   const account = div(
     { class: "account" },
-    div(strong(session.name), span({ class: "muted" }, `Role: ${session.roles.join(", ")}`)),
+    div(
+      strong(session.name),
+      span({ class: "muted" }, `Role: ${session.roles.join(", ") || "unknown"}`),
+    ),
     div({ class: "row fill" }, createThemeSelector(), createActionButton("Sign out", signOut)),
   );
   setChildren(

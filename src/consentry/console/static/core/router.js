@@ -22,7 +22,7 @@ export function reloadRoute() {
 function parseRoute() {
   const [, path, id, query] = location.hash.match(/^#\/([^/?]*)\/?([^?]*)(.*)/) ?? [];
   const homePath = HOME_PATHS[Object.keys(HOME_PATHS).find((role) => hasRole(role))];
-  const route = ROUTES.find((item) => item.path === (path || homePath));
+  const route = ROUTES.find((item) => item.path === (path || homePath || "health"));
   return { route, id, query: Object.fromEntries(new URLSearchParams(query)) };
 }
 

@@ -1,7 +1,6 @@
 // The pages, and the roles whose navigation lists them. The node enforces the roles.
 
 const REVIEWERS = ["officer", "auditor"];
-const EVERYONE = ["analyst", "officer", "auditor", "admin"];
 
 /** `#/<path>` renders pages/<path>.js, and `#/<path>/<id>` renders pages/<itemModule>.js. */
 export const ROUTES = [
@@ -24,16 +23,20 @@ export const ROUTES = [
     roles: ["analyst", ...REVIEWERS],
     itemModule: "run",
   },
-  { section: "Analysis", path: "catalog", label: "Catalog", roles: EVERYONE },
+  {
+    section: "Analysis",
+    path: "catalog",
+    label: "Catalog",
+    roles: ["analyst", ...REVIEWERS, "admin"],
+  },
   { section: "Oversight", path: "audit", label: "Audit log", roles: REVIEWERS },
   { section: "Oversight", path: "tables", label: "Our tables", roles: [...REVIEWERS, "admin"] },
-  { section: "Oversight", path: "health", label: "Health", roles: EVERYONE },
+  { section: "Oversight", path: "health", label: "Health" },
 ];
 
-/** The first page of each role, in order of precedence. */
+/** The first page of each role, in order of precedence. Any other user starts at Health. */
 export const HOME_PATHS = {
   officer: "inbox",
   analyst: "analysis",
   auditor: "audit",
-  admin: "health",
 };

@@ -2,6 +2,8 @@
 
 import { sendRequest, throwTransferError } from "./http.js";
 
+const REQUEST_TIMEOUT_SECONDS = 60;
+
 export const session = { member: "", name: "", roles: [] };
 
 export function getToken() {
@@ -18,9 +20,13 @@ export function getQualifiedName() {
 }
 
 /** Return the decoded response. An expired or revoked token leads back to the sign-in form. */
-export async function callApi(method, path, options) {
+export async function callApi(method, path, { signal, ...options } = {}) {
+  const signals = [AbortSignal.timeout(1000 * REQUEST_TIMEOUT_SECONDS), signal].filter(Boolean);
   try {
-    const response = await sendRequest(getToken(), method, path, options);
+    const response = await sendRequest(getToken(), method, path, {
+      ...options,
+      signal: AbortSignal.any(signals),
+    });
     return JSON.parse(await response.text().catch(throwTransferError), keepLargeInteger);
   } catch (error) {
     if (error.code === "unauthenticated" && session.name) location.reload();
@@ -64,7 +70,14 @@ export function startOidcSignIn() {
 }
 
 export async function loadUser() {
-  Object.assign(session, await callApi("GET", "user"));
+  try {
+    Object.assign(session, await callApi("GET", "user"));
+  } catch (error) {
+    if (error.code !== "unavailable") throw error;
+    // A node without a majority still reports its health, which is when an operator needs it.
+    const { node } = await callApi("GET", "health");
+    Object.assign(session, { member: node.split("/")[0], name: "Health only" });
+  }
 }
 
 export async function signOut() {

@@ -15,7 +15,7 @@ const COLUMNS = [
   ["Escrow", (holding) => holding.escrow],
   ["From our tables", (holding) => holding.tables.join(", ")],
   ["Contract", (holding) => createContractLink(holding.contract_id)],
-  ["Deleted", (holding) => createTime(holding.expires_at)],
+  ["Expires", (holding) => createTime(holding.expires_at)],
   [
     "Action",
     (holding) => hasRole("officer") && createRevokeLink("contract", holding.contract_id, "Revoke…"),
