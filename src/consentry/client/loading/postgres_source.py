@@ -68,7 +68,7 @@ def _get_types(cursor: Any, relation: str, columns: list[str]) -> tuple[str, ...
 
 def _get_expression(column: str, name: str, type_name: str) -> str:
     if type_name in _DATE_TYPES:
-        # The driver overflows on infinity and returns a wrong date. The failing cast prevents that.
+        # The driver does not report infinity, which Arrow cannot represent. The failing cast does.
         problem = quote_literal(f"column {name} must be finite, but is ")
         failure = f"({problem} || {column}::text)::{type_name}"
         return f"CASE WHEN isfinite({column}) THEN {column} ELSE {failure} END AS {column}"

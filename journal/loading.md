@@ -1,0 +1,67 @@
+# Loading bank exports
+
+## The problem
+
+Exports differ in delimiter, decimal separator, date order and preamble, and a misread is silent: a lost
+leading zero only makes a join return fewer rows. A load must be exact, or fail with a line and a column.
+Conversion runs in the client; a node's worker only decodes each uploaded part, and reports its types.
+
+## Reading
+
+DuckDB's reader runs in strict mode with every column as text and its detection off, since inference from
+a sample misses a leading zero in a late row. Probing it with 19 small files showed:
+
+- it rejects unclosed quotes, short rows, long rows and invalid UTF-8, as needed;
+- it fails on mixed line endings, and on a line of spaces;
+- its error line numbers are not physical lines when a quoted field holds a line break.
+
+The first plan was to let DuckDB read the file in place. Because of the last two points, and for other encodings,
+Python's text
+stream now decompresses, decodes and copies the rows below the header to a temporary file. That costs disk
+space. Python's `csv` parses the header, and parses rows only to locate an error.
+
+## Types
+
+One scan classifies every cell by form (integer, code, decimal point, decimal comma, either, day first, ...).
+The counts per column decide the type and expose ambiguity; a second scan converts.
+
+The first version had one classifying expression per column, and its cost grew quadratically. CPU seconds
+for a file with one row of decimals:
+
+| Columns | First version | All cells through one expression | Also no patterns in conversion, and no common-subexpression pass |
+|---|---|---|---|
+| 50 | 2.0 | 0.7 | 0.9 |
+| 200 | 14.0 | 7.6 | 2.8 |
+| 400 | | 18.1 | 7.0 |
+| 1,000 | stopped after about 4 minutes of wall time | | 14.4 |
+
+These are single runs on a busy machine, and the last two changes were measured only together. The suspected
+cause, one compilation per pattern occurrence and thread, was not confirmed with a profiler.
+
+## What varied inputs found
+
+Eighty generated variants of one four-row export gave the expected result 45 times, and 49 after these fixes:
+
+- spaces after the delimiter stayed in account numbers, so they would not have joined. Values are now trimmed;
+- a line of spaces was refused;
+- `$1234.50` became text without notice. It is now an error.
+
+Twelve are refused with their cause, and twelve change the content on purpose or keep text as typed. The other
+seven differ rightly or unavoidably: other columns or column order, other characters in text, `1.0` as a
+decimal, a column of exponents as `DOUBLE`, and spreadsheet date serials as integers.
+
+Further probes found three silent misreads, now errors: a preamble padded to the table's width passed as the
+header; Parquet's interval type dropped microseconds; and an overeager title rule skipped the header and a row
+of a file whose second column was unnamed.
+
+## PostgreSQL
+
+The ADBC driver streams Arrow without Python touching a row. `numeric` is fetched as text and goes through the
+same profile, which also finds the scale of a computed sum. A test against a real server showed that the driver
+accepts an infinite date or timestamp without an error, so the query now makes the server fail on one.
+
+## Speed
+
+docs/loading-data.md has the figures: about 45 MB/s for Parquet and 30 MB/s for CSV, with five replicas on one
+busy machine. Loading is not on an analysis's path and has not been profiled. Small Parquet files skip the
+client's DuckDB altogether, which is why 1,000 rows take 0.04 s against 0.17 s as CSV.
