@@ -221,6 +221,13 @@ class _Tracer:
     ) -> None:
         paths = {_find_join_sides(source, index) for index in get_column_indexes(predicate)}
         require([predicate], _JOIN if len(paths) > 1 else _FILTER)
+        # A table that is joined to constants determines which of them are returned or grouped.
+        for index in get_column_indexes(predicate):
+            for item, _ in _trace_origin(source, index):
+                if item.is_constant:
+                    require(
+                        [predicate], NO_USES.union(*self.demands[item].values()) & (OUTPUT | _GROUP)
+                    )
         if not keeps_matches or not is_comparison(predicate, ("=", NOT_DISTINCT)):
             return
         # Returning one side of an equality returns the values of the other side.

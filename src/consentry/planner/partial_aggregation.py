@@ -35,8 +35,9 @@ from consentry.planner.relations import (
     list_scans,
 )
 
-# Without statistics, more keys or a continuous key suggest almost one group per row.
-_KEY_COUNT_MAX = 2
+# Without statistics, more keys or a continuous key suggest almost one group per row. See
+# journal/planner.md for the measurement.
+_KEY_COUNT_MAX = 1
 _CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
 
 _ROW_COUNT = create_generated("BIGINT", "count(*)")

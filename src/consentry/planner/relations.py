@@ -34,6 +34,12 @@ class Relation:
     def columns(self) -> tuple[Expression, ...]:
         return create_columns(self.types)
 
+    @cached_property
+    def is_constant(self) -> bool:
+        """Whether the statement and its parameters alone determine the rows."""
+        is_table = isinstance(self, Scan | Stored | WorkingTable)
+        return not is_table and all(child.is_constant for child in self.inputs)
+
     def _derive_types(self) -> tuple[str, ...]:
         return self.inputs[0].types
 

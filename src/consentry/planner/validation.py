@@ -8,7 +8,9 @@ from consentry.planner.syntax import contains_class, get_cte_names, iter_nodes
 
 SQL_BYTES_MAX = 256 * 1024
 BRACKET_DEPTH_MAX = 64
-TREE_DEPTH_MAX = 600  # Levels of the serialized tree; one operator takes up to three
+# Levels of the serialized tree; one operator takes up to three. DuckDB reads back at most 256,
+# and the planner's rewrites add some.
+TREE_DEPTH_MAX = 230
 
 TABLE_FUNCTIONS = ("generate_series", "range", "unnest")
 

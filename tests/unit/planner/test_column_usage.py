@@ -27,6 +27,11 @@ EXPECTED_USAGE = {
         "amount:filter kind:group"
     ),
     "SELECT sum(src) FROM (FROM alliance.payments ORDER BY id LIMIT 5)": "id:filter src:aggregate",
+    "SELECT i FROM range(99) r(i) JOIN bank_01.payments ON id BETWEEN i AND i GROUP BY i": (
+        "id:join,group"
+    ),
+    "SELECT y FROM (VALUES (1, 1)) v(x, y) JOIN bank_01.payments ON id = x": "id:join,output",
+    "SELECT src FROM bank_01.payments WHERE id IN (SELECT unnest([1]))": "id:join src:output",
     "SELECT DISTINCT kind FROM alliance.payments": "kind:output",
     "SELECT count(*) FROM (SELECT DISTINCT kind FROM alliance.payments)": "kind:group",
     "SELECT id FROM alliance.payments ORDER BY amount": "id:output amount:output",
@@ -48,7 +53,7 @@ EXPECTED_USAGE = {
     "FROM alliance.accounts": "account:join name:output src:join amount:aggregate",
     "SELECT (SELECT count(*) || ssn FROM alliance.payments WHERE src > account) "
     "FROM alliance.accounts": "account:join ssn:output src:join",
-    "SELECT name FROM alliance.accounts WHERE EXISTS (FROM alliance.payments WHERE src = account)": (
+    "SELECT name FROM bank_01.accounts WHERE EXISTS (FROM alliance.payments WHERE src = account)": (
         "account:join name:output src:join"
     ),
     "WITH RECURSIVE r(a, b, n) AS (SELECT '', ssn, 0 FROM alliance.accounts "

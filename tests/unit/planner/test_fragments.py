@@ -4,7 +4,7 @@ import sys
 import pytest
 
 from consentry.model.encoding import compute_digest, encode
-from consentry.model.plan import PlanRequest
+from consentry.model.plan import Column, PlanRequest, TableSchema
 from consentry.planner.api import create_plan, find_tables
 
 ALL_ACCOUNT_COLUMNS = "account name ssn country score tags Home Address"
@@ -121,7 +121,7 @@ def test_count_sql_counts_the_filtered_rows_of_an_aggregated_fragment(alliance):
         ("count(DISTINCT src)", "", ("count(*)",), ("src",)),
         ("paid_at::DATE, count(*)", "GROUP BY 1", ("count(*)",), ("CAST(paid_at AS DATE)",)),
         ("paid_at, count(*)", "GROUP BY 1", (), ()),
-        ("src, dst, kind, count(*)", "GROUP BY ALL", (), ()),
+        ("src, dst, count(*)", "GROUP BY ALL", (), ()),
         ("avg(amount)", "", (), ()),
         ("sum(amount::DOUBLE)", "", (), ()),
         ("median(amount)", "", (), ()),
@@ -147,6 +147,14 @@ def test_queries_of_one_request_share_fragments(alliance):
     plan = create_plan(PlanRequest(queries, tables))
     assert [fragment.source_columns for fragment in plan.fragments] == [("id", "src")]
     assert [query.name for query in plan.queries] == ["a", "b"]
+
+
+def test_union_of_200_owners_is_within_the_nesting_limits():
+    owners = [f"bank_{number:02d}" for number in range(1, 201)]
+    union = " UNION ALL ".join(f"FROM {owner}.t" for owner in owners)
+    tables = tuple(TableSchema(owner, "t", (Column("a", "INTEGER"),)) for owner in owners)
+    plan = create_plan(PlanRequest((("sql", f"FROM ({union}) WHERE a > 1"),), tables))
+    assert [(f.owner, f.row_filter) for f in plan.fragments] == [(o, "a > 1") for o in owners]
 
 
 def test_find_tables_ignores_ctes_and_letter_case():

@@ -48,7 +48,7 @@ EXPECTED_MESSAGES = {
     "WITH _fragment_0 AS (SELECT 1) FROM alliance.payments": "is reserved",
     "SELECT '\0'": "NUL character",
     f"SELECT {'(' * 65}1{')' * 65}": "nested deeper than the limit of 64",
-    f"SELECT 1{' + 1' * 300}": "nested deeper than the limit of 600",
+    f"SELECT 1{' + 1' * 300}": "nested deeper than the limit of 230",
     f"SELECT '{'x' * 300_000}'": "the limit is 262144",
 }
 
