@@ -35,7 +35,10 @@ async def measure_revocation(settings: Settings, flow_count: int, repeat_count: 
         await warm_up(testbed, workload)
         idle = [await _time_revocation(testbed, workload, 1) for _ in range(4 * repeat_count)]
         report = {"idle": summarize_seconds(idle)}
-        for name, is_escrow_paused in (("loaded", False), ("escrow_paused", True)):
+        variants = {"loaded": False}
+        if testbed.is_local:  # Nodes on other hosts cannot be paused from here.
+            variants["escrow_paused"] = True
+        for name, is_escrow_paused in variants.items():
             log_progress(f"Revoking {flow_count} runs, {repeat_count} times ({name})")
             report[name] = summarize_seconds(
                 [

@@ -19,7 +19,7 @@ from consentry.devtools.alliance import signal_node
 from consentry.devtools.layout import NodeEntry
 from consentry.devtools.synthetic.dataset import get_bank_name
 from consentry.devtools.synthetic.generator import write_later_transactions
-from consentry.model.errors import ConsentryError, RefusedError
+from consentry.model.errors import ConsentryError, InvalidRequestError, RefusedError
 
 INTERVAL_SECONDS = 1.0  # Between appends, and between revocations
 APPEND_ROW_COUNT = 1000
@@ -79,6 +79,11 @@ def _count_failure(seconds: list[float]) -> Iterator[None]:
 
 class Disturbances:
     def __init__(self, testbed: Testbed, workload: Workload, pause_fraction: float) -> None:
+        if pause_fraction and not testbed.is_local:
+            raise InvalidRequestError(
+                "cannot pause nodes on other hosts: use `run --pause-fraction 0` here, "
+                "with `python -m bench pause` on every host"
+            )
         self._testbed = testbed
         self._workload = workload
         self._pause_fraction = pause_fraction
@@ -88,7 +93,7 @@ class Disturbances:
 
     @asynccontextmanager
     async def run(self) -> AsyncIterator[None]:
-        nodes = [node for node in self._testbed.alliance.nodes if node.is_running]
+        nodes = self._testbed.alliance.nodes
         async with run_in_background(
             self._append_rows(),
             self._revoke_contracts(),

@@ -51,6 +51,7 @@ class Testbed:
         self.settings = settings
         self.banks = alliance.banks
         self.data_directory = alliance.directory / "bench-data"
+        self.is_local = all(node.pid is not None for node in alliance.nodes)
         self._stack = stack
         self._clients: dict[tuple[str, str], AsyncClient] = {}
 
@@ -90,7 +91,7 @@ class Testbed:
 
     def get_cpu_seconds(self) -> float:
         """Return the CPU time of all nodes and workers so far; NaN if some run on other hosts."""
-        if any(node.pid is None for node in self.alliance.nodes):
+        if not self.is_local:
             return float("nan")
         return processes.get_cpu_seconds(self.alliance.directory)
 
