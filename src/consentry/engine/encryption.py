@@ -6,6 +6,7 @@ moved, truncated or exchanged record fails authentication.
 """
 
 import io
+import mmap
 import os
 import struct
 
@@ -53,29 +54,34 @@ class ObjectWriter:
 class ObjectReader:
     """Thread-safe."""
 
-    def __init__(self, source: ObjectFile, byte_count: int) -> None:
-        self._file = source.file
+    def __init__(self, source: ObjectFile) -> None:
         self._cipher = AESGCM(source.key)
-        self._byte_count = byte_count
-        if os.pread(self._file.fileno(), len(HEADER), 0) != HEADER:
+        if os.pread(source.file.fileno(), len(HEADER), 0) != HEADER:
             raise UnavailableError(f"the object does not have format version {FORMAT_VERSION}")
+        self._data = memoryview(mmap.mmap(source.file.fileno(), 0, access=mmap.ACCESS_READ))
+        self.byte_count = len(self._data)
 
-    def read_record(self, offset: int, plaintext_size: int) -> bytes:
-        size = plaintext_size + TAG_BYTES
-        nonce = _NONCE.pack(offset, offset + size == self._byte_count)
+    def read_record(self, offset: int, plaintext_size: int) -> bytearray:
+        plaintext = bytearray(plaintext_size)
+        self.read_record_into(offset, memoryview(plaintext))
+        return plaintext
+
+    def read_record_into(self, offset: int, plaintext: memoryview) -> None:
+        end = offset + len(plaintext) + TAG_BYTES
         try:
-            return self._cipher.decrypt(nonce, os.pread(self._file.fileno(), size, offset), None)
-        except InvalidTag:
+            nonce = _NONCE.pack(offset, end == self.byte_count)
+            self._cipher.decrypt_into(nonce, self._data[offset:end], None, plaintext)
+        except (InvalidTag, ValueError, struct.error):
             raise UnavailableError(f"the stored object is corrupt at offset={offset}") from None
 
     def read_result_chunk(self, chunk_index: int) -> tuple[bytes, bool]:
         """Return the chunk and whether it is the last."""
         offset = len(HEADER) + chunk_index * (RESULT_CHUNK_BYTES + TAG_BYTES)
-        remaining_bytes = self._byte_count - offset - TAG_BYTES
+        remaining_bytes = self.byte_count - offset - TAG_BYTES
         if chunk_index < 0 or remaining_bytes < 0:
             raise IndexError(chunk_index)
         chunk = self.read_record(offset, min(remaining_bytes, RESULT_CHUNK_BYTES))
-        return chunk, remaining_bytes <= RESULT_CHUNK_BYTES
+        return bytes(chunk), remaining_bytes <= RESULT_CHUNK_BYTES
 
 
 def write_fully(file: io.FileIO, data: Bytes) -> None:

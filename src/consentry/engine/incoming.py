@@ -15,12 +15,15 @@ from consentry.engine.sockets import (
     is_idle_and_open,
     reset_connection,
 )
+from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError, ErrorInfo, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId, Roster
 from consentry.transport.addresses import split_address
 
 _RECEIVER_COUNT_MAX = 8
 _STREAMS_PER_RECEIVER = 4
+_SMALL_RECEIVER_COUNT = 2
+_STREAMS_PER_SMALL_RECEIVER = 16
 _IDLE_CONNECTIONS_PER_NODE = 8
 
 
@@ -28,6 +31,7 @@ _IDLE_CONNECTIONS_PER_NODE = 8
 class _Connection:
     connection_id: int
     node: NodeId
+    is_large: bool
     tcp_socket: socket.socket
     receiver: SharedWorker
     is_established: bool = False
@@ -39,15 +43,23 @@ class StreamClient:
         self._config = config
         self._roster = roster
         receiver_count = min(config.thread_count, _RECEIVER_COUNT_MAX)
-        self.receivers = SharedPool(create_worker, receiver_count, _STREAMS_PER_RECEIVER)
+        # Keyed by `is_large`. Small streams never wait behind large ones, and start few workers.
+        self._receivers = {
+            False: SharedPool(create_worker, _SMALL_RECEIVER_COUNT, _STREAMS_PER_SMALL_RECEIVER),
+            True: SharedPool(create_worker, receiver_count, _STREAMS_PER_RECEIVER),
+        }
         self._connections: set[_Connection] = set()
-        self._idle: dict[NodeId, list[_Connection]] = {}
+        self._idle: dict[tuple[NodeId, bool], list[_Connection]] = {}
         self._connection_ids = itertools.count()
 
-    async def pull(self, node: NodeId, request: bytes) -> SegmentFile:
+    def get_workers(self) -> list[Worker]:
+        return [worker for pool in self._receivers.values() for worker in pool.get_workers()]
+
+    async def pull(self, node: NodeId, request: bytes, is_large: bool) -> SegmentFile:
         """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more."""
         try:
-            connection = self._take_idle_connection(node) or await self._create_connection(node)
+            connection = self._take_idle_connection(node, is_large)
+            connection = connection or await self._create_connection(node, is_large)
         except OSError as error:
             raise UnavailableError(f"cannot reach the data port of {node}: {error!r}") from error
         reply = await self._transfer(connection, request)
@@ -87,7 +99,7 @@ class StreamClient:
         assert reply is not None
         return reply
 
-    async def _create_connection(self, node: NodeId) -> _Connection:
+    async def _create_connection(self, node: NodeId, is_large: bool) -> _Connection:
         try:
             address = self._roster.get_member(node.member).nodes[node.index].data_address
         except (NotFoundError, IndexError):
@@ -105,12 +117,13 @@ class StreamClient:
                 tcp_socket.close()
                 raise
         connection_id = next(self._connection_ids)
-        connection = _Connection(connection_id, node, tcp_socket, self.receivers.acquire())
+        receiver = self._receivers[is_large].acquire()
+        connection = _Connection(connection_id, node, is_large, tcp_socket, receiver)
         self._connections.add(connection)
         return connection
 
-    def _take_idle_connection(self, node: NodeId) -> _Connection | None:
-        while idle := self._idle.get(node):
+    def _take_idle_connection(self, node: NodeId, is_large: bool) -> _Connection | None:
+        while idle := self._idle.get((node, is_large)):
             connection = idle[-1]
             if connection.receiver.has_failed or not is_idle_and_open(connection.tcp_socket):
                 self._close(connection)
@@ -120,7 +133,7 @@ class StreamClient:
         return None
 
     def _release(self, connection: _Connection) -> None:
-        idle = self._idle.setdefault(connection.node, [])
+        idle = self._idle.setdefault((connection.node, connection.is_large), [])
         if len(idle) >= _IDLE_CONNECTIONS_PER_NODE or connection not in self._connections:
             self._close(connection)
             return
@@ -133,11 +146,11 @@ class StreamClient:
         if connection.idle_timer is not None:
             connection.idle_timer.cancel()
             connection.idle_timer = None
-            self._idle[connection.node].remove(connection)
+            self._idle[connection.node, connection.is_large].remove(connection)
 
     def _close(self, connection: _Connection) -> None:
         if connection in self._connections:
             reset_connection(connection.tcp_socket)
             self._connections.remove(connection)
             self._remove_idle(connection)
-            self.receivers.release(connection.receiver)
+            self._receivers[connection.is_large].release(connection.receiver)

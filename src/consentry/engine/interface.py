@@ -75,9 +75,10 @@ class OutgoingStream(Protocol):
 class Workspace(Protocol):
     """The staged inputs and workers of one attempt, at the escrow."""
 
-    async def pull(self, node: NodeId, request: bytes) -> StagedPart:
+    async def pull(self, node: NodeId, request: bytes, is_large: bool = False) -> StagedPart:
         """Send `request` on a data connection to `node`, and stage the stream that it returns.
 
+        `is_large` says that the stream may be long enough to merit a worker of its own.
         Raises the `ConsentryError` of the owner's handler, or `UnavailableError` for a broken
         stream. Cancellation resets the connection and discards the partial data.
         """

@@ -70,7 +70,7 @@ class WorkerEngine:
 
     def reload_certificate(self) -> None:
         """Make the stream workers use the current certificate and roster for new connections."""
-        for worker in self._server.senders.get_workers() + self._client.receivers.get_workers():
+        for worker in self._server.senders.get_workers() + self._client.get_workers():
             self._configure_tls(worker)
 
     async def find_tables(
@@ -118,7 +118,7 @@ class WorkerEngine:
         try:
             source = self._runner.open_object(self._config.blob_directory, result.blob_id, "r")
             with source.file:
-                return ObjectReader(source, result.byte_count).read_result_chunk(chunk_index)
+                return ObjectReader(source).read_result_chunk(chunk_index)
         except IndexError:
             raise InvalidRequestError(f"chunk_index={chunk_index} is out of range") from None
         except OSError as error:

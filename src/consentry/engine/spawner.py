@@ -64,6 +64,8 @@ class Spawner:
             try:
                 return await self._fork(self._shared_template, role, is_concurrent)
             except UnavailableError as error:
+                if isinstance(error.__cause__, TimeoutError):
+                    raise  # The machine is overloaded, and another template would add to that
                 _logger.warning("starting a private template: %s", error)
                 self._shared_template = None
         if self._lock_file is None:

@@ -22,8 +22,8 @@ class AttemptWorkspace:
         self._operations: set[asyncio.Task[Any]] = set()
         self._is_closed = False
 
-    async def pull(self, node: NodeId, request: bytes) -> StagedPart:
-        return await self._run_operation(self._stage_part(node, request))
+    async def pull(self, node: NodeId, request: bytes, is_large: bool = False) -> StagedPart:
+        return await self._run_operation(self._stage_part(node, request, is_large))
 
     async def compute(self, job: Job) -> JobOutput:
         return await self._run_operation(self._run_job(job))
@@ -39,8 +39,8 @@ class AttemptWorkspace:
             # Closing frees the files' pages, which takes time.
             asyncio.get_running_loop().run_in_executor(None, _close_files, list(parts.values()))
 
-    async def _stage_part(self, node: NodeId, request: bytes) -> StagedPart:
-        data = await self._client.pull(node, request)
+    async def _stage_part(self, node: NodeId, request: bytes, is_large: bool) -> StagedPart:
+        data = await self._client.pull(node, request, is_large)
         part_id = str(len(self._parts))
         self._parts[part_id] = data
         return StagedPart(part_id, sum(segment.arrow_byte_count for segment in data.segments))

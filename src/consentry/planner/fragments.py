@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
-from consentry.model.plan import Column, Fragment, TableSchema
+from consentry.model.plan import STAGED_ROW_ID, Column, Fragment, TableSchema
 from consentry.planner.database import quote_identifier
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
@@ -68,7 +68,7 @@ class ScanFragments:
 
     def _format_column(self, scan: Scan, index: int) -> str:
         if index == scan.row_id_index:
-            return "row_number() OVER ()"
+            return STAGED_ROW_ID
         return format_stored_column(
             Column(scan.names[index], scan.types[index]), self.get_name(scan)
         )

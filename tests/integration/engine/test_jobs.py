@@ -16,7 +16,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.parameters import create_parameters
-from consentry.model.plan import Column, Plan, PlanRequest, Query, ReusedStep, Step
+from consentry.model.plan import STAGED_ROW_ID, Column, Plan, PlanRequest, Query, ReusedStep, Step
 from tests.integration.engine.harness import (
     create_scan,
     describe_part,
@@ -76,7 +76,14 @@ def test_every_type_survives_a_fragment_and_a_step(run_scenario):
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
             part = await workspace.pull(owner.node, encode(scan))
-            step = Step("_step_0", "step", "FROM _fragment_0", columns, (), b"")
+            step = Step(
+                "_step_0",
+                "step",
+                f"SELECT * EXCLUDE ({STAGED_ROW_ID}) FROM _fragment_0",
+                columns,
+                (),
+                b"",
+            )
             query = Query(
                 "sql", sql.format("_step_0"), (Column("c", "VARCHAR"),) * 2 * len(columns)
             )
@@ -181,16 +188,18 @@ def test_failed_or_forbidden_sql_is_refused_without_cell_values(run_scenario, sq
         assert "secret" not in str(caught.value)
 
 
-@pytest.mark.parametrize("expression", ["count(*)", "count(_owner)"])
+@pytest.mark.parametrize(
+    "expression", ["count(*)", "count(_owner)", f"count(DISTINCT {STAGED_ROW_ID})"]
+)
 def test_query_that_reads_no_fragment_column_sees_every_row(run_scenario, expression):
     @run_scenario()
     async def _(escrow, owner):
         owner.write_part(ROWS_SQL.format(10))
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
-            query = f"SELECT {expression} FROM _fragment_0"
-            output = await workspace.compute(replace_query(job, query))
-        assert (await read_result(escrow, output.result))[0][0].as_py() == 10
+            job = replace_query(job, f"SELECT {expression} FROM _fragment_0")
+            output = await workspace.compute(replace(job, inputs=job.inputs * 2))
+        assert (await read_result(escrow, output.result))[0][0].as_py() == 20
 
 
 def test_part_with_other_column_types_is_refused(run_scenario):

@@ -3,7 +3,14 @@
 import duckdb
 
 from consentry.model.parameters import create_parameters, get_python_value
-from consentry.model.plan import Column, PlanRequest, ReuseCandidate, ReuseRequest, TableSchema
+from consentry.model.plan import (
+    STAGED_ROW_ID,
+    Column,
+    PlanRequest,
+    ReuseCandidate,
+    ReuseRequest,
+    TableSchema,
+)
 from consentry.planner.api import SESSION_SQL, create_plan, create_reuse_plan, find_tables
 
 
@@ -102,7 +109,10 @@ class Alliance:
                 self.escrow.register(f"part_{owner}", self.release(fragment, owner, values))
                 owner_column = "" if fragment.owner else f", '{owner}' AS _owner"
                 branches.append(f"SELECT *{owner_column} FROM part_{owner}")
-            self.escrow.execute(f"CREATE TABLE {fragment.name} AS {' UNION ALL '.join(branches)}")
+            self.escrow.execute(
+                f"CREATE TABLE {fragment.name} AS SELECT *, row_number() OVER () "
+                f"AS {STAGED_ROW_ID} FROM ({' UNION ALL '.join(branches)})"
+            )
         for step in plan.reused_steps:
             self.escrow.register("intermediate", intermediates[step.candidate_index])
             create_table(self.escrow, step.name, step.sql, values)

@@ -109,7 +109,9 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
     parameters = database.get_parameter_values(request.parameters)
     with open_session(parameters, _choose_thread_count(request), request.memory_bytes) as session:
         for reused_step in request.plan.reused_steps:
-            source = open_intermediate(request.intermediates[reused_step.name], session.executor)
+            source = open_intermediate(
+                request.intermediates[reused_step.name], session.prefetchers.light
+            )
             session.add_source(f"{reused_step.name}_saved", source)
             session.add_view(
                 reused_step.name,
@@ -121,7 +123,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
                 database.get_arrow_schema(fragment.columns),
                 [part for part in request.inputs if part.fragment_name == fragment.name],
                 fragment.owner is None,
-                session.executor,
+                session.prefetchers,
             )
             session.add_source(fragment.name, source, fragment.columns)
         steps = {}
@@ -130,7 +132,9 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
             steps[step.name] = write_intermediate(
                 session.open_reader(step.sql, is_lossless=True), file
             )
-            session.add_source(step.name, open_intermediate(file, session.executor), step.columns)
+            session.add_source(
+                step.name, open_intermediate(file, session.prefetchers.light), step.columns
+            )
         yield session, steps
     # After a failure the node kills this worker and deletes the directory.
     for path in _spill_directory.iterdir():

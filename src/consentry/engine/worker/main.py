@@ -28,7 +28,7 @@ from consentry.model.errors import ConsentryError
 
 _PLANNER_MEMORY_BYTES = 2 << 30
 # Nodes must answer pings and revocations however busy their workers are.
-_NICENESS = 10
+_NICENESS = 5
 
 
 def identify_process() -> tuple[int, io.FileIO]:

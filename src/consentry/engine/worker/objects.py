@@ -6,7 +6,6 @@ the size of the index.
 """
 
 import io
-import os
 import struct
 from collections.abc import Sequence
 from concurrent.futures import Executor
@@ -18,7 +17,7 @@ import pyarrow
 from consentry.engine.encryption import RESULT_CHUNK_BYTES, TAG_BYTES, ObjectReader, ObjectWriter
 from consentry.engine.messages import ObjectFile, ObjectSummary, Segment
 from consentry.engine.worker.relations import BatchLoader, BatchSource
-from consentry.engine.worker.segments import decode_segment, encode_segment, split_batch
+from consentry.engine.worker.segments import encode_segment, split_batch
 from consentry.model.encoding import encode
 
 _INDEX_SIZE = struct.Struct("<Q")
@@ -68,9 +67,8 @@ def write_intermediate(reader: pyarrow.RecordBatchReader, target: ObjectFile) ->
 
 
 def open_intermediate(source: ObjectFile, executor: Executor) -> BatchSource:
-    byte_count = os.fstat(source.file.fileno()).st_size
-    reader = ObjectReader(source, byte_count)
-    offset = byte_count - _INDEX_SIZE.size - TAG_BYTES
+    reader = ObjectReader(source)
+    offset = reader.byte_count - _INDEX_SIZE.size - TAG_BYTES
     (index_size,) = _INDEX_SIZE.unpack(reader.read_record(offset, _INDEX_SIZE.size))
     index = reader.read_record(offset - index_size - TAG_BYTES, index_size)
     schema, batches = msgspec.msgpack.decode(index, type=_Index)
@@ -87,7 +85,10 @@ def _count_rows(batches: list[_BatchIndex]) -> int:
 def _load_columns(
     reader: ObjectReader, batch: _BatchIndex, indexes: Sequence[int]
 ) -> list[pyarrow.Array]:
-    return [
-        decode_segment(segment, reader.read_record(offset, segment.byte_count)).column(0)
-        for offset, segment in (batch[index] for index in indexes)
-    ]
+    columns = []
+    for offset, segment in (batch[index] for index in indexes):
+        # Unlike `bytes`, this buffer is not cleared while the GIL is held.
+        data = pyarrow.allocate_buffer(segment.byte_count)
+        reader.read_record_into(offset, memoryview(data).cast("B"))
+        columns.append(pyarrow.ipc.open_stream(data).read_next_batch().column(0))
+    return columns

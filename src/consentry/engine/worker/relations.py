@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from functools import partial
+from typing import NamedTuple
 
 import pyarrow
 
@@ -15,14 +16,24 @@ from duckdb._sources import ArrowScanSource
 from consentry.engine.messages import InputPart, Segment
 from consentry.engine.worker.segments import decode_segment, validate_batch
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
+from consentry.model.plan import STAGED_ROW_ID
 
-OWNER_FIELD = pyarrow.field("_owner", pyarrow.dictionary(pyarrow.int8(), pyarrow.string()))
+# `row_number() OVER ()` would make the rest of its pipeline single-threaded.
+_ROW_ID_FIELD = pyarrow.field(STAGED_ROW_ID, pyarrow.int64())
+_OWNER_FIELD = pyarrow.field("_owner", pyarrow.dictionary(pyarrow.int8(), pyarrow.string()))
 
 _PREFETCH_BATCH_COUNT = 16
 _PREFETCH_BYTES_MIN = 256 << 20
 
 # Returns the columns of one batch that have the given indexes.
 BatchLoader = Callable[[Sequence[int]], list[pyarrow.Array]]
+
+
+class Prefetchers(NamedTuple):
+    """The threads that load batches ahead of DuckDB."""
+
+    light: Executor  # Short calls, for which more threads only contend for the GIL
+    decompression: Executor
 
 
 class BatchSource(ArrowScanSource):
@@ -91,11 +102,12 @@ class BatchSource(ArrowScanSource):
 
 
 def create_fragment_source(
-    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, executor: Executor
+    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, prefetchers: Prefetchers
 ) -> BatchSource:
     """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
     loaders: list[BatchLoader] = []
     segments = [segment for part in parts for segment in part.data.segments]
+    row_count = 0
     for part in parts:
         if not part.data.segments:
             continue
@@ -103,22 +115,28 @@ def create_fragment_source(
         offset = 0
         for segment in part.data.segments:
             segment_data = data.slice(offset, segment.byte_count)
-            loaders.append(partial(_load_segment, schema, part.owner, segment, segment_data))
+            loaders.append(
+                partial(_load_segment, schema, part.owner, row_count, segment, segment_data)
+            )
+            row_count += segment.row_count
             offset += segment.padded_byte_count
-    is_expensive = sum(segment.byte_count for segment in segments) > _PREFETCH_BYTES_MIN or any(
-        segment.uncompressed_byte_count for segment in segments
-    )
+    executor = None
+    if any(segment.uncompressed_byte_count for segment in segments):
+        executor = prefetchers.decompression
+    elif sum(segment.byte_count for segment in segments) > _PREFETCH_BYTES_MIN:
+        executor = prefetchers.light
     return BatchSource(
-        schema.append(OWNER_FIELD) if has_owner_column else schema,
-        sum(segment.row_count for segment in segments),
+        pyarrow.schema([*schema, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
+        row_count,
         loaders,
-        executor if is_expensive else None,
+        executor,
     )
 
 
 def _load_segment(
     schema: pyarrow.Schema,
     owner: str,
+    first_row_id: int,
     segment: Segment,
     data: pyarrow.Buffer,
     indexes: Sequence[int],
@@ -134,10 +152,15 @@ def _load_segment(
             None,
             f"{owner} sent data that is not valid Arrow with the fragment's columns",
         ) from None
-    return [
-        batch.column(index) if index < len(schema) else _repeat_owner(owner, batch.num_rows)
-        for index in indexes
-    ]
+
+    def get_column(index: int) -> pyarrow.Array:
+        if index < len(schema):
+            return batch.column(index)
+        if index == len(schema):
+            return pyarrow.arange(first_row_id, first_row_id + batch.num_rows)
+        return _repeat_owner(owner, batch.num_rows)
+
+    return [get_column(index) for index in indexes]
 
 
 def _repeat_owner(owner: str, row_count: int) -> pyarrow.Array:
@@ -146,5 +169,5 @@ def _repeat_owner(owner: str, row_count: int) -> pyarrow.Array:
     offsets = pyarrow.py_buffer(bytes(4) + len(name).to_bytes(4, "little"))
     dictionary = pyarrow.StringArray.from_buffers(1, offsets, pyarrow.py_buffer(name))
     return pyarrow.DictionaryArray.from_buffers(
-        OWNER_FIELD.type, row_count, [None, pyarrow.py_buffer(bytes(row_count))], dictionary
+        _OWNER_FIELD.type, row_count, [None, pyarrow.py_buffer(bytes(row_count))], dictionary
     )

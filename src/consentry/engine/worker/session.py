@@ -11,17 +11,19 @@ import pyarrow
 
 from consentry.engine import database
 from consentry.engine.messages import MemoryLimitError
-from consentry.engine.worker.relations import BatchSource
+from consentry.engine.worker.relations import BatchSource, Prefetchers
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 
+_BUFFER_BYTES_PER_THREAD = 16 << 20
+
 
 class Session:
     def __init__(
-        self, cursor: database.Cursor, executor: ThreadPoolExecutor, parameters: Mapping[str, Any]
+        self, cursor: database.Cursor, prefetchers: Prefetchers, parameters: Mapping[str, Any]
     ) -> None:
-        self.executor = executor
+        self.prefetchers = prefetchers
         self.sources: list[BatchSource] = []
         self._cursor = cursor
         self._parameters = parameters
@@ -70,8 +72,16 @@ def open_session(
 ) -> Iterator[Session]:
     """Errors of DuckDB and Arrow can quote cell values, so they leave without their text."""
     database.apply_settings(threads=thread_count, memory_limit=f"{memory_bytes}B")
-    with ThreadPoolExecutor(thread_count) as executor, database.open_cursor() as cursor:
-        session = Session(cursor, executor, parameters)
+    with (
+        ThreadPoolExecutor(2) as light,
+        ThreadPoolExecutor(thread_count) as decompression,
+        database.open_cursor() as cursor,
+    ):
+        # With the default of 10 MiB, threads wait for the one that holds the next batch.
+        cursor.execute(
+            f"SET max_streaming_buffer_size = '{thread_count * _BUFFER_BYTES_PER_THREAD}B'"
+        )
+        session = Session(cursor, Prefetchers(light, decompression), parameters)
         try:
             yield session
         except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
