@@ -86,10 +86,10 @@ async def run_analysis(ledger: ReplicatedLedger) -> None:
 
 
 def get_usage(processes: list[psutil.Process]) -> tuple[float, int]:
-    """Return the CPU seconds and the bytes written to disk."""
+    """Return the CPU seconds and the bytes written to files."""
     return (
         sum(sum(process.cpu_times()[:2]) for process in processes),
-        sum(process.io_counters().write_bytes for process in processes),
+        sum(process.io_counters().write_chars for process in processes),
     )
 
 

@@ -46,17 +46,13 @@ class SimulatedDatabase:
         self.connection.deserialize(disk.image)
         self._disk = disk
 
-    def sync(self):
-        loop = asyncio.get_running_loop()
-        future = loop.create_future()
-        loop.call_later(
-            self._disk.get_sync_delay(), self._persist, self.connection.serialize(), future
-        )
-        return future
+    def sync(self, callback):
+        image, delay = self.connection.serialize(), self._disk.get_sync_delay()
+        asyncio.get_running_loop().call_later(delay, self._persist, image, callback)
 
     def close(self):
         self.connection.close()
 
-    def _persist(self, image, future):
+    def _persist(self, image, callback):
         self._disk.image = image
-        future.set_result(None)
+        callback(None)

@@ -5,7 +5,7 @@ import contextlib
 
 from consentry.ledger.interface import Record
 from consentry.ledger.log import LogClient
-from consentry.ledger.messages import CALL_TIMEOUT_SECONDS, LedgerNotify
+from consentry.ledger.messages import CALL_TIMEOUT_SECONDS, Cursor, LedgerNotify
 from consentry.ledger.replica import Replica
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
@@ -14,16 +14,22 @@ from consentry.transport.interface import Peer, Transport
 # Coordinators send every record to every replica, so this delay matters only after a fault.
 NOTIFY_DELAY_SECONDS = 5.0
 RETRY_SECONDS_MAX = 8.0
+# A notification leaves out the records of this last period, whose copies are still under way.
+_COPY_SECONDS = 1.0
 
 
 class AntiEntropy:
     """Has no task or timer while every peer has pulled the whole local log."""
 
-    def __init__(self, transport: Transport, replica: Replica, clients: list[LogClient]) -> None:
+    def __init__(
+        self, boot_id: str, transport: Transport, replica: Replica, clients: list[LogClient]
+    ) -> None:
         self._transport = transport
         self._replica = replica
         self._store = replica.store
         self._clients = {client.node: client for client in clients}
+        self._boot_id = boot_id
+        self._pulled_sequences = dict.fromkeys(self._clients, 0)  # As each peer last confirmed
         self._notifiers: dict[NodeId, asyncio.Task[None]] = {}
         self._pulls: dict[NodeId, asyncio.Task[None]] = {}
 
@@ -44,7 +50,7 @@ class AntiEntropy:
     async def handle_notify(self, peer: Peer, request: LedgerNotify) -> None:
         self._replica.verify_active()
         rollback_count = self._store.commits.rollback_count
-        await self._clients[peer.node].pull()
+        await self._clients[peer.node].catch_up(request)
         # The caller stops notifying after this reply, so a full disk must fail it.
         await self._store.commits.wait_until_synced(rollback_count)
 
@@ -70,17 +76,23 @@ class AntiEntropy:
 
     async def _notify(self, node: NodeId) -> None:
         commits = self._store.commits
-        pulled_sequence = -1
+        pulled_sequence = self._pulled_sequences[node]
         delay = NOTIFY_DELAY_SECONDS
         try:
             while pulled_sequence != commits.last_sequence:
-                await asyncio.sleep(delay)
+                await asyncio.sleep(delay - _COPY_SECONDS)
                 sequence = commits.last_sequence
+                await asyncio.sleep(_COPY_SECONDS)
+                fingerprints = self._store.fingerprints.list_range(pulled_sequence, sequence)
+                request = LedgerNotify(
+                    Cursor(self._boot_id, pulled_sequence), sequence, fingerprints
+                )
                 try:
-                    await self._transport.call(node, LedgerNotify(), CALL_TIMEOUT_SECONDS)
+                    await self._transport.call(node, request, CALL_TIMEOUT_SECONDS)
                 except ConsentryError:
                     delay = min(2 * delay, RETRY_SECONDS_MAX)
                 else:
                     pulled_sequence, delay = sequence, NOTIFY_DELAY_SECONDS
         finally:
+            self._pulled_sequences[node] = pulled_sequence
             del self._notifiers[node]

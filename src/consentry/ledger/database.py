@@ -2,8 +2,11 @@
 
 import asyncio
 import os
+import queue
+import random
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -11,6 +14,11 @@ from consentry.model.errors import ConflictError, InvalidRequestError, Unavailab
 
 SCHEMA_VERSION = 1
 NODE_COUNTS = (1, 3, 5)
+
+# A checkpoint blocks the event loop. A random threshold keeps replicas from blocking together.
+_CHECKPOINT_PAGE_COUNTS = range(1500, 2500)
+
+_SyncRequest = tuple[asyncio.AbstractEventLoop, Callable[[OSError | None], None]]
 
 _SCHEMA = """
 CREATE TABLE replica (node_count INTEGER, is_initialized INTEGER, boot_hash INTEGER);
@@ -37,8 +45,8 @@ class Database(Protocol):
 
     connection: sqlite3.Connection
 
-    def sync(self) -> "asyncio.Future[None]":
-        """Make all earlier commits durable. The future fails with `OSError`."""
+    def sync(self, callback: Callable[[OSError | None], None]) -> None:
+        """Make all earlier commits durable, then call `callback` on the running loop."""
 
     def close(self) -> None: ...
 
@@ -88,6 +96,7 @@ class FileDatabase:
             self.connection.executescript(
                 "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
                 "PRAGMA synchronous = NORMAL;"
+                f"PRAGMA wal_autocheckpoint = {random.choice(_CHECKPOINT_PAGE_COUNTS)};"
             )
             prepare_schema(self.connection, node_count)
             _sync_directory(path.parent)
@@ -95,14 +104,26 @@ class FileDatabase:
         except BaseException:
             self.connection.close()
             raise
-        self._executor = ThreadPoolExecutor(1, "ledger-sync")
+        self._requests: queue.SimpleQueue[_SyncRequest | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._serve_syncs, name="ledger-sync", daemon=True)
+        self._thread.start()
 
-    def sync(self) -> "asyncio.Future[None]":
-        loop = asyncio.get_running_loop()
-        return loop.run_in_executor(self._executor, os.fdatasync, self._log_descriptor)
+    def sync(self, callback: Callable[[OSError | None], None]) -> None:
+        self._requests.put((asyncio.get_running_loop(), callback))
+
+    def _serve_syncs(self) -> None:
+        while (request := self._requests.get()) is not None:
+            loop, callback = request
+            try:
+                os.fdatasync(self._log_descriptor)
+            except OSError as error:
+                loop.call_soon_threadsafe(callback, error)
+            else:
+                loop.call_soon_threadsafe(callback, None)
 
     def close(self) -> None:
-        self._executor.shutdown()
+        self._requests.put(None)
+        self._thread.join()
         os.close(self._log_descriptor)
         self.connection.close()
 

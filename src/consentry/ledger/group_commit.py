@@ -128,12 +128,12 @@ class GroupCommit:
             return
         self._syncing_callbacks, self._callbacks = self._callbacks, []
         self._syncing_sequence = self.last_sequence
-        self._database.sync().add_done_callback(self._finish_sync)
+        self._database.sync(self._finish_sync)
 
-    def _finish_sync(self, sync: "asyncio.Future[None]") -> None:
+    def _finish_sync(self, cause: OSError | None) -> None:
         callbacks, self._syncing_callbacks = self._syncing_callbacks or [], None
         error = None
-        if (cause := sync.exception()) is not None:
+        if cause is not None:
             error = self._roll_back(cause, is_permanent=True)
         elif not self._is_broken:
             self.synced_sequence = self._syncing_sequence

@@ -10,6 +10,7 @@ from consentry.ledger.messages import (
     Cursor,
     LedgerFetch,
     LedgerListLog,
+    LedgerNotify,
     LogPage,
     ReplicaState,
 )
@@ -107,13 +108,33 @@ class LogClient:
                 pass
             return page
 
+    async def catch_up(self, request: LedgerNotify) -> None:
+        """Skip the records whose fingerprints are known, and pull only if others remain."""
+        async with self._lock:
+            start, cursor = request.start, self._get_cursor()
+            end = start.sequence + self._store.fingerprints.count_merged(request.fingerprints)
+            if cursor.boot_id == start.boot_id and start.sequence <= cursor.sequence < end:
+                self._store_cursor(cursor := Cursor(start.boot_id, end))
+        if cursor.boot_id != start.boot_id or cursor.sequence < request.end_sequence:
+            await self.pull()
+
+    def _get_cursor(self) -> Cursor:
+        rows = self._store.commits.read(
+            "SELECT boot_id, sequence FROM cursors WHERE node_index = ?", (self.node.index,)
+        )
+        return Cursor(*rows[0]) if rows else Cursor()
+
+    def _store_cursor(self, cursor: Cursor) -> None:
+        # The cursor shares the database with the records, so a rollback takes both.
+        self._store.commits.write(
+            "INSERT OR REPLACE INTO cursors VALUES (?, ?, ?)",
+            (self.node.index, cursor.boot_id, cursor.sequence),
+        )
+
     async def _pull_page(self, boot: Record | None) -> LogPage:
         store, commits = self._store, self._store.commits
         rollback_count = commits.rollback_count
-        rows = commits.read(
-            "SELECT boot_id, sequence FROM cursors WHERE node_index = ?", (self.node.index,)
-        )
-        cursor = Cursor(*rows[0]) if rows else Cursor()
+        cursor = self._get_cursor()
         request = LedgerListLog(cursor, boot, store.boot_hash)
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
         held = {entry.key: entry.checksum for entry in store.find_entries(list(page.checksums))}
@@ -124,10 +145,6 @@ class LogClient:
             store.store_records(records)
             keys = keys[len(records) :]
         commits.verify_no_rollback(rollback_count)
-        # The cursor shares the database with the records, so a rollback takes both.
         if page.cursor != cursor:
-            commits.write(
-                "INSERT OR REPLACE INTO cursors VALUES (?, ?, ?)",
-                (self.node.index, page.cursor.boot_id, page.cursor.sequence),
-            )
+            self._store_cursor(page.cursor)
         return page

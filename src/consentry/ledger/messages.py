@@ -153,4 +153,8 @@ class LedgerFetch(_LedgerRequest[list[Record]], frozen=True):
 
 
 class LedgerNotify(_LedgerRequest[None], frozen=True):
-    """Copy the caller's new records, then reply."""
+    """Copy the caller's log up to `end_sequence`, then reply."""
+
+    start: Cursor
+    end_sequence: int
+    fingerprints: list[int]  # Of the records that follow `start`; may be fewer than all

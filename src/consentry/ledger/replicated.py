@@ -54,7 +54,7 @@ class ReplicatedLedger:
         clients = [LogClient(node, transport, store) for node in peers]
         self._log_server = LogServer(environment.boot_id, replica)
         self._recovery = Recovery(environment, store, self._log_server, clients)
-        self._anti_entropy = AntiEntropy(transport, replica, clients)
+        self._anti_entropy = AntiEntropy(environment.boot_id, transport, replica, clients)
         compare_boot_hash = self._anti_entropy.compare_boot_hash
         channels = [Channel(node, transport, store, compare_boot_hash) for node in peers]
         self._quorum = Quorum(replica, channels)

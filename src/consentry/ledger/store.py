@@ -10,6 +10,7 @@ from functools import cache
 from msgspec import Struct
 
 from consentry.ledger.database import Database
+from consentry.ledger.fingerprints import RecentFingerprints, compute_fingerprint
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.messages import ListTopic, Register
@@ -63,12 +64,13 @@ class Store:
         self.may_have_registers = asyncio.Event()
         self.boot_hash = 0
         self.is_initialized = False
-        self._discard_uncommitted_state()
         self.commits.last_sequence = self._read("SELECT max(sequence) FROM records")[0][0] or 0
+        self._discard_uncommitted_state()
 
     def _discard_uncommitted_state(self) -> None:
         self._entries.clear()
         self._last_entries.clear()
+        self.fingerprints = RecentFingerprints(self.commits.last_sequence)
         execute = self._connection.execute
         rows = execute("SELECT key, register FROM registers")
         self.registers = {key: decode(register, Register) for key, register in rows}
@@ -173,6 +175,7 @@ class Store:
                 if existing.checksum == checksum:
                     continue
                 if get_precedence(self.load_record(existing)) <= get_precedence(record):
+                    self.fingerprints.add_merged(compute_fingerprint(record.key, checksum))
                     continue
                 self._write("DELETE FROM records WHERE sequence = ?", (existing.sequence,))
                 self._close(existing)
@@ -200,6 +203,7 @@ class Store:
         )
         if group and self._entries[CLOSED_PREFIX + key] is None:
             self._write("INSERT INTO open_records VALUES (?, ?)", (group, sequence))
+        self.fingerprints.append(compute_fingerprint(key, checksum))
         self._entries[key] = Entry(key, sequence, checksum, group)
         end = 0
         while end := key.find("/", end) + 1:

@@ -55,8 +55,11 @@ class DishonestRequester:
         handle_request = handlers[RequestPermit]
 
         async def grant_permit(peer, request):
-            with contextlib.suppress(ConsentryError):
+            try:
                 return await handle_request(peer, request)
+            except ConsentryError:
+                if REQUESTER in request.attempt.snapshots:
+                    raise  # Its own nodes would not release under that permit, and stall the run.
             return PermitGrant(_sign_permit(signer, request.attempt))
 
         handlers[RequestPermit] = grant_permit

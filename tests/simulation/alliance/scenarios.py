@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 from dataclasses import replace
 
+import pytest
+
 from consentry.consent.messages import DeleteDerivedData, StopAttempt, StopRelease
 from consentry.escrow.messages import ReadDelivery
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, ReuseDraft
+from consentry.model.errors import PermissionDeniedError
 from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT, TABLES
 from tests.simulation.alliance.dishonest import DishonestRequester
@@ -241,7 +244,17 @@ async def fetch_result_that_expired_on_another_clock(seed):
         assert not await analyst.fetch_result(REQUESTER)
 
 
+async def review_hosted_contract(seed):
+    """A decision by an escrow that is no approver once blocked results that reused the contract."""
+    async with _start_workload(seed) as workload:
+        analyst = await workload.run_analysis(workload.create_draft(reuse=_REUSE), fetch_count=0)
+        officer = workload.officers[ESCROW]
+        with pytest.raises(PermissionDeniedError, match="only hosts"):
+            await (officer.approve if seed % 2 else officer.reject)(analyst.status.contract_id)
+
+
 ALL_SCENARIOS = (
+    review_hosted_contract,
     revoke_during_execution,
     revoke_without_holder,
     revoke_with_buffered_chunk,

@@ -91,7 +91,10 @@ class Workload:
             wait_seconds = min(2 * wait_seconds, 3.0)
             for member in analyst.status.waiting_for:
                 officer = self.officers[member]
-                if await officer.get_state(contract_id) == "pending":
+                if (
+                    member in contract.approvers
+                    and await officer.get_state(contract_id) == "pending"
+                ):
                     self._review(officer, contract_id)
         self.world.counts[f"runs {analyst.status.reason or 'ready'}"] += 1
         for index in range(fetch_count if analyst.status.state == "ready" else 0):

@@ -185,6 +185,18 @@ async def test_restart_lists_no_old_records(scenario):
 
 
 @simulate
+async def test_anti_entropy_lists_no_keys_while_no_copy_is_lost(scenario):
+    request_types = set()
+    observers = scenario.world.network.request_observers
+    observers.append(lambda caller, callee, request: request_types.add(type(request).__name__))
+    for index, record in enumerate(create_records(100)):
+        await call(scenario.machines[index % 5], "append", [record])
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(20)
+    assert request_types == {"LedgerBatch", "LedgerNotify"}
+
+
+@simulate
 async def test_empty_disk_recovers_more_than_one_page_and_message(scenario):
     records = create_records(1500, value=bytes(6000))
     for start in range(0, 1500, 500):
