@@ -77,6 +77,7 @@ async def run_benchmark(directory, owner_count, row_count, thread_count, memory_
         print(f"pooled DuckDB: {seconds * 1e3:.0f} ms, {cpu_seconds * 1e3:.0f} ms CPU")
         options = {
             "columns": harness.describe_part(owners[0].get_part_paths()[0]),
+            "is_large": row_count > 1_000_000,
             "memory_bytes": limits["memory_bytes"] * 3 // 4,
         }
         _, seconds, byte_count = await time_analysis(escrow, owners, expected, **options)

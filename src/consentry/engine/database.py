@@ -59,7 +59,6 @@ def restrict_database(spill_directory: str, readable_directories: list[str]) -> 
         allowed_configs=[
             "threads",
             "memory_limit",
-            "max_streaming_buffer_size",
             "arrow_lossless_conversion",
             "arrow_output_version",
         ],

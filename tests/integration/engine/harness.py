@@ -108,12 +108,15 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
         tuple((item.name, item.type) for item in parameters if f"${item.name}" in str(sql)),
         saved_steps,
     )
+    is_large = options.pop("is_large", False)
     plan = await escrow.engine.create_plan(request)
 
     async def pull(fragment, owner):
         scan = Scan(fragment, parameters, columns, owner.get_part_paths())
         return StagedInput(
-            fragment.name, owner.name, await workspace.pull(owner.node, encode(scan))
+            fragment.name,
+            owner.name,
+            await workspace.pull(owner.node, encode(scan), is_large=is_large),
         )
 
     inputs = await gather_or_cancel(

@@ -16,8 +16,6 @@ from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 
-_BUFFER_BYTES_PER_THREAD = 16 << 20
-
 
 class Session:
     def __init__(
@@ -77,10 +75,6 @@ def open_session(
         ThreadPoolExecutor(thread_count) as decompression,
         database.open_cursor() as cursor,
     ):
-        # With the default of 10 MiB, threads wait for the one that holds the next batch.
-        cursor.execute(
-            f"SET max_streaming_buffer_size = '{thread_count * _BUFFER_BYTES_PER_THREAD}B'"
-        )
         session = Session(cursor, Prefetchers(light, decompression), parameters)
         try:
             yield session
