@@ -116,6 +116,7 @@ class Endpoint:
                 max((self._loop.time() - started_at) / 8, PROBE_INTERVAL_SECONDS_MIN),
                 PROBE_INTERVAL_SECONDS_MAX,
             )
+            interval_seconds += self._get_silence_seconds() - SILENCE_SECONDS_MIN
             await asyncio.sleep(interval_seconds)
             if self._loop.time() - self._responded_at < interval_seconds:
                 continue

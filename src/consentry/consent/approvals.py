@@ -1,5 +1,7 @@
 """Answers a requester's proposal: checks the contract, decides it, and pins the run."""
 
+import asyncio
+
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.decisions import (
     Decisions,
@@ -25,6 +27,7 @@ from consentry.model.errors import (
     RefusalReason,
     RefusedError,
 )
+from consentry.model.overload import CpuMeter
 from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_sequence_key
 from consentry.model.signing import Signed
 from consentry.model.storage import TableInfo
@@ -33,7 +36,6 @@ from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"
 _CLOCK_SKEW_SECONDS_MAX = 3600.0
-_BUSY_PROPOSAL_COUNT = 16
 
 
 def get_review_key(contract_id: str) -> str:
@@ -49,19 +51,15 @@ class Approvals:
         self._resources = resources
         self._contracts = contracts
         self._decisions = decisions
-        self._proposal_count = 0
+        self._cpu_meter = CpuMeter(resources.environment.get_cpu_time)
 
     def start(self) -> None:
         self._resources.transport.register(RequestApproval, self._handle_proposal)
         self._resources.transport.register(PreviewDecision, self._handle_preview)
 
     async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> ApprovalReply:
-        self._proposal_count += 1
-        try:
-            approval = await self._approve_run(peer, request)
-        finally:
-            self._proposal_count -= 1
-        is_busy = self._proposal_count >= _BUSY_PROPOSAL_COUNT
+        approval = await self._approve_run(peer, request)
+        is_busy = self._cpu_meter.is_busy(asyncio.get_running_loop().time())
         return ApprovalReply(approval, self._resources.environment.node.index, is_busy)
 
     async def _approve_run(self, peer: Peer, request: RequestApproval) -> Signed | None:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NoReturn
 
 from consentry.consent.messages import (
     FinishedAttempt,
@@ -23,11 +23,12 @@ from consentry.model.records import PermitSet
 from consentry.model.signing import Signed
 from consentry.model.tasks import gather_or_cancel
 from consentry.transport.hedging import call_from_node
-from consentry.transport.interface import Peer, Request, ResponseT
+from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
 
 # A permit request may include counting rows for a precondition.
 _PERMIT_TIMEOUT_SECONDS = 120.0
 _RETURN_DELAY_SECONDS = 0.2
+_HEARTBEAT_INTERVAL_SECONDS = 2.0
 
 
 class MemberUnavailableError(UnavailableError):
@@ -36,15 +37,6 @@ class MemberUnavailableError(UnavailableError):
     def __init__(self, message: str, member: str = "") -> None:
         super().__init__(message)
         self.member = member
-
-
-async def call_approver(
-    resources: Resources, approver: NodeId, request: Request[ResponseT], timeout_seconds: float
-) -> ResponseT:
-    try:
-        return await call_from_node(resources.transport, approver, request, timeout_seconds)
-    except UnavailableError as error:
-        raise MemberUnavailableError(str(error), approver.member) from None
 
 
 @dataclass(slots=True)
@@ -66,6 +58,7 @@ class Attempts:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._attempts: dict[str, HeldAttempt] = {}
+        self._heartbeats: dict[str, tuple[float, asyncio.Task[None] | None]] = {}
         self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
 
     def start(self) -> None:
@@ -92,12 +85,39 @@ class Attempts:
         request = RequestPermit(held.attempt)
 
         async def acquire_permit(approver: NodeId) -> None:
-            held.grants[approver.member] = await call_approver(
-                self._resources, approver, request, _PERMIT_TIMEOUT_SECONDS
+            held.grants[approver.member] = await self._call_approver(
+                approver, request, _PERMIT_TIMEOUT_SECONDS
             )
 
         await gather_or_cancel(map(acquire_permit, held.approvers.values()))
         return verify_permit_set(self._resources.signer, held.permit_set, list(held.approvers))
+
+    async def watch_approvers(self, held: HeldAttempt) -> NoReturn:
+        """Raise once an approver is unreachable, since it may be trying to revoke."""
+        while True:
+            await asyncio.sleep(_HEARTBEAT_INTERVAL_SECONDS)
+            await gather_or_cancel(
+                asyncio.shield(self._start_heartbeat(node)) for node in held.approvers.values()
+            )
+
+    def _start_heartbeat(self, approver: NodeId) -> asyncio.Task[None]:
+        """Return the member's current heartbeat, which all attempts of this node share."""
+        now = asyncio.get_running_loop().time()
+        started_at, task = self._heartbeats.get(approver.member, (now, None))
+        if task is None or (task.done() and now - started_at >= _HEARTBEAT_INTERVAL_SECONDS):
+            heartbeat = self._call_approver(approver, Ping(), DEFAULT_TIMEOUT_SECONDS)
+            task = self._resources.tasks.start(heartbeat)
+            self._heartbeats[approver.member] = now, task
+        return task
+
+    async def _call_approver(
+        self, approver: NodeId, request: Request[ResponseT], timeout_seconds: float
+    ) -> ResponseT:
+        transport = self._resources.transport
+        try:
+            return await call_from_node(transport, approver, request, timeout_seconds)
+        except UnavailableError as error:
+            raise MemberUnavailableError(str(error), approver.member) from None
 
     def remove_attempt(self, held: HeldAttempt) -> None:
         """Call this only once the attempt can move no more bytes."""

@@ -36,6 +36,10 @@ class FairQueue:
     def is_in_use(self) -> bool:
         return self._available < self._capacity
 
+    @property
+    def waiter_count(self) -> int:
+        return sum(map(len, self._queues.values()))
+
     async def acquire(self, member: str, weight: int, *, may_queue: bool = True) -> None:
         if not self._queues and weight <= self._available:
             self._available -= weight
@@ -79,7 +83,9 @@ class Reservation:
         # A large job fills the node's link and cores, so a job with a choice goes elsewhere.
         if not self._may_queue and self._admission.large_jobs.is_in_use:
             raise OverloadedError("the escrow node is running a large job")
-        await self._acquire(self._admission.slots, 1)
+        # A short wait costs less than starting workers and connections on another node.
+        slots = self._admission.slots
+        await self._acquire(slots, 1, slots.waiter_count < self._admission.short_queue_size)
 
     async def reserve_memory(self, estimated_bytes: int) -> int:
         """Return the job's memory limit. A large job gives its slot to small ones, and queues."""
@@ -87,7 +93,7 @@ class Reservation:
         if estimated_bytes > admission.slot_bytes:
             self.release()
             estimated_bytes = min(estimated_bytes, admission.large_bytes)
-            await self._acquire(admission.large_jobs, estimated_bytes)
+            await self._acquire(admission.large_jobs, estimated_bytes, False)
         # The estimate knows nothing of join fan-out, so small jobs get room to exceed it.
         return max(estimated_bytes, min(_JOB_MEMORY_BYTES_MIN, admission.large_bytes))
 
@@ -97,8 +103,8 @@ class Reservation:
             self._held = None
             queue.release(weight)
 
-    async def _acquire(self, queue: FairQueue, weight: int) -> None:
-        await queue.acquire(self._member, weight, may_queue=self._may_queue)
+    async def _acquire(self, queue: FairQueue, weight: int, is_queue_short: bool) -> None:
+        await queue.acquire(self._member, weight, may_queue=self._may_queue or is_queue_short)
         self._held = queue, weight
 
 
@@ -108,6 +114,7 @@ class Admission:
     def __init__(self, limits: EscrowLimits) -> None:
         self.slot_bytes = limits.memory_bytes // 4 // limits.job_count
         self.large_bytes = limits.memory_bytes * 3 // 4
+        self.short_queue_size = 4 * limits.job_count
         self.slots = FairQueue(limits.job_count)
         self.large_jobs = FairQueue(self.large_bytes)
 

@@ -183,7 +183,7 @@ class Executions:
         memory_bytes = await reservation.reserve_memory(
             estimate_memory(contract, plan, held) + sum(blob.byte_count for blob in saved.values())
         )
-        inputs = await stage_inputs(resources, workspace, contract, plan, held)
+        inputs = await stage_inputs(resources, self._attempts, workspace, contract, plan, held)
         try:
             output = await workspace.compute(
                 Job(

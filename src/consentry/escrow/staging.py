@@ -1,11 +1,9 @@
 """Pulls an attempt's fragments from their owners."""
 
-import asyncio
 from collections.abc import Sequence
-from typing import NoReturn
 
-from consentry.consent.attempts import HeldAttempt, MemberUnavailableError, call_approver
-from consentry.consent.messages import Ping, ReleaseRequest
+from consentry.consent.attempts import Attempts, HeldAttempt, MemberUnavailableError
+from consentry.consent.messages import ReleaseRequest
 from consentry.consent.resources import Resources
 from consentry.engine.interface import StagedInput, Workspace
 from consentry.model.contract import Contract
@@ -19,8 +17,6 @@ _SLICE_BYTES = 64 << 20
 _SLICES_PER_FRAGMENT_MAX = 10
 # Arrow bytes and operator state for each stored byte of a table that is read whole
 _MEMORY_FACTOR = 3
-_HEARTBEAT_INTERVAL_SECONDS = 1.0
-_HEARTBEAT_TIMEOUT_SECONDS = 10.0
 
 
 def _list_flows(contract: Contract, plan: Plan) -> list[tuple[Fragment, str]]:
@@ -46,7 +42,12 @@ def estimate_memory(contract: Contract, plan: Plan, held: HeldAttempt) -> int:
 
 
 async def stage_inputs(
-    resources: Resources, workspace: Workspace, contract: Contract, plan: Plan, held: HeldAttempt
+    resources: Resources,
+    attempts: Attempts,
+    workspace: Workspace,
+    contract: Contract,
+    plan: Plan,
+    held: HeldAttempt,
 ) -> Sequence[StagedInput]:
     """Return every slice of every fragment of `plan`, or raise: there is no partial input."""
     transport = resources.transport
@@ -56,9 +57,12 @@ async def stage_inputs(
         request = encode(ReleaseRequest(permit_set, fragment.name, index, count))
         nodes = rank_from_node(transport, held.approvers[owner])
         start = index % len(nodes)  # Slices are read from different replicas
+        is_large = _get_size_class(held, fragment, owner) >= _SLICE_BYTES
         try:
             part = await hedge(
-                transport, nodes[start:] + nodes[:start], lambda node: workspace.pull(node, request)
+                transport,
+                nodes[start:] + nodes[:start],
+                lambda node: workspace.pull(node, request, is_large),
             )
         except UnavailableError as error:
             raise MemberUnavailableError(str(error), owner) from None
@@ -72,13 +76,4 @@ async def stage_inputs(
             pulls += [pull_slice(fragment, owner, index, count) for index in range(count)]
         return await gather_or_cancel(pulls)
 
-    async def watch_approvers() -> NoReturn:
-        """Raise once an approver is unreachable, since it may be trying to revoke."""
-        while True:
-            await asyncio.sleep(_HEARTBEAT_INTERVAL_SECONDS)
-            await gather_or_cancel(
-                call_approver(resources, approver, Ping(), _HEARTBEAT_TIMEOUT_SECONDS)
-                for approver in held.approvers.values()
-            )
-
-    return await wait_for_first([pull_slices(), watch_approvers()])
+    return await wait_for_first([pull_slices(), attempts.watch_approvers(held)])

@@ -19,6 +19,7 @@ class Environment:
     roster: Roster
     get_time: Callable[[], float]  # Wall clock, Unix seconds
     random: Random  # `random.SystemRandom` in production
+    get_cpu_time: Callable[[], float] = lambda: 0.0  # Seconds of CPU used by the event loop
 
     @property
     def member(self) -> str:

@@ -1,5 +1,10 @@
 """Tells overload from failure, so that hedging does not amplify overload."""
 
+import math
+from collections.abc import Callable
+
+_CPU_WINDOW_SECONDS = 0.25
+_BUSY_CPU_SHARE = 0.7
 _HALF_LIFE_SECONDS = 4.0
 _FACTOR_MAX = 256.0
 
@@ -27,3 +32,20 @@ class SilenceCounter:
 
     def _get_count(self, now: float) -> float:
         return self._count * float(0.5 ** ((now - self._time) / _HALF_LIFE_SECONDS))
+
+
+class CpuMeter:
+    """Tells whether the event loop itself, and not the machine around it, is the bottleneck."""
+
+    def __init__(self, get_cpu_time: Callable[[], float]) -> None:
+        self._get_cpu_time = get_cpu_time
+        self._time = -math.inf
+        self._cpu_time = 0.0
+        self._is_busy = False
+
+    def is_busy(self, now: float) -> bool:
+        if now - self._time >= _CPU_WINDOW_SECONDS:
+            cpu_time = self._get_cpu_time()
+            self._is_busy = (cpu_time - self._cpu_time) / (now - self._time) > _BUSY_CPU_SHARE
+            self._time, self._cpu_time = now, cpu_time
+        return self._is_busy

@@ -123,7 +123,9 @@ def _create_context(
     limits = config.limits
     blob_directory = config.directory / BLOB_DIRECTORY_NAME
     blob_directory.mkdir(exist_ok=True)
-    environment = Environment(config.node, secrets.token_hex(16), roster, time.time, SystemRandom())
+    environment = Environment(
+        config.node, secrets.token_hex(16), roster, time.time, SystemRandom(), time.thread_time
+    )
     transport = TlsTransport(config.node, roster, identity)
     node_count = len(roster.get_member(config.member).nodes)
     database = open_database(config.directory / LEDGER_FILE_NAME, node_count)

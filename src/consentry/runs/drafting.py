@@ -20,6 +20,8 @@ from consentry.policy.document import matches_member
 from consentry.runs.routing import Router
 
 _DEFAULT_ESCROW_COUNT = 2
+# Default escrows come from this many members first, whose workers and connections then stay warm.
+_ESCROW_POOL_SIZE = 8
 _STALE_CATALOG_DELAY_SECONDS = 1.0
 
 
@@ -120,10 +122,12 @@ class Drafter:
         """
         interested = {self._resources.member, *(name.partition("/")[0] for name in recipients)}
         owners = compute_digest(sorted(draft.owners))
-        return sorted(
-            (member.name for member in self._resources.environment.roster),
-            key=lambda name: (name in interested, compute_digest((owners, name))),
+        names = sorted(
+            (member.name for member in self._resources.environment.roster), key=compute_digest
         )
+        pool, others = names[:_ESCROW_POOL_SIZE], names[_ESCROW_POOL_SIZE:]
+        pool.sort(key=lambda name: compute_digest((owners, name)))
+        return sorted(pool + others, key=interested.__contains__)
 
     async def _choose_escrows(
         self, draft: ContractDraft, candidates: list[str], catalogs: dict[str, Catalog]

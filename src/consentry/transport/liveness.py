@@ -19,7 +19,8 @@ _PEAK_HALF_LIFE_SECONDS = 2.0
 _MAX_SHARED_DELAY_SECONDS = 0.1  # Bounds the effect of one slow peer on the others' timeouts
 _MIN_PING_INTERVAL_SECONDS = 0.01
 _MAX_PING_INTERVAL_SECONDS = 1.0
-_PING_INTERVAL_PER_WATCH_SECOND = 0.125
+_REPEAT_PING_INTERVAL_SECONDS = 0.06
+_PING_INTERVAL_PER_WATCH_SECOND = 0.25
 _RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
 _POLL_DELAY_SECONDS = 0.001
 
@@ -128,11 +129,20 @@ class FailureDetector:
         peak = max(self._delay.get_seconds(now), self._shared_delay.get_seconds(now))
         return min(MIN_SLACK_SECONDS + 2 * peak, MAX_SLACK_SECONDS)
 
+    def _get_scaled_slack(self, now: float) -> float:
+        factor = self._silences.get_timeout_factor(now)
+        return min(self._get_slack(now) * factor, _MAX_OVERLOAD_SECONDS)
+
     def _get_ping_interval(self, now: float) -> float:
         """Long watches ping rarely: detection then adds a fixed fraction to the time waited."""
-        watch_seconds = now - next(reversed(self._watchers.values()))
-        interval = watch_seconds * _PING_INTERVAL_PER_WATCH_SECOND
-        return min(max(interval, _MIN_PING_INTERVAL_SECONDS), _MAX_PING_INTERVAL_SECONDS)
+        watched_at = next(reversed(self._watchers.values()))
+        interval = (now - watched_at) * _PING_INTERVAL_PER_WATCH_SECOND
+        # A peer that has answered since then is probably just working on the request.
+        has_answered = self._receive_time > watched_at
+        floor = _REPEAT_PING_INTERVAL_SECONDS if has_answered else _MIN_PING_INTERVAL_SECONDS
+        # Under load the timeout grows, and pings at a fixed rate would add to that load.
+        added_slack = self._get_scaled_slack(now) - MIN_SLACK_SECONDS
+        return min(max(interval, floor), _MAX_PING_INTERVAL_SECONDS) + added_slack
 
     def _ensure_ping(self) -> None:
         if self._ping_time is None:
@@ -152,8 +162,7 @@ class FailureDetector:
             self._ensure_ping()
             if self._probe_time is None:  # The write failed
                 return
-        slack = self._get_slack(now) * self._silences.get_timeout_factor(now)
-        deadline = self._probe_time + self._round_trip_seconds + min(slack, _MAX_OVERLOAD_SECONDS)
+        deadline = self._probe_time + self._round_trip_seconds + self._get_scaled_slack(now)
         if now < deadline:
             self._set_timer(min(deadline - now, MAX_SLACK_SECONDS))  # The slack decays meanwhile
         elif has_polled:
