@@ -20,6 +20,7 @@ from tests.simulation.runner import (
 )
 
 _CHUNK_SIZE = 10
+_FAILURE_COUNT_MAX = 30
 
 level_option = click.option(
     "--level", type=click.Choice(LEVELS), default=LEVELS[0], show_default=True
@@ -45,7 +46,7 @@ def main():
 @jobs_option
 @click.option("--first-seed", default=0)
 def run(level, count, jobs, first_seed):
-    """Run COUNT schedules, and print the seed of each failing one."""
+    """Run COUNT schedules, and print the seeds of the first failing ones."""
     total = Summary()
     start_time = time.monotonic()
     for summary in _map_seeds(
@@ -55,6 +56,8 @@ def run(level, count, jobs, first_seed):
         total.failures.update(summary.failures)
         for seed, message in summary.failures.items():
             click.echo(f"seed {seed}: {message}")
+        if len(total.failures) >= _FAILURE_COUNT_MAX:
+            break
     for name, value in sorted(total.counts.items()):
         click.echo(f"{value:>14,} {name}")
     click.echo(f"{len(total.failures):>14,} failures in {time.monotonic() - start_time:.0f} s")
@@ -77,12 +80,15 @@ def replay(level, mutation, seed):
 @level_option
 @count_option
 @jobs_option
+@click.option("--random", "is_random", is_flag=True, help="Use no scenario, only random schedules.")
 @click.argument("names", nargs=-1)
-def mutate(level, count, jobs, names):
+def mutate(level, count, jobs, is_random, names):
     """Remove each safety rule in turn, and print the first schedule that detects it."""
     is_any_undetected = False
     for name in names or get_mutations(level):
-        violations = _map_seeds(partial(find_violation, level, name), range(count), jobs)
+        violations = _map_seeds(
+            partial(find_violation, level, name, is_random=is_random), range(count), jobs
+        )
         violation = next(filter(None, violations), None)
         violations.close()
         click.echo(f"{name:<40} {violation or f'not detected by {count} schedules'}")

@@ -1,5 +1,6 @@
 """Seeded fault injection within the fault model: at most a minority of disks is rolled back."""
 
+from consentry.ledger.messages import LedgerBatch
 from tests.simulation.loop import NO_PROCESS
 from tests.simulation.network import NetworkFaults
 
@@ -34,6 +35,9 @@ class FaultInjector:
             delay_seconds_max=random.choice([0.05, 0.5, 3.0]),
             false_suspicion_probability=random.choice([0, 0.3]),
         )
+        self._type_delays = {}
+        if random.random() < 0.5:
+            world.network.get_extra_delay = self._get_type_delay
         self._schedule_next()
 
     def stop(self):
@@ -43,10 +47,19 @@ class FaultInjector:
         self._is_stopped = True
         world.slow_sync_probability = 0.0
         world.network.faults = NetworkFaults()
+        world.network.get_extra_delay = None
         world.network.cut_links.clear()
         for machine in world.machines.values():
             machine.disk.is_full = False
             machine.resume()
+
+    def _get_type_delay(self, source, destination, request, is_reply):
+        """Delay some kinds of message throughout, so that others overtake them."""
+        key = type(request), is_reply
+        if key not in self._type_delays:
+            is_slow = self._random.random() < (0.03 if key[0] is LedgerBatch else 0.15)
+            self._type_delays[key] = self._random.choice([0.3, 1.0, 4.0]) if is_slow else 0.0
+        return self._type_delays[key] and self._type_delays[key] * self._random.random()
 
     def _schedule_next(self):
         # Counting callbacks instead of seconds places faults at arbitrary awaits of busy nodes.

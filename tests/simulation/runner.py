@@ -49,13 +49,13 @@ def run_seeds(level, seeds):
     return summary
 
 
-def find_violation(level, name, seeds):
+def find_violation(level, name, seeds, is_random=False):
     """Return the first safety violation that the mutation `name` causes, or None.
 
     Other failures do not count: they would show only that the mutation breaks something.
     """
     mutation = get_mutations(level)[name]
-    schedule = mutation.scenario or get_schedule(level)
+    schedule = (not is_random and mutation.scenario) or get_schedule(level)
     with apply_mutation(mutation.edits):
         for seed in seeds:
             try:

@@ -6,16 +6,16 @@ import contextlib
 from consentry.ledger.interface import Record
 from consentry.ledger.log import LogClient
 from consentry.ledger.messages import CALL_TIMEOUT_SECONDS, Cursor, LedgerNotify
+from consentry.ledger.quorum import COPY_DELAY_SECONDS
 from consentry.ledger.replica import Replica
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.transport.interface import Peer, Transport
 
 # Coordinators send every record to every replica, so this delay matters only after a fault.
-NOTIFY_DELAY_SECONDS = 5.0
-RETRY_SECONDS_MAX = 8.0
+NOTIFY_DELAY_SECONDS = 15.0
 # A notification leaves out the records of this last period, whose copies are still under way.
-_COPY_SECONDS = 1.0
+_COPY_SECONDS = 2 * COPY_DELAY_SECONDS
 
 
 class AntiEntropy:
@@ -77,10 +77,9 @@ class AntiEntropy:
     async def _notify(self, node: NodeId) -> None:
         commits = self._store.commits
         pulled_sequence = self._pulled_sequences[node]
-        delay = NOTIFY_DELAY_SECONDS
         try:
             while pulled_sequence != commits.last_sequence:
-                await asyncio.sleep(delay - _COPY_SECONDS)
+                await asyncio.sleep(NOTIFY_DELAY_SECONDS - _COPY_SECONDS)
                 sequence = commits.last_sequence
                 await asyncio.sleep(_COPY_SECONDS)
                 fingerprints = self._store.fingerprints.list_range(pulled_sequence, sequence)
@@ -90,9 +89,8 @@ class AntiEntropy:
                 try:
                     await self._transport.call(node, request, CALL_TIMEOUT_SECONDS)
                 except ConsentryError:
-                    delay = min(2 * delay, RETRY_SECONDS_MAX)
-                else:
-                    pulled_sequence, delay = sequence, NOTIFY_DELAY_SECONDS
+                    continue
+                pulled_sequence = sequence
         finally:
             self._pulled_sequences[node] = pulled_sequence
             del self._notifiers[node]

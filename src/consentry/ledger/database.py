@@ -6,6 +6,7 @@ import queue
 import random
 import sqlite3
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
@@ -16,6 +17,7 @@ SCHEMA_VERSION = 1
 NODE_COUNTS = (1, 3, 5)
 
 # A checkpoint blocks the event loop. A random threshold keeps replicas from blocking together.
+_INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
 _CHECKPOINT_PAGE_COUNTS = range(1500, 2500)
 
 _SyncRequest = tuple[asyncio.AbstractEventLoop, Callable[[OSError | None], None]]
@@ -83,10 +85,10 @@ def mark_restored(connection: sqlite3.Connection) -> None:
 
 
 class FileDatabase:
-    """A database file in write-ahead log mode, synced outside the event loop.
+    """A database file in write-ahead log mode.
 
     `synchronous = NORMAL` differs from `FULL` only by omitting the sync of the write-ahead log
-    after each commit. `sync` performs that one on a thread.
+    after each commit. `sync` performs that one, on a thread unless the disk is fast.
     """
 
     def __init__(self, path: Path, node_count: int) -> None:
@@ -94,8 +96,9 @@ class FileDatabase:
         try:
             path.chmod(0o600)
             self.connection.executescript(
-                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
-                "PRAGMA synchronous = NORMAL;"
+                # Most commits change a few bytes of many index pages, and write each one whole.
+                "PRAGMA page_size = 2048; PRAGMA locking_mode = EXCLUSIVE;"
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
                 f"PRAGMA wal_autocheckpoint = {random.choice(_CHECKPOINT_PAGE_COUNTS)};"
             )
             prepare_schema(self.connection, node_count)
@@ -104,22 +107,31 @@ class FileDatabase:
         except BaseException:
             self.connection.close()
             raise
+        self._sync_seconds = 0.0  # Moving average
         self._requests: queue.SimpleQueue[_SyncRequest | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._serve_syncs, name="ledger-sync", daemon=True)
         self._thread.start()
 
     def sync(self, callback: Callable[[OSError | None], None]) -> None:
-        self._requests.put((asyncio.get_running_loop(), callback))
+        loop = asyncio.get_running_loop()
+        if self._sync_seconds < _INLINE_SYNC_SECONDS_MAX:
+            loop.call_soon(lambda: callback(self._sync_log()))
+        else:
+            self._requests.put((loop, callback))
+
+    def _sync_log(self) -> OSError | None:
+        started_at = time.monotonic()
+        try:
+            os.fdatasync(self._log_descriptor)
+        except OSError as error:
+            return error
+        self._sync_seconds += (time.monotonic() - started_at - self._sync_seconds) / 4
+        return None
 
     def _serve_syncs(self) -> None:
         while (request := self._requests.get()) is not None:
             loop, callback = request
-            try:
-                os.fdatasync(self._log_descriptor)
-            except OSError as error:
-                loop.call_soon_threadsafe(callback, error)
-            else:
-                loop.call_soon_threadsafe(callback, None)
+            loop.call_soon_threadsafe(callback, self._sync_log())
 
     def close(self) -> None:
         self._requests.put(None)

@@ -20,6 +20,7 @@ from consentry.model.encoding import decode, encode
 BOOT_PREFIX = "boot/"
 CACHE_SIZE_MAX = 4096
 _LOOKUP_SIZE_MAX = 64
+_RARE_KEY_COUNT_MAX = 2000
 _ENTRY_COLUMNS = "key, sequence, checksum, group_name"
 _LAST_CHARACTER = "\U0010ffff"
 
@@ -126,6 +127,10 @@ class Store:
         if query.subject is not None:
             condition = "topic = ? AND subject = ? AND subject != ''"
             parameters.append(query.subject)
+        elif query.key_prefix and self._is_rare(query.key_prefix):
+            # The unary plus makes SQLite search the key index instead of the whole topic.
+            condition = "+topic = ? AND key >= ? AND key < ?"
+            parameters += [query.key_prefix, query.key_prefix + _LAST_CHARACTER]
         if query.key_prefix:
             condition += " AND instr(key, ?) = 1"
             parameters.append(query.key_prefix)
@@ -139,6 +144,12 @@ class Store:
             [*parameters, query.limit],
         )
         return [Entry(*row) for row in rows]
+
+    def _is_rare(self, key_prefix: str) -> bool:
+        return not self._read(
+            "SELECT 1 FROM records WHERE key >= ? AND key < ? LIMIT 1 OFFSET ?",
+            (key_prefix, key_prefix + _LAST_CHARACTER, _RARE_KEY_COUNT_MAX),
+        )
 
     def load_record(self, entry: Entry) -> Record:
         rows = self._read(

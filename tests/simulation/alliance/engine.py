@@ -26,7 +26,7 @@ class FakeWorkspace:
         self._slices = {}
         self._is_closed = False
 
-    async def pull(self, node, request, is_large):
+    async def pull(self, node, request, is_large=False):
         self._verify_open()
         stream = Stream(self._machine, self._world.machines[node], request)
         self._streams.append(stream)

@@ -144,6 +144,12 @@ MUTATIONS = {
         ],
     ),
     **_group(
+        scenarios.force_recovery_without_revocation,
+        forced_recovery_keeps_approvals=[
+            Edit("consent.decisions:get_guard_keys", "decision.void_number", "0")
+        ],
+    ),
+    **_group(
         scenarios.review_and_repeat,
         silence_is_approval=[
             Edit(
@@ -188,7 +194,8 @@ MUTATIONS = {
             Edit(
                 "escrow.staging:stage_inputs",
                 "await gather_or_cancel(pulls)",
-                "[item for item in await asyncio.gather(*pulls, return_exceptions=True) "
+                "[item for item in await __import__('asyncio').gather("
+                "*pulls, return_exceptions=True) "
                 "if isinstance(item, StagedInput)]",
             )
         ],
@@ -323,7 +330,7 @@ MUTATIONS = {
         ],
         permit_returned_without_fence=[
             Edit(
-                "consent.closing:IssuedPermits._verify_return",
+                f"{_PERMITS}._accept_returns",
                 'attempt.kind == "delivery"',
                 "False",
             )

@@ -253,7 +253,30 @@ async def review_hosted_contract(seed):
             await (officer.approve if seed % 2 else officer.reject)(analyst.status.contract_id)
 
 
+async def force_recovery_without_revocation(seed):
+    """The nodes that return have lost a revocation, so ending their wait must void approvals."""
+    async with _start_workload(seed, OWNERS[:1]) as workload:
+        world = workload.world
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        _delay_requests(workload, DeleteDerivedData)
+        await asyncio.sleep(10)
+        missing, *others = world.list_machines(OWNERS[0])
+        images = [machine.disk.image for machine in others]
+        await workload.officers[OWNERS[0]].revoke(_SCOPE)
+        missing.crash()
+        for machine, image in zip(others, images, strict=True):
+            machine.restore(image)
+        for machine in others:
+            machine.boot()
+        await asyncio.sleep(1)
+        await others[0].process.create_task(others[0].ledger.end_recovery_wait("admin", "test"))
+        assert not await analyst.fetch_result(REQUESTER)
+        await world.boot_all()
+        await asyncio.sleep(20)
+
+
 ALL_SCENARIOS = (
+    force_recovery_without_revocation,
     review_hosted_contract,
     revoke_during_execution,
     revoke_without_holder,

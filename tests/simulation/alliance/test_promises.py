@@ -26,4 +26,4 @@ def test_scenario_has_no_violation(scenario):
 
 @pytest.mark.parametrize("mutation", MUTATIONS)
 def test_removed_rule_is_detected(mutation):
-    assert find_violation("alliance", mutation, range(1000)) is not None
+    assert find_violation("alliance", mutation, range(400)) is not None

@@ -127,7 +127,7 @@ def test_queries_use_indexes(path, subject):
         store.find_entries(["a", "b"])
         store.find_last_entries(["a/"])
         store.find_open_entries("group")
-        store.find_topic_entries(ListTopic({}, "topic", subject, "a/", (1.0, "a"), 10, True))
+        store.find_topic_entries(ListTopic({}, "topic", subject, "", (1.0, "a"), 10, True))
         store._connection.set_trace_callback(None)
         return [
             row[3] for sql in statements for row in store.commits.read(f"EXPLAIN QUERY PLAN {sql}")
@@ -136,3 +136,19 @@ def test_queries_use_indexes(path, subject):
     plans = run_with_store(path, collect_plans)
     assert all(plan.startswith("SEARCH") for plan in plans), plans
     assert ("by_subject" if subject else "by_topic") in plans[-1]
+
+
+def test_rare_and_common_key_prefixes_read_few_rows(path):
+    async def count_steps(store):
+        records = [Record(f"common/{n:05d}", b"", float(n), topic="topic") for n in range(20_000)]
+        store.store_records([*records, Record("rare/0", b"", 30_000.0, topic="topic")])
+        steps = []
+        store._connection.set_progress_handler(lambda: steps.append(None), 1000)
+        queries = [
+            ListTopic({}, "topic", None, name, None, 1, False) for name in ("rare/", "common/")
+        ]
+        return [store.find_topic_entries(query)[0].key for query in queries], len(steps)
+
+    keys, thousands_of_steps = run_with_store(path, count_steps)
+    assert keys == ["rare/0", "common/00000"]
+    assert thousands_of_steps < 20
