@@ -10,6 +10,7 @@ from consentry.cli.common import (
     connect,
     format_time,
     get_console,
+    limit_option,
     print_fields,
     print_line,
     print_result,
@@ -93,9 +94,10 @@ def revocations() -> None:
 
 
 @click.command(cls=Command)
-def holdings() -> None:
+@limit_option
+def holdings(limit: int) -> None:
     """List the results and intermediates that escrows store of this member's data."""
-    objects = connect().list_holdings()
+    objects = connect().list_holdings(limit)
     headers = ("Contract", "Escrow", "Kind", "Label", "Tables", "Expires")
     rows = (
         (

@@ -150,9 +150,10 @@ class ConsentMethods(ClientBase):
     async def list_revocations(self) -> list[RevocationStatus]:
         return await self._session.request("GET", "/v1/revocations", list[RevocationStatus])
 
-    async def list_holdings(self) -> list[Holding]:
+    async def list_holdings(self, limit: int | None = None) -> list[Holding]:
         """Return the results and intermediates that escrows store of this member's data."""
-        return await self._session.request("GET", "/v1/holdings", list[Holding])
+        pages = self._session.iter_pages("/v1/holdings", Holding, limit=limit)
+        return [holding async for holding in pages]
 
     async def get_policy(self) -> PolicyInfo:
         return await self._session.request("GET", "/v1/policy", PolicyInfo)

@@ -24,7 +24,15 @@ from consentry.model.consent import Permit
 from consentry.model.encoding import decode
 from consentry.model.environment import Environment
 from consentry.model.identity import User
-from consentry.model.records import AUDIT_TOPIC, PermitSet, ReleaseRecord, get_sequence_key
+from consentry.model.records import (
+    AUDIT_INDEX_PERIOD_SECONDS,
+    AUDIT_INDEX_TOPIC,
+    AUDIT_TOPIC,
+    PermitSet,
+    ReleaseRecord,
+    get_audit_index_fields,
+    get_sequence_key,
+)
 from consentry.model.signing import Signer
 from consentry.model.views import AuditRecord
 
@@ -60,25 +68,29 @@ class AuditLog:
         if cursor is None and start_time is not None:
             cursor = (start_time, "")
         key_prefix = get_key_prefix(kind) if kind else RELEASE_PREFIX if destination else ""
-        matches: list[AuditRecord] = []
-        async for batch in self._iter_batches(contract_id, key_prefix, cursor, is_descending):
+        # The records of one contract have their own index.
+        term = None if contract_id else _get_index_term(kind, table, destination)
+
+        def is_match(item: AuditRecord) -> bool:
+            return (
+                kind in (None, item.kind)
+                and destination in (None, item.destination)
+                and (table is None or table.lower() == item.table)
+            )
+
+        matches: list[Record] = []
+        async for batch in self._iter_batches(contract_id, key_prefix, cursor, is_descending, term):
             records = [
                 record
                 for record in batch
                 if end_time is None or (record.time >= end_time) == is_descending
             ]
-            closures = await self._read_records(_get_closure_keys(records))
-            for record in records:
-                item = create_audit_record(record, closures.get(CLOSED_PREFIX + record.key))
-                if (
-                    kind in (None, item.kind)
-                    and destination in (None, item.destination)
-                    and (table is None or table.lower() == item.table)
-                ):
-                    matches.append(item)
+            matches += [record for record in records if is_match(create_audit_record(record, None))]
             if len(matches) >= limit or len(records) < len(batch):
                 break
-        return matches[:limit]
+        del matches[limit:]
+        closures = await self._read_records(_get_closure_keys(matches))
+        return [create_audit_record(r, closures.get(CLOSED_PREFIX + r.key)) for r in matches]
 
     async def iter_export(self, user: User) -> AsyncIterator[bytes]:
         """Yield an export that includes every record acknowledged before this call."""
@@ -99,9 +111,12 @@ class AuditLog:
         key_prefix: str,
         cursor: tuple[float, str] | None,
         is_descending: bool,
+        term: str | None = None,
     ) -> AsyncIterator[list[Record]]:
-        """Yield at least one batch. Only the last can be empty."""
+        """Skip the periods without a match for `term`. Without one, yield at least one batch."""
         while True:
+            if term and (cursor := await self._seek_term(term, cursor, is_descending)) is None:
+                return
             batch = await self._ledger.list_records(
                 AUDIT_TOPIC,
                 subject=contract_id,
@@ -114,6 +129,29 @@ class AuditLog:
             if len(batch) < BATCH_RECORD_COUNT:
                 return
             cursor = (batch[-1].time, batch[-1].key)
+
+    async def _seek_term(
+        self, term: str, cursor: tuple[float, str] | None, is_descending: bool
+    ) -> tuple[float, str] | None:
+        """Advance `cursor` to the next period with a match for `term`; None if there is none."""
+        index_cursor = None
+        if cursor is not None:
+            start = get_audit_index_fields(term, cursor[0])["time"]
+            index_cursor = (start + AUDIT_INDEX_PERIOD_SECONDS if is_descending else start, "")
+        periods = await self._ledger.list_records(
+            AUDIT_INDEX_TOPIC,
+            subject=term,
+            cursor=index_cursor,
+            limit=1,
+            is_descending=is_descending,
+        )
+        if not periods:
+            return None
+        if is_descending:
+            period_end = (periods[0].time + AUDIT_INDEX_PERIOD_SECONDS, "")
+            return min(cursor or period_end, period_end)
+        period_start = (periods[0].time, "")
+        return max(cursor or period_start, period_start)
 
     async def _read_evidence(self, batch: Sequence[Record]) -> list[Record]:
         """Return the contracts, decisions, permits and closures behind the releases in `batch`."""
@@ -150,6 +188,14 @@ class AuditLog:
         if missing_keys := [key for key in local if key not in records]:
             records |= await self._ledger.read(missing_keys)
         return records
+
+
+def _get_index_term(kind: str | None, table: str | None, destination: str | None) -> str | None:
+    if table:
+        return f"table={table.lower()}"
+    if destination:
+        return f"destination={destination}"
+    return "kind=rejection" if kind == "rejection" else None
 
 
 def _get_closure_keys(records: Iterable[Record]) -> list[str]:

@@ -18,17 +18,21 @@ from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.records import (
     AUDIT_TOPIC,
     COVERAGE_TOPIC,
+    ESCROW_USE_TOPIC,
     POLICY_PREFIX,
     VOID_PREFIX,
     CoverageRecord,
     DecisionRecord,
     ScopeGeneration,
+    get_audit_index_fields,
     get_scope_prefix,
     get_sequence_key,
     get_sequence_number,
 )
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_limits
+
+_DAY_SECONDS = 86400.0
 
 
 def get_decision_prefix(contract_id: str) -> str:
@@ -137,7 +141,7 @@ class Decisions:
             key, proposal, topic=AUDIT_TOPIC, subject=contract_id
         )
         if not proposal.is_approved:
-            return record, []
+            return record, [Record(**get_audit_index_fields("kind=rejection", record.time))]
         coverage = CoverageRecord(
             contract_id, contract.title, contract.requester, proposal.escrows, proposal.scopes
         )
@@ -149,6 +153,17 @@ class Decisions:
                 topic=COVERAGE_TOPIC,
                 subject=contract_id,
             )
+        ]
+        # Rounded up to a whole day, so that most approvals repeat a record that is already stored.
+        use_end = (get_coverage_end(contract) // _DAY_SECONDS + 1) * _DAY_SECONDS
+        index_records += [
+            Record(
+                f"{ESCROW_USE_TOPIC}/{escrow}/{use_end:.0f}",
+                encode(escrow),
+                use_end,
+                topic=ESCROW_USE_TOPIC,
+            )
+            for escrow in proposal.escrows
         ]
         if contract.reuse is not None:
             origin_key = get_origin_key(get_origin_id(contract_id))

@@ -14,6 +14,7 @@ from consentry.model.identity import User
 from consentry.model.records import (
     AUDIT_TOPIC,
     COVERAGE_TOPIC,
+    ESCROW_USE_TOPIC,
     CoverageRecord,
     ScopeGeneration,
 )
@@ -21,29 +22,21 @@ from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.model.views import Holding
 from consentry.transport.hedging import call_member
 
-_PAGE_SIZE = 1000
-
-
-async def _list_coverage(resources: Resources, contract_id: str | None) -> list[CoverageRecord]:
-    """Return the unexpired approvals of one contract, or of all."""
-    cursor = (resources.environment.get_time(), "")
-    approvals: list[CoverageRecord] = []
-    while True:
-        records = await resources.ledger.list_records(
-            COVERAGE_TOPIC, subject=contract_id, cursor=cursor, limit=_PAGE_SIZE
-        )
-        approvals += [decode(record.value, CoverageRecord) for record in records]
-        if len(records) < _PAGE_SIZE:
-            return approvals
-        cursor = (records[-1].time, records[-1].key)
+_DELETION_BATCH_SIZE = 100
 
 
 async def list_covered_contracts(
     resources: Resources, target: ScopeGeneration
 ) -> list[CoverageRecord]:
+    """Return the unexpired approvals that a revocation of `target` withdraws."""
     contract_id = target.scope.name if target.scope.kind == "contract" else None
-    approvals = await _list_coverage(resources, contract_id)
-    covered = {item.contract_id: item for item in approvals if is_covered(item.scopes, target)}
+    cursor = (resources.environment.get_time(), "")
+    covered: dict[str, CoverageRecord] = {}
+    async for page in resources.iter_pages(COVERAGE_TOPIC, subject=contract_id, cursor=cursor):
+        for record in page:
+            item = decode(record.value, CoverageRecord)
+            if is_covered(item.scopes, target):
+                covered[item.contract_id] = item
     return list(covered.values())
 
 
@@ -51,22 +44,28 @@ class Holdings:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
 
-    async def list_holdings(self, user: User) -> list[Holding]:
+    async def list_holdings(
+        self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
+    ) -> list[Holding]:
+        """Return the holdings before the `Holding.position` in `cursor`, latest expiry first."""
         user.require_role("officer", "auditor")
         resources = self._resources
-        approvals = await _list_coverage(resources, None)
-        escrows = sorted({escrow for item in approvals for escrow in item.escrows})
+        pages = resources.iter_pages(
+            ESCROW_USE_TOPIC, cursor=(resources.environment.get_time(), "")
+        )
+        escrows = sorted({decode(record.value, str) async for page in pages for record in page})
 
         async def ask_escrow(escrow: str) -> Sequence[Holding]:
             try:
-                return await call_member(resources.transport, escrow, ListHoldings())
+                return await call_member(resources.transport, escrow, ListHoldings(cursor, limit))
             except UnavailableError as error:
                 raise UnavailableError(f"escrow {escrow} did not answer: {error}") from None
 
         replies = await gather_or_cancel(
             ask_escrow(escrow) for escrow in escrows if escrow in resources.environment.roster
         )
-        return [holding for reply in replies for holding in reply]
+        holdings = [holding for reply in replies for holding in reply]
+        return sorted(holdings, key=lambda holding: holding.position, reverse=True)[:limit]
 
     async def request_deletions(self, target: ScopeGeneration) -> None:
         """Tell requesters and escrows of a revocation. Safety does not depend on this."""
@@ -88,8 +87,8 @@ class Holdings:
     async def _collect_receipts(self, escrow: str, contract_ids: Sequence[str]) -> None:
         resources = self._resources
         random = resources.environment.random
-        for start in range(0, len(contract_ids), _PAGE_SIZE):
-            request = DeleteDerivedData(tuple(contract_ids[start : start + _PAGE_SIZE]))
+        for start in range(0, len(contract_ids), _DELETION_BATCH_SIZE):
+            request = DeleteDerivedData(tuple(contract_ids[start : start + _DELETION_BATCH_SIZE]))
             receipts = await retry_while_unavailable(
                 random, partial(call_member, resources.transport, escrow, request)
             )

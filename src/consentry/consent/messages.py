@@ -1,9 +1,10 @@
 """Peer requests of the consent protocol."""
 
-from typing import ClassVar
+from typing import Annotated, ClassVar
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Attempt
 from consentry.model.signing import Signed
 from consentry.model.storage import Catalog
@@ -121,4 +122,7 @@ class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
 
 
 class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
-    """Owner to escrow."""
+    """Owner to escrow. Returns the holdings before `cursor`, in descending `position`."""
+
+    cursor: tuple[float, str] | None
+    limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]

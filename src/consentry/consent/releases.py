@@ -10,7 +10,13 @@ from consentry.model.consent import FenceReceipt
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.records import AUDIT_TOPIC, PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    PermitSet,
+    ReleaseClosure,
+    ReleaseRecord,
+    get_audit_index_fields,
+)
 from consentry.model.signing import Signed
 from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.transport.interface import Peer
@@ -66,6 +72,8 @@ class ReleaseLog:
             ),
             resources.create_record(_get_permit_set_key(attempt_id), permit_set),
         ]
+        terms = release.record.list_index_terms()
+        records += [Record(**get_audit_index_fields(term, records[0].time)) for term in terms]
         # Registered first, so that a fence that sees the record always finds the stream.
         self._open_releases[key] = release
         try:

@@ -20,12 +20,10 @@ from consentry.escrow.messages import (
     ExecutionReply,
     PreviewReuse,
 )
-from consentry.escrow.objects import RESULT_GROUP, StoredResult, get_result_key
+from consentry.escrow.objects import StoredResult
 from consentry.escrow.retention import Retention
 from consentry.escrow.staging import estimate_memory, stage_inputs
-from consentry.ledger.interface import Record
 from consentry.model.contract import Conditions
-from consentry.model.encoding import encode
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.identity import NodeId
 from consentry.model.runs import ResultReference
@@ -224,7 +222,7 @@ class Executions:
         )
         result_id = output.result.blob_id
         records = [
-            Record(get_result_key(result_id), encode(result), result.expires_at, RESULT_GROUP),
+            *result.create_records(),
             self._contracts.create_record(entry),
             *self._intermediates.create_records(entry, attempt.snapshots, reuse, output.steps),
         ]

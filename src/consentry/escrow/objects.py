@@ -2,13 +2,17 @@
 
 from msgspec import Struct
 
+from consentry.ledger.interface import Record
 from consentry.model.consent import Snapshots, get_origin_id
 from consentry.model.contract import Conditions, ReuseTerms
+from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
 from consentry.model.plan import Parameter, Step
 from consentry.model.storage import Blob
 
 RESULT_GROUP = "result"
+RESULT_TOPIC = "result"
+RESULT_ORIGIN_TOPIC = "result_origin"
 INTERMEDIATE_GROUP = "intermediate"
 
 
@@ -52,6 +56,23 @@ class StoredResult(StoredObject, frozen=True, kw_only=True):
     run_id: str
     conditions: Conditions  # Those that the result was checked against
     row_count: int
+
+    def create_records(self) -> list[Record]:
+        """Return the result's record, and a copy for each origin, by which a deletion finds it."""
+        key, value, time = get_result_key(self.blob.blob_id), encode(self), self.expires_at
+        return [
+            Record(key, value, time, RESULT_GROUP, RESULT_TOPIC, self.contract_id),
+            *(
+                Record(
+                    f"{RESULT_ORIGIN_TOPIC}/{origin.contract_id}/{self.blob.blob_id}",
+                    value,
+                    time,
+                    topic=RESULT_ORIGIN_TOPIC,
+                    subject=origin.contract_id,
+                )
+                for origin in self.origins
+            ),
+        ]
 
 
 class Intermediate(StoredObject, frozen=True, kw_only=True):

@@ -1,7 +1,7 @@
 """Lists and deletes the results and intermediates that an escrow stores."""
 
-import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import chain
 
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.resources import Resources
@@ -9,6 +9,8 @@ from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.objects import (
     INTERMEDIATE_GROUP,
     RESULT_GROUP,
+    RESULT_ORIGIN_TOPIC,
+    RESULT_TOPIC,
     Intermediate,
     StoredObject,
     StoredResult,
@@ -54,15 +56,19 @@ class Retention:
         if closures:
             await self._resources.ledger.append(closures, is_urgent=False)
 
-    async def _list_objects(self) -> list[StoredObject]:
-        ledger = self._resources.ledger
-        results, intermediates = await asyncio.gather(
-            ledger.list_open(RESULT_GROUP), ledger.list_open(INTERMEDIATE_GROUP)
-        )
-        return [
-            *(decode(record.value, StoredResult) for record in results),
-            *(decode(record.value, Intermediate) for record in intermediates),
-        ]
+    async def _list_intermediates(self) -> list[Intermediate]:
+        records = await self._resources.ledger.list_open(INTERMEDIATE_GROUP)
+        return [decode(record.value, Intermediate) for record in records]
+
+    async def _select_stored(self, results: Iterable[StoredResult]) -> list[StoredResult]:
+        """Return the `results` that have not been deleted."""
+        by_key = {CLOSED_PREFIX + get_result_key(item.blob.blob_id): item for item in results}
+        closures = await self._resources.ledger.read(list(by_key))
+        return [item for key, item in by_key.items() if key not in closures]
+
+    async def _find_results(self, topic: str, contract_id: str) -> list[StoredResult]:
+        pages = self._resources.iter_pages(topic, subject=contract_id)
+        return [decode(record.value, StoredResult) async for page in pages for record in page]
 
     async def _delete_objects(self, objects: Sequence[StoredObject]) -> None:
         if not objects:
@@ -90,10 +96,24 @@ class Retention:
                 resources.tasks.start(resources.engine.delete_intermediate(blob))
 
     async def _handle_listing(self, peer: Peer, request: ListHoldings) -> tuple[Holding, ...]:
-        now = self._resources.environment.get_time()
-        return tuple(
+        resources, cursor = self._resources, request.cursor
+        now = resources.environment.get_time()
+
+        def is_listed(item: StoredObject) -> bool:
+            is_on_page = cursor is None or (item.expires_at, item.blob.blob_id) < cursor
+            return bool(item.snapshots.get(peer.member)) and item.expires_at > now and is_on_page
+
+        objects: list[StoredObject] = []
+        start = cursor and (cursor[0], get_result_key(cursor[1]))
+        async for page in resources.iter_pages(RESULT_TOPIC, cursor=start, is_descending=True):
+            results = (decode(record.value, StoredResult) for record in page)
+            objects += await self._select_stored(filter(is_listed, results))
+            if len(objects) >= request.limit or not page or page[-1].time <= now:
+                break
+        objects += filter(is_listed, await self._list_intermediates())
+        holdings = [
             Holding(
-                self._resources.member,
+                resources.member,
                 item.blob.blob_id,
                 "result" if isinstance(item, StoredResult) else "intermediate",
                 item.label,
@@ -101,14 +121,21 @@ class Retention:
                 tuple(item.snapshots[peer.member]),
                 item.expires_at,
             )
-            for item in await self._list_objects()
-            if item.snapshots.get(peer.member) and item.expires_at > now
-        )
+            for item in objects
+        ]
+        holdings.sort(key=lambda holding: holding.position, reverse=True)
+        return tuple(holdings[: request.limit])
 
     async def _handle_deletion(self, peer: Peer, request: DeleteDerivedData) -> tuple[Signed, ...]:
         resources = self._resources
         derived: dict[str, list[StoredObject]] = {key: [] for key in request.contract_ids}
-        for item in await self._list_objects():
+        found = await gather_or_cancel(
+            self._find_results(topic, contract_id)
+            for contract_id in derived
+            for topic in (RESULT_TOPIC, RESULT_ORIGIN_TOPIC)
+        )
+        results = await self._select_stored(chain.from_iterable(found))
+        for item in [*results, *await self._list_intermediates()]:
             for contract_id in item.list_contracts(peer.member):
                 if contract_id in derived:
                     derived[contract_id].append(item)

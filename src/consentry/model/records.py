@@ -24,6 +24,8 @@ id, if any, as their subject.
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
 | `event/<id>` *                           | `EventRecord`                                |
+| `audit_index/<field>=<value>/<time>`     | Empty; see `get_audit_index_fields`          |
+| `escrow_use/<escrow>/<time>`             | Escrow name; an approval names it until then |
 """
 
 from typing import Any, Literal
@@ -38,8 +40,11 @@ from consentry.model.identity import MemberInfo, NodeId
 from consentry.model.signing import Signed
 
 AUDIT_TOPIC = "audit"
+AUDIT_INDEX_TOPIC = "audit_index"
+AUDIT_INDEX_PERIOD_SECONDS = 60.0
 CONTRACT_TOPIC = "contract"
 COVERAGE_TOPIC = "coverage"
+ESCROW_USE_TOPIC = "escrow_use"
 POLICY_PREFIX = "policy/"
 ROSTER_PREFIX = "roster/"
 VOID_PREFIX = "void/"
@@ -55,6 +60,17 @@ def get_sequence_number(key: str) -> int:
 
 def get_scope_prefix(scope: Scope) -> str:
     return f"scope/{scope.kind}/{quote(scope.name, safe='')}/"
+
+
+def get_audit_index_fields(term: str, time: float) -> dict[str, Any]:
+    """Return the record that says: an audit record in the period of `time` matches `term`.
+
+    The terms are `table=<name>`, `destination=<member>` and `kind=rejection`. Append it together
+    with every such audit record. It is identical throughout a period, so replicas store it once.
+    """
+    start = time - time % AUDIT_INDEX_PERIOD_SECONDS
+    key = f"{AUDIT_INDEX_TOPIC}/{term}/{start:.0f}"
+    return {"key": key, "value": b"", "time": start, "topic": AUDIT_INDEX_TOPIC, "subject": term}
 
 
 class ScopeGeneration(Struct, frozen=True, order=True, array_like=True):
@@ -147,6 +163,10 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     row_filter: str | None = None
     snapshot_id: str | None = None
     recipient: str | None = None  # Delivery only: "<member>/<user>"
+
+    def list_index_terms(self) -> list[str]:
+        table_terms = [f"table={self.table}"] if self.table else []
+        return [f"destination={self.destination.member}", *table_terms]
 
 
 class ReleaseClosure(Struct, frozen=True):

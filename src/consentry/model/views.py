@@ -126,6 +126,10 @@ class Holding(Struct, frozen=True):
     tables: tuple[str, ...]
     expires_at: float
 
+    @property
+    def position(self) -> tuple[float, str]:
+        return self.expires_at, self.object_id
+
 
 class AuditRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     kind: str

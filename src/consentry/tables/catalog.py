@@ -11,7 +11,12 @@ from consentry.model.cache import LruCache
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError
-from consentry.model.records import AUDIT_TOPIC, EventRecord, get_sequence_key
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    EventRecord,
+    get_audit_index_fields,
+    get_sequence_key,
+)
 from consentry.tables.records import (
     CATALOG_PREFIX,
     CATALOG_TOPIC,
@@ -105,6 +110,8 @@ class VersionedCatalog:
                 value = encode(replace(version.event, details=_get_details(version)))
                 key = EVENT_PREFIX + version.change_id
                 records.append(Record(key, value, record.time, topic=AUDIT_TOPIC))
+                term = f"table={version.event.details['table']}"
+                records.append(Record(**get_audit_index_fields(term, record.time)))
             await self._ledger.append(records)
         return version
 

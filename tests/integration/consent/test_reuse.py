@@ -178,6 +178,18 @@ def test_origin_revoked_after_the_later_run(alliance, run_origin, run_later):
     assert_refused(later, "revoked", "bank_03")
 
 
+def test_revoked_origin_deletes_the_later_result(alliance, run_origin, run_later):
+    origin, later = run_origin(), run_later(is_reuse_expected=True)
+    officer = alliance.connect("bank_02", "officer")
+
+    def list_contract_ids():
+        return {holding.contract_id for holding in officer.list_holdings()}
+
+    assert {origin.contract_id, later.contract_id} <= list_contract_ids()
+    officer.revoke(contract_id=origin.contract_id)
+    wait_until(lambda: list_contract_ids().isdisjoint({origin.contract_id, later.contract_id}))
+
+
 def test_origin_of_an_origin_revoked(alliance, run_origin, run_later):
     first = run_origin()
     second_sql = f"""

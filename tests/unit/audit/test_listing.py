@@ -1,3 +1,5 @@
+from unittest.mock import AsyncMock
+
 import msgspec
 import pytest
 
@@ -84,6 +86,26 @@ def test_pages_cover_exactly_the_matching_records(filters, expected_times, is_de
         times += [record.time for record in page]
         cursor = (page[-1].time, page[-1].key)
     assert times == sorted(expected_times, reverse=is_descending)
+
+
+@pytest.mark.parametrize("is_descending", [False, True])
+@pytest.mark.parametrize("limit", [1, 100])
+def test_indexed_search_skips_periods_and_finds_their_edges(is_descending, limit, monkeypatch):
+    monkeypatch.setattr("consentry.consent.audit.BATCH_RECORD_COUNT", 7)
+    trail = Trail()
+    expected_times = [0, 59, 60, 61, 3000, 5999]
+    for time in range(6000):
+        decision = DecisionRecord(is_approved=time not in expected_times, policy_version=1)
+        trail.add_record(f"decision/{time}/00000000", decision)
+    trail.ledger.list_records = list_records = AsyncMock(wraps=trail.ledger.list_records)
+    times, cursor = [], None
+    while page := trail.list_records(
+        kind="rejection", cursor=cursor, limit=limit, is_descending=is_descending
+    ):
+        times += [record.time for record in page]
+        cursor = (page[-1].time, page[-1].key)
+    assert times == sorted(expected_times, reverse=is_descending)
+    assert list_records.call_count < 150  # A full scan takes over 850
 
 
 def test_filter_continues_past_batches_without_a_match():

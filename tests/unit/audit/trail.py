@@ -18,6 +18,7 @@ from consentry.model.records import (
     PermitSet,
     ReleaseClosure,
     ReleaseRecord,
+    get_audit_index_fields,
 )
 from consentry.model.signing import Signer
 from tests.unit.policy.factories import create_contract
@@ -37,6 +38,7 @@ class MemoryLedger:
 
     def __init__(self):
         self.records = {}
+        self.index_records = {}
 
     def get_local(self, key):
         return None
@@ -44,11 +46,12 @@ class MemoryLedger:
     async def read(self, keys):
         return {key: self.records[key] for key in keys if key in self.records}
 
-    async def list_records(self, topic, *, subject, key_prefix, cursor, limit, is_descending):
+    async def list_records(self, topic, *, subject, cursor, limit, is_descending, key_prefix=""):
+        records = self.records | self.index_records
         positions = sorted(
             (
                 (record.time, key)
-                for key, record in self.records.items()
+                for key, record in records.items()
                 if record.topic == topic
                 and subject in (None, record.subject)
                 and key.startswith(key_prefix)
@@ -57,7 +60,7 @@ class MemoryLedger:
         )
         if cursor is not None:
             positions = [p for p in positions if (p < cursor if is_descending else p > cursor)]
-        return [self.records[key] for _, key in positions[:limit]]
+        return [records[key] for _, key in positions[:limit]]
 
 
 class Trail:
@@ -70,6 +73,12 @@ class Trail:
         """The record's time is its index."""
         time = float(len(self.ledger.records))
         self.ledger.records[key] = Record(key, encode(value), time, "", topic, subject)
+        terms = value.list_index_terms() if isinstance(value, ReleaseRecord) else []
+        if isinstance(value, DecisionRecord) and not value.is_approved:
+            terms.append("kind=rejection")
+        for term in terms:
+            record = Record(**get_audit_index_fields(term, time))
+            self.ledger.index_records[record.key] = record
 
     def add_run(self, *, attempt_fields=(), release_fields=(), edit_permits=tuple, is_closed=True):
         """Record a new contract, its approval, a permit and a release. Return the contract id."""

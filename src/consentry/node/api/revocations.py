@@ -1,9 +1,9 @@
 """Routes for revoking and reinstating scopes, and for what escrows still hold."""
 
-from consentry.model.api import Name, ReinstateRequest, RevokeRequest
+from consentry.model.api import Name, Page, ReinstateRequest, RevokeRequest
 from consentry.model.consent import Scope, ScopeKind
 from consentry.model.views import Holding, RevocationPreview, RevocationStatus
-from consentry.node.api.routing import Call, Router
+from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
 router = Router()
 
@@ -47,6 +47,11 @@ async def reinstate_scope(call: Call, body: ReinstateRequest) -> RevocationStatu
 
 
 @router.route("GET", "/v1/holdings")
-async def list_holdings(call: Call) -> list[Holding]:
-    """List the results and intermediates that escrows store of this member's data."""
-    return await call.context.services.holdings.list_holdings(call.user)
+async def list_holdings(call: Call, cursor: str | None = None, limit: Limit = 100) -> Page[Holding]:
+    """List the results and intermediates that escrows store of this member's data.
+
+    The latest expiry comes first.
+    """
+    holdings = call.context.services.holdings
+    items = await holdings.list_holdings(call.user, parse_cursor(cursor), limit)
+    return create_page(items, limit, lambda holding: holding.position)

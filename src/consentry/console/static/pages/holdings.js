@@ -1,5 +1,5 @@
 import { createEmptyState } from "../components/notices.js";
-import { createLocalPagedTable } from "../components/tables.js";
+import { createPagedTable } from "../components/tables.js";
 import {
   createBadge,
   createContractLink,
@@ -7,7 +7,7 @@ import {
   createRevokeLink,
   createTime,
 } from "../components/widgets.js";
-import { callApi, hasRole, session } from "../core/session.js";
+import { hasRole, session } from "../core/session.js";
 
 const COLUMNS = [
   ["Object", (holding) => holding.label, "wide"],
@@ -23,14 +23,19 @@ const COLUMNS = [
 ];
 
 export async function renderPage({ signal }) {
-  const holdings = await callApi("GET", "holdings", { signal });
   return [
     createPageHeader(
       "Holdings",
       `Results and saved steps that derive from the data of ${session.member}, as the escrows report them.`,
     ),
-    holdings.length
-      ? createLocalPagedTable(COLUMNS, holdings)
-      : createEmptyState("No holdings", "No escrow reports an object that derives from our data."),
+    await createPagedTable({
+      path: "holdings",
+      columns: COLUMNS,
+      emptyState: createEmptyState(
+        "No holdings",
+        "No escrow reports an object that derives from our data.",
+      ),
+      signal,
+    }),
   ];
 }
