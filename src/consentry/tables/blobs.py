@@ -31,6 +31,7 @@ _FETCH_DELAY_MAX_SECONDS = 300.0
 _STORE_TIMEOUT_SECONDS = 20.0
 _TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
+_RESTORE_BATCH_SIZE = 16
 _DELETION_PREFIX = CLOSED_PREFIX + BLOB_PREFIX
 
 _logger = logging.getLogger(__name__)
@@ -47,11 +48,14 @@ class ReplicatedBlobStore:
         self._tasks = TaskSet()
         self._unchecked_blobs: dict[str, Blob] = {}
         self._has_unchecked_blobs = asyncio.Event()
+        # Until this is False, the loss of another node's disk may lose the last copy of a blob.
+        self.is_restoring = True
 
     def start(self) -> None:
         """Start converging on the live set. The ledger must be active."""
         self._ledger.add_listener(BLOB_PREFIX, self._handle_commit_record)
         self._ledger.add_listener(_DELETION_PREFIX, self._handle_deletion_record)
+        self._tasks.start(self._restore_missing_blobs())
         self._tasks.start(self.sweep())
         self._tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self.sweep)
         self._tasks.start(self._fetch_unchecked_blobs())
@@ -105,7 +109,7 @@ class ReplicatedBlobStore:
         """Queue missing and unverified blobs for repair, and remove the files that are not live."""
         now = self._environment.get_time()
         change_times = await self._replica.run_io(self._replica.files.list_change_times)
-        live_blobs = [decode_value(r, LiveBlob) for r in self._ledger.list_open_local(BLOB_GROUP)]
+        live_blobs = self._list_live_blobs()
         expired_blobs = []
         # Missing files are fetched before existing ones are hashed.
         for live in sorted(live_blobs, key=lambda live: live.blob.blob_id in change_times):
@@ -123,6 +127,26 @@ class ReplicatedBlobStore:
                 and not await self._ledger.read([BLOB_PREFIX + name])
             ):
                 await self._replica.remove(name)
+
+    async def _restore_missing_blobs(self) -> None:
+        """Try once to fetch each live blob that has no file. `sweep` retries the failures."""
+        try:
+            now = self._environment.get_time()
+            file_names = await self._replica.run_io(self._replica.files.list_change_times)
+            blobs = [
+                live.blob
+                for live in self._list_live_blobs()
+                if live.blob.blob_id not in file_names
+                and (live.expires_at is None or live.expires_at > now)
+            ]
+            for offset in range(0, len(blobs), _RESTORE_BATCH_SIZE):
+                batch = blobs[offset : offset + _RESTORE_BATCH_SIZE]
+                await asyncio.gather(*map(self.ensure_local, batch), return_exceptions=True)
+        finally:
+            self.is_restoring = False
+
+    def _list_live_blobs(self) -> list[LiveBlob]:
+        return [decode_value(r, LiveBlob) for r in self._ledger.list_open_local(BLOB_GROUP)]
 
     async def _replicate(self, request: StoreBlob) -> None:
         """Return once a majority has a synced copy. The other nodes finish in the background."""

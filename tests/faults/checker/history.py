@@ -90,6 +90,7 @@ class History:
         self._entries = defaultdict(list)
         for entry in sorted(entries, key=lambda entry: entry["start"]):
             self._entries[entry["op"]].append(entry)
+        self._expand_observations()
         self.analyses = {}
         self._index_analyses()
         self.by_contract = {a.contract_id: a for a in self.analyses.values() if a.statuses}
@@ -192,6 +193,19 @@ class History:
             for entry in self.list_effective("remove_member")
             for bank, member in [(entry["bank"], entry["member"])]
         ]
+
+    def _expand_observations(self):
+        """Add `audit` and `transfer` entries from the last read of each source."""
+        reads = {entry["bank"]: entry for entry in self.list_confirmed("read_audit")}
+        defaults = {"contract_id": None, "details": {}}
+        records = [
+            {**defaults, **record, "bank": bank, "start": record["time"]}
+            for bank, read in reads.items()
+            for record in read["records"]
+        ]
+        self._entries["audit"] = sorted(records, key=lambda record: record["start"])
+        for read in self._entries["read_transfers"]:
+            self._entries["transfer"] = read["transfers"]
 
     def _index_analyses(self):
         for entry in self._entries["submit"]:

@@ -33,7 +33,6 @@ def run_without_faults(alliance, recorder, seed, duration_seconds, rate):
 
 def record_observations(testbed, users):
     # Transfers first: the audit trails then hold a record for each.
-    with users.recorder.record_interval("read_transfers"):
-        transfers = testbed.list_transfers()
-    users.recorder.add_entries({"op": "transfer", **transfer} for transfer in transfers)
+    with users.recorder.record_interval("read_transfers") as entry:
+        entry["transfers"] = testbed.list_transfers()
     users.record_final_state()

@@ -1,4 +1,4 @@
-"""Injects a seeded sequence of faults. Outside an outage, at most two nodes of a bank are faulty."""
+"""Injects a seeded sequence of faults. Except in an outage, each bank keeps a majority."""
 
 import random
 import threading
@@ -8,7 +8,6 @@ from contextlib import contextmanager, suppress
 from functools import partial
 
 _MINORITY_COUNT = 2
-_DISK_FAULT_INTERVAL_SECONDS = 5  # For the repair of lost blobs
 
 
 @contextmanager
@@ -112,7 +111,6 @@ class Injector:
         with self._testbed.stop_nodes(nodes):
             for node, copy in copies.items():
                 self._testbed.restore_disk(node, copy)
-        self._stopped.wait(_DISK_FAULT_INTERVAL_SECONDS)
 
     @contextmanager
     def _wipe_disks(self, nodes):
@@ -120,7 +118,6 @@ class Injector:
             for node in nodes:
                 self._testbed.wipe_disk(node)
             yield
-        self._stopped.wait(_DISK_FAULT_INTERVAL_SECONDS)
 
     @contextmanager
     def _corrupt_part(self, nodes):

@@ -36,7 +36,7 @@ class Testbed:
 
     __test__ = False
 
-    def __init__(self, directory, bank_count, **options):
+    def __init__(self, directory, bank_count):
         self.directory = Path(directory).resolve()
         prepare_alliance(
             self.directory,
@@ -45,7 +45,7 @@ class Testbed:
                 nodes_per_bank=NODES_PER_BANK,
                 synthetic_row_count=0,
                 node_thread_count=2,
-                **options,
+                node_job_count=4,
             ),
         )
         self.alliance = LocalAlliance(self.directory)

@@ -166,9 +166,9 @@ class Users:
 
         repeat_call(apply)
 
-    def append_batch(self, bank):
+    def append_batch(self, bank, row_count=dataset.APPENDED_ROW_COUNT):
         """Return once the next batch is acknowledged. Only one thread may append to a bank."""
-        self._load_batch(bank, "payments", dataset.APPENDED_ROW_COUNT)
+        self._load_batch(bank, "payments", row_count)
 
     def cycle_member(self, bank, member, wait_while_removed):
         """Remove `member` from the roster of `bank`, and then add it again."""
@@ -192,7 +192,7 @@ class Users:
         return list(auditor.iter_audit_records(since=self._started_at, **filters))
 
     def record_final_state(self):
-        """Record the outcome of every run, also of a submit that timed out, and the audit trails."""
+        """Record the audit trails, and each run's outcome, also if its submit timed out."""
         map_in_threads(self._record_runs, self.banks)
         map_in_threads(self._record_audit_trail, self.banks)
 
@@ -209,16 +209,8 @@ class Users:
                     self.wait_for_run(proposal, max(deadline - time.monotonic(), 0))
 
     def _record_audit_trail(self, bank):
-        with self.recorder.record_call("read_audit", bank=bank):
-            self.recorder.add_entries(
-                {
-                    **dict.fromkeys(("contract_id", "byte_count")),
-                    "details": {},
-                    **msgspec.to_builtins(record),
-                    **{"op": "audit", "bank": bank, "start": record.time, "end": record.time},
-                }
-                for record in self.list_audit_records(bank)
-            )
+        with self.recorder.record_call("read_audit", bank=bank) as entry:
+            entry["records"] = msgspec.to_builtins(self.list_audit_records(bank))
 
     def _record_analyst_call(self, op, proposal, **fields):
         return self.recorder.record_call(op, bank=proposal.bank, key=proposal.key, **fields)

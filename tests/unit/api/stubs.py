@@ -103,6 +103,7 @@ class StubNode:
         self.url = f"https://127.0.0.1:{self.port}"
         roster = Roster([MemberInfo("bank_01", "", b"", ())])
         context = SimpleNamespace(
+            blobs=SimpleNamespace(is_restoring=False),
             config=SimpleNamespace(
                 directory=directory,
                 index=index,

@@ -84,6 +84,8 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
     suspected_nodes = [str(node) for node in nodes if context.transport.is_suspected(node)]
     if 2 * len(suspected_nodes) > len(nodes):
         return "no_quorum", f"no answer from {', '.join(suspected_nodes)}"
+    if context.blobs.is_restoring:
+        return "recovering", "copying table parts and results from the member's other nodes"
     if status.storage_error is not None:
         return "storage_error", status.storage_error
     return "ready", ""

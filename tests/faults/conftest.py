@@ -1,0 +1,44 @@
+"""The tests of a module share one alliance and one history, which is checked after each test."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.faults.harness.fault_run import ROW_COUNT
+from tests.faults.harness.recorder import Recorder
+from tests.faults.harness.testbed import Testbed
+from tests.faults.harness.users import Users
+from tests.faults.scenarios import assert_no_violation
+
+
+@pytest.fixture(scope="module")
+def bank_count():
+    return 5
+
+
+@pytest.fixture(scope="module")
+def testbed(tmp_path_factory, bank_count):
+    with Testbed(tmp_path_factory.mktemp("testbed"), bank_count) as testbed:
+        testbed.mount_tmpfs("bank_02/0")
+        testbed.start()
+        yield testbed
+
+
+@pytest.fixture(scope="module")
+def module_users(testbed):
+    users = Users(testbed.alliance, Recorder(testbed.directory / "history.jsonl"), seed=1)
+    users.set_up_banks(ROW_COUNT)
+    return users
+
+
+@pytest.fixture
+def users(testbed, module_users):
+    yield module_users
+    testbed.wait_until_serving(testbed.nodes)
+    assert_no_violation(testbed, module_users)
+
+
+@pytest.fixture
+def executor():
+    with ThreadPoolExecutor(64) as executor:
+        yield executor

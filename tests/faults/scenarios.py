@@ -1,0 +1,108 @@
+"""Steps and assertions that the named fault cases share."""
+
+from consentry.devtools import processes
+from tests.faults.checker.history import History
+from tests.faults.checker.promises import check_promises
+from tests.faults.harness.fault_run import record_observations
+from tests.faults.harness.recorder import read_history
+from tests.faults.harness.users import TIMEOUT_SECONDS, repeat_call
+
+REQUESTER = "bank_01"
+OWNERS = ("bank_02", "bank_03")
+ESCROW = "bank_04"
+# The time for which a test watches a flow that must not proceed.
+STALL_SECONDS = 2
+HELD_BYTES = 16_000
+
+
+def assert_no_violation(testbed, users):
+    """A single case need not exercise every promise, but each of its runs must have finished."""
+    record_observations(testbed, users)
+    verdicts = check_promises(History(read_history(users.recorder.path)))
+    assert {name: item.violations for name, item in verdicts.items() if item.violations} == {}
+    assert [gap for gap in verdicts["P4"].gaps if "unfinished" in gap] == []
+
+
+def wait_until(get_value, description):
+    processes.wait_until(get_value, TIMEOUT_SECONDS, lambda: description)
+    return get_value()
+
+
+def submit_analysis(users, template="medians", owners=OWNERS, escrows=(ESCROW,), **terms):
+    proposal = users.create_proposal(REQUESTER, owners, escrows, template, **terms)
+    repeat_call(lambda: users.submit(proposal))
+    return proposal
+
+
+def assert_delivered(users, proposal):
+    """Return the summary of the result, which the checker compares with pooled DuckDB."""
+    users.wait_for_run(proposal)
+    entry = users.fetch(proposal)
+    assert entry["outcome"] == "ok", entry
+    return entry["result"]
+
+
+def assert_refused(users, proposal, reason="revoked"):
+    entry = users.fetch(proposal)
+    assert entry.get("reason") == reason, entry
+
+
+def assert_stalled(users, proposal):
+    entry = users.fetch(proposal, STALL_SECONDS)
+    assert entry["outcome"] == "unknown", entry
+
+
+def revoke_scope(users, bank, kind, name):
+    """Return a time at which the revocation was acknowledged."""
+    entry = users.call_scope("revoke", bank, kind, name, timeout_seconds=TIMEOUT_SECONDS)
+    assert entry["outcome"] == "ok", entry
+    return entry["end"]
+
+
+def approve_contract(users, proposal, banks):
+    for bank in banks:
+        repeat_call(lambda bank=bank: users.decide("approve", bank, proposal))
+
+
+def list_records(users, bank, proposal, kind):
+    return users.list_audit_records(bank, contract_id=proposal.run.contract_id, kind=kind)
+
+
+def wait_for_permits(users, proposal, attempt_kind):
+    """Return the holder of an attempt that every approver has permitted."""
+
+    def find_holders():
+        attempts = [
+            {
+                (record.attempt_id, record.details["holder"])
+                for record in list_records(users, bank, proposal, "permit")
+                if record.details["attempt_kind"] == attempt_kind
+            }
+            for bank in proposal.approvers
+        ]
+        return sorted(holder for _, holder in set.intersection(*attempts))
+
+    return wait_until(find_holders, f"the {attempt_kind} permits of {proposal.key}")[0]
+
+
+def list_transfers(testbed, bank, since):
+    """Return the transfers from `bank` that moved bytes after `since`."""
+    senders = testbed.list_nodes(bank)
+    return [t for t in testbed.list_transfers() if t["sender"] in senders and t["end"] > since]
+
+
+def wait_for_transfer(testbed, bank, since):
+    return wait_until(lambda: list_transfers(testbed, bank, since), f"a transfer from {bank}")[0]
+
+
+def hold_requests(testbed, bank):
+    """Keep the requests for fragments from reaching `bank`."""
+    return testbed.stall_traffic(testbed.nodes, testbed.list_nodes(bank), channel="data")
+
+
+def hold_transfers(testbed, bank, receivers=None, **options):
+    """Stall each transfer from `bank` after its first bytes."""
+    senders = testbed.list_nodes(bank)
+    return testbed.stall_traffic(
+        senders, receivers or testbed.nodes, after_bytes=HELD_BYTES, **options
+    )
