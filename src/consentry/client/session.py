@@ -22,7 +22,7 @@ from consentry.model.errors import (
     OverloadedError,
     UnavailableError,
 )
-from consentry.model.overload import SilenceCounter
+from consentry.model.overload import SilenceCounter, confirm_silence
 from consentry.model.tls import create_tls_context
 
 ResultT = TypeVar("ResultT")
@@ -91,10 +91,12 @@ class Session:
 
     @cached_property
     def endpoints(self) -> list[Endpoint]:
-        """The nodes in order of preference: random at first, and failed nodes last."""
-        urls = random.SystemRandom().sample(self.profile.urls, len(self.profile.urls))
+        """The nodes in order of preference: as in the profile, and failed nodes last.
+
+        Clients that share a node also share its connections to other members and its plan cache.
+        """
         silences = SilenceCounter(tolerated_count=0)
-        return [Endpoint(self._http, url, silences) for url in urls]
+        return [Endpoint(self._http, url, silences) for url in self.profile.urls]
 
     async def request(
         self,
@@ -187,7 +189,7 @@ class Session:
             if endpoint not in attempts.values():
                 attempt = asyncio.create_task(_run_after(delay_seconds, operation, endpoint))
                 attempts[attempt] = endpoint
-                watchers.append(asyncio.create_task(endpoint.wait_until_silent()))
+                watchers.append(asyncio.create_task(confirm_silence(endpoint.wait_until_silent)))
             try:
                 await asyncio.wait([*attempts, *watchers], return_when=asyncio.FIRST_COMPLETED)
             finally:

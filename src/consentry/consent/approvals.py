@@ -1,6 +1,7 @@
 """Answers a requester's proposal: checks the contract, decides it, and pins the run."""
 
 import asyncio
+from collections import defaultdict
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.decisions import (
@@ -14,6 +15,7 @@ from consentry.consent.messages import (
     DecisionPreview,
     PreviewDecision,
     RequestApproval,
+    WithdrawReview,
 )
 from consentry.consent.refusals import check_expiry, create_revoked_error
 from consentry.consent.resources import Resources
@@ -36,10 +38,12 @@ from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"
 _CLOCK_SKEW_SECONDS_MAX = 3600.0
+_PROPOSALS_PER_MEMBER_MAX = 4
 
 
-def get_review_key(contract_id: str) -> str:
-    return f"review/{contract_id}"
+def get_review_prefix(contract_id: str) -> str:
+    """Return the prefix of the contract's reviews. The id of the waiting run follows it."""
+    return f"review/{contract_id}/"
 
 
 def get_slot_key(contract_id: str, slot: int) -> str:
@@ -51,14 +55,20 @@ class Approvals:
         self._resources = resources
         self._contracts = contracts
         self._decisions = decisions
+        self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_PROPOSALS_PER_MEMBER_MAX)
+        )
         self._cpu_meter = CpuMeter(resources.environment.get_cpu_time)
 
     def start(self) -> None:
         self._resources.transport.register(RequestApproval, self._handle_proposal)
         self._resources.transport.register(PreviewDecision, self._handle_preview)
+        self._resources.transport.register(WithdrawReview, self._handle_withdrawal)
 
     async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> ApprovalReply:
-        approval = await self._approve_run(peer, request)
+        # A flood from one member waits here, before any work is done for it.
+        async with self._member_slots[peer.member]:
+            approval = await self._approve_run(peer, request)
         is_busy = self._cpu_meter.is_busy(asyncio.get_running_loop().time())
         return ApprovalReply(approval, self._resources.environment.node.index, is_busy)
 
@@ -81,7 +91,7 @@ class Approvals:
             raise create_revoked_error(member, assessment.revoked_scope)
         elif assessment.evaluation.action == "review":
             self._check_schemas(entry.contract, tables)
-            await self._request_review(entry, assessment.evaluation.message)
+            await self._request_review(entry, request.run_id, assessment.evaluation.message)
             return None
         else:
             decision = await self._decide_by_rule(entry, request, assessment.proposal, tables)
@@ -156,9 +166,9 @@ class Approvals:
             {table.name: 1 << table.byte_count.bit_length() for table in pinned},
         )
 
-    async def _request_review(self, entry: SignedContract, message: str) -> None:
+    async def _request_review(self, entry: SignedContract, run_id: str, message: str) -> None:
         resources = self._resources
-        key = get_review_key(entry.contract_id)
+        key = get_review_prefix(entry.contract_id) + run_id
         if resources.ledger.get_local(key) is None:
             review = ReviewRecord(message, entry.contract.expires_at)
             await resources.ledger.append(
@@ -167,6 +177,15 @@ class Approvals:
                     resources.create_record(key, review, group=REVIEW_GROUP),
                 ]
             )
+
+    async def _handle_withdrawal(self, peer: Peer, request: WithdrawReview) -> None:
+        resources = self._resources
+        entry = await self._contracts.get_contract(request.contract_id)
+        if peer.member != entry.contract.requester:
+            raise PermissionDeniedError(f"{peer.member} is not the requester of the contract")
+        key = get_review_prefix(request.contract_id) + request.run_id
+        if await resources.find_record(key) is not None:
+            await resources.ledger.append([resources.create_closure(key)], is_urgent=False)
 
     async def _decide_by_rule(
         self,

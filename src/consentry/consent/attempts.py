@@ -27,8 +27,8 @@ from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
 # A permit request may include counting rows for a precondition.
 _PERMIT_TIMEOUT_SECONDS = 120.0
-_RETURN_DELAY_SECONDS = 0.2
-_HEARTBEAT_INTERVAL_SECONDS = 2.0
+_RETURN_DELAY_SECONDS = 1.0
+_HEARTBEAT_INTERVAL_SECONDS = 5.0
 
 
 class MemberUnavailableError(UnavailableError):
@@ -59,6 +59,7 @@ class Attempts:
         self._resources = resources
         self._attempts: dict[str, HeldAttempt] = {}
         self._heartbeats: dict[str, tuple[float, asyncio.Task[None] | None]] = {}
+        self._is_return_scheduled = False
         self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
 
     def start(self) -> None:
@@ -82,9 +83,9 @@ class Attempts:
 
     async def acquire_permits(self, held: HeldAttempt) -> dict[str, Permit]:
         """Ask every approver. The first refusal or unreachable approver ends the wait."""
-        request = RequestPermit(held.attempt)
 
         async def acquire_permit(approver: NodeId) -> None:
+            request = RequestPermit(held.attempt, tuple(self._unreturned.pop(approver, ())))
             held.grants[approver.member] = await self._call_approver(
                 approver, request, _PERMIT_TIMEOUT_SECONDS
             )
@@ -128,17 +129,23 @@ class Attempts:
         assert held.attempt_id not in self._attempts
         for member, grant in held.grants.items():
             issuer = held.approvers[member]
-            if issuer not in self._unreturned:
-                self._resources.tasks.start(self._send_returns(issuer))
             variant = decode(grant.permit.payload, Permit).variant
             self._unreturned.setdefault(issuer, []).append(
                 FinishedAttempt(held.attempt_id, variant, fence_receipt)
             )
+        if not self._is_return_scheduled:
+            self._is_return_scheduled = True
+            self._resources.tasks.start(self._send_returns())
 
-    async def _send_returns(self, issuer: NodeId) -> None:
+    async def _send_returns(self) -> None:
+        """Send the returns that no permit request has carried meanwhile."""
         await asyncio.sleep(_RETURN_DELAY_SECONDS)
-        request = ReturnPermits(tuple(self._unreturned.pop(issuer)))
-        await call_from_node(self._resources.transport, issuer, request)
+        self._is_return_scheduled = False
+        while self._unreturned:
+            issuer, attempts = self._unreturned.popitem()
+            self._resources.tasks.start(
+                call_from_node(self._resources.transport, issuer, ReturnPermits(tuple(attempts)))
+            )
 
     async def _handle_stop(self, peer: Peer, request: StopAttempt) -> bool:
         held = self._attempts.get(request.attempt_id)

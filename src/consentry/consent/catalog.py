@@ -1,31 +1,70 @@
 """Publishes the member's table schemas and escrow preferences."""
 
 import asyncio
+from collections.abc import Sequence
 
-from consentry.consent.messages import GetCatalog
+from consentry.consent.messages import (
+    CATALOG_LIFETIME_SECONDS,
+    GetCatalog,
+    InvalidateCatalog,
+    RefreshCatalog,
+)
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import SCOPE_PREFIX, get_generation
-from consentry.ledger.interface import Record
-from consentry.model.consent import Scope
+from consentry.consent.scopes import get_generation
+from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
+from consentry.model.identity import NodeId
 from consentry.model.records import get_scope_prefix
 from consentry.model.storage import Catalog, PublishedTable
-from consentry.transport.interface import Peer
+from consentry.model.tasks import wait_for_first
+from consentry.transport.interface import Peer, Request
 
 
 class CatalogPublisher:
     def __init__(self, resources: Resources, policies: Policies) -> None:
         self._resources = resources
         self._policies = policies
-        self._revoked_members: tuple[str, ...] | None = None
+        self._subscribers: dict[NodeId, tuple[Catalog, float]] = {}  # With the time of serving
 
     def start(self) -> None:
         self._resources.transport.register(GetCatalog, self._handle_request)
-        self._resources.ledger.add_listener(SCOPE_PREFIX, self._invalidate_revoked_members)
+        self._resources.transport.register(RefreshCatalog, self._handle_refresh)
+
+    async def announce_change(self) -> None:
+        """Return once every reachable gateway has dropped an outdated copy of the catalog."""
+        nodes = self._resources.transport.rank_nodes(self._resources.member)
+        await self._notify_nodes(nodes, RefreshCatalog())
+
+    async def _notify_nodes(self, nodes: Sequence[NodeId], request: Request[None]) -> None:
+        transport = self._resources.transport
+        await asyncio.gather(
+            *(
+                wait_for_first([transport.call(node, request), transport.wait_until_silent(node)])
+                for node in nodes
+            ),
+            return_exceptions=True,
+        )
+
+    async def _handle_refresh(self, peer: Peer, request: RefreshCatalog) -> None:
+        oldest_time = asyncio.get_running_loop().time() - CATALOG_LIFETIME_SECONDS
+        self._subscribers = {
+            n: item for n, item in self._subscribers.items() if item[1] > oldest_time
+        }
+        if self._subscribers:
+            current = await self._read_catalog()
+            outdated = [node for node, item in self._subscribers.items() if item[0] != current]
+            await self._notify_nodes(outdated, InvalidateCatalog())
 
     async def _handle_request(self, peer: Peer, request: GetCatalog) -> Catalog:
-        tables, current = await asyncio.gather(
-            self._resources.tables.list_tables(), self._policies.get_policy()
+        catalog = await self._read_catalog()
+        self._subscribers[peer.node] = catalog, asyncio.get_running_loop().time()
+        return catalog
+
+    async def _read_catalog(self) -> Catalog:
+        tables, current, revoked_members = await asyncio.gather(
+            self._resources.tables.list_tables(),
+            self._policies.get_policy(),
+            self._list_revoked_members(),
         )
         policy = current.policy
         return Catalog(
@@ -35,25 +74,15 @@ class CatalogPublisher:
                 for table in tables.values()
             ),
             policy.trusted_escrows,
-            self._get_revoked_members(),
+            revoked_members,
             policy.host_for,
         )
 
-    def _get_revoked_members(self) -> tuple[str, ...]:
+    async def _list_revoked_members(self) -> tuple[str, ...]:
         """Return the members that a requester should not choose as a default escrow."""
-        if self._revoked_members is None:
-            self._revoked_members = tuple(
-                member.name
-                for member in self._resources.environment.roster
-                if self._is_revoked(Scope("escrow", member.name))
-                or self._is_revoked(Scope("counterparty", member.name))
-            )
-        return self._revoked_members
-
-    def _is_revoked(self, scope: Scope) -> bool:
-        record = self._resources.ledger.get_last_local(get_scope_prefix(scope))
-        return get_generation(scope, record)[1]
-
-    def _invalidate_revoked_members(self, record: Record) -> None:
-        if record.key.startswith((f"{SCOPE_PREFIX}escrow/", f"{SCOPE_PREFIX}counterparty/")):
-            self._revoked_members = None
+        roster = self._resources.environment.roster
+        scopes = [Scope(kind, member.name) for member in roster for kind in MEMBER_SCOPE_KINDS]
+        scopes_by_prefix = {get_scope_prefix(scope): scope for scope in scopes}
+        records = await self._resources.ledger.read_last(list(scopes_by_prefix))
+        states = [get_generation(scopes_by_prefix[key], record) for key, record in records.items()]
+        return tuple(sorted({state.scope.name for state, is_revoked in states if is_revoked}))

@@ -10,21 +10,17 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.messages import (
     CheckReceipt,
     FenceAttempt,
-    FinishedAttempt,
-    ReturnPermits,
     StopAttempt,
 )
-from consentry.consent.permits import PERMIT_GROUP, check_holder, get_permit_key
+from consentry.consent.permits import PERMIT_GROUP, verify_fence_receipt
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import Attempt, FenceReceipt
+from consentry.model.consent import FenceReceipt
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError, PermissionDeniedError
+from consentry.model.errors import ConsentryError
 from consentry.model.records import ROSTER_PREFIX, PermitClosure, PermitRecord, RosterVersion
-from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_member
-from consentry.transport.interface import Peer
 
 ResultT = TypeVar("ResultT")
 Route = Literal["holder", "fence", "receipt", "removal"]
@@ -146,24 +142,14 @@ class PermitCloser:
         )
 
 
-def verify_fence_receipt(
-    resources: Resources, signed: Signed, member: str, attempt_id: str
-) -> FenceReceipt:
-    receipt = resources.signer.verify(signed, FenceReceipt)
-    if (signed.member, receipt.attempt_id) != (member, attempt_id):
-        raise PermissionDeniedError(f"expected a fence receipt of {member} for {attempt_id}")
-    return receipt
-
-
 class IssuedPermits:
-    """Closes the permits of attempts that end without a revocation."""
+    """Closes the permits that no holder returns and no revocation covers."""
 
     def __init__(self, resources: Resources, contracts: Contracts) -> None:
         self._resources = resources
         self._contracts = contracts
 
     def start(self) -> None:
-        self._resources.transport.register(ReturnPermits, self._handle_returns)
         self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._sweep_permits)
 
     async def stop_executions(self, run_id: str) -> None:
@@ -172,27 +158,6 @@ class IssuedPermits:
             attempt = decode(record.value, PermitRecord).attempt
             if attempt.run_id == run_id and attempt.kind == "execution":
                 self._resources.tasks.start(self._close_permit(record, is_forced=True))
-
-    async def _handle_returns(self, peer: Peer, request: ReturnPermits) -> None:
-        resources = self._resources
-        closures = []
-        for finished in request.attempts:
-            key = get_permit_key(finished.attempt_id, finished.variant)
-            record = await resources.find_record(key)
-            if record is not None:
-                self._verify_return(peer, decode(record.value, PermitRecord).attempt, finished)
-                closures.append(resources.create_closure(key, PermitClosure("holder")))
-        # A lost closure only makes the sweep or a revocation ask the holder again.
-        resources.ledger.publish(closures)
-
-    def _verify_return(self, peer: Peer, attempt: Attempt, finished: FinishedAttempt) -> None:
-        check_holder(peer.node, attempt)
-        if attempt.kind == "delivery":
-            if finished.fence_receipt is None:
-                raise PermissionDeniedError("closing a delivery permit needs a fence receipt")
-            verify_fence_receipt(
-                self._resources, finished.fence_receipt, attempt.escrow, finished.attempt_id
-            )
 
     async def _sweep_permits(self) -> None:
         environment = self._resources.environment

@@ -11,9 +11,21 @@ from consentry.model.storage import Catalog
 from consentry.model.views import ExpectedDecision, Holding
 from consentry.transport.interface import Lane, Request
 
+CATALOG_LIFETIME_SECONDS = 30.0
+
 
 class GetCatalog(Request[Catalog], frozen=True):
-    pass
+    """Also subscribes the caller to `InvalidateCatalog`, for `CATALOG_LIFETIME_SECONDS`."""
+
+
+class InvalidateCatalog(Request[None], frozen=True):
+    """Owner to gateway: the caller's catalog has changed."""
+
+
+class RefreshCatalog(Request[None], frozen=True):
+    """Tells a node to invalidate the copies of the catalog that it has served, if they differ."""
+
+    is_internal: ClassVar[bool] = True
 
 
 class ApprovalReply(Struct, frozen=True):
@@ -28,6 +40,13 @@ class RequestApproval(Request[ApprovalReply], frozen=True):
     contract: Signed
     run_id: str
     slot: int | None  # None asks the requester's own member to allocate one
+
+
+class WithdrawReview(Request[None], frozen=True):
+    """Requester to approver: a hint that this run was refused, and needs no officer any more."""
+
+    contract_id: str
+    run_id: str
 
 
 class DecisionPreview(Struct, frozen=True):
@@ -52,10 +71,17 @@ class PermitGrant(Struct, frozen=True):
     size_classes: dict[str, int] = {}  # For the escrow's admission control; execution only
 
 
+class FinishedAttempt(Struct, frozen=True):
+    attempt_id: str
+    variant: str
+    fence_receipt: Signed | None = None  # Delivery only: the escrow's `FenceReceipt`
+
+
 class RequestPermit(Request[PermitGrant], frozen=True):
     """Holder to approver."""
 
     attempt: Attempt
+    returns: tuple[FinishedAttempt, ...] = ()  # Saves a `ReturnPermits`
 
 
 class ReleaseRequest(Struct, frozen=True):
@@ -65,12 +91,6 @@ class ReleaseRequest(Struct, frozen=True):
     fragment_name: str
     slice_index: int
     slice_count: int
-
-
-class FinishedAttempt(Struct, frozen=True):
-    attempt_id: str
-    variant: str
-    fence_receipt: Signed | None = None  # Delivery only: the escrow's `FenceReceipt`
 
 
 class ReturnPermits(Request[None], frozen=True):

@@ -12,13 +12,13 @@ from consentry.consent.decisions import (
     get_guard_keys,
     get_origin_key,
 )
-from consentry.consent.messages import PermitGrant, RequestPermit
+from consentry.consent.messages import FinishedAttempt, PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.policies import Policies
 from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.refusals import check_expiry, create_revoked_error
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError
-from consentry.model.consent import Attempt, Permit
+from consentry.model.consent import Attempt, FenceReceipt, Permit
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
@@ -32,12 +32,13 @@ from consentry.model.identity import NodeId
 from consentry.model.records import (
     AUDIT_TOPIC,
     DecisionRecord,
+    PermitClosure,
     PermitRecord,
     PermitSet,
     SlotRecord,
 )
 from consentry.model.runs import Outcome, get_outcome_key
-from consentry.model.signing import Signer
+from consentry.model.signing import Signed, Signer
 from consentry.transport.interface import Peer
 
 PERMIT_GROUP = "permit"
@@ -69,6 +70,15 @@ def verify_permit_set(
     return permits
 
 
+def verify_fence_receipt(
+    resources: Resources, signed: Signed, member: str, attempt_id: str
+) -> FenceReceipt:
+    receipt = resources.signer.verify(signed, FenceReceipt)
+    if (signed.member, receipt.attempt_id) != (member, attempt_id):
+        raise PermissionDeniedError(f"expected a fence receipt of {member} for {attempt_id}")
+    return receipt
+
+
 @dataclass(frozen=True, slots=True)
 class _Origin:
     origin_id: str
@@ -86,8 +96,33 @@ class Permits:
 
     def start(self) -> None:
         self._resources.transport.register(RequestPermit, self._handle_request)
+        self._resources.transport.register(
+            ReturnPermits, lambda peer, request: self._accept_returns(peer, request.attempts)
+        )
+
+    async def _accept_returns(self, peer: Peer, returns: Sequence[FinishedAttempt]) -> None:
+        resources = self._resources
+        closures = []
+        for finished in returns:
+            key = get_permit_key(finished.attempt_id, finished.variant)
+            record = await resources.find_record(key)
+            if record is None:
+                continue
+            attempt = decode(record.value, PermitRecord).attempt
+            check_holder(peer.node, attempt)
+            if attempt.kind == "delivery":
+                if finished.fence_receipt is None:
+                    raise PermissionDeniedError("closing a delivery permit needs a fence receipt")
+                verify_fence_receipt(
+                    resources, finished.fence_receipt, attempt.escrow, finished.attempt_id
+                )
+            closures.append(resources.create_closure(key, PermitClosure("holder")))
+        # A lost closure only makes the sweep or a revocation ask the holder again.
+        resources.ledger.publish(closures)
 
     async def _handle_request(self, peer: Peer, request: RequestPermit) -> PermitGrant:
+        if request.returns:
+            self._resources.tasks.start(self._accept_returns(peer, request.returns))
         attempt = request.attempt
         entry = await self._contracts.get_contract(attempt.contract_id)
         self._check_attempt(peer, attempt, entry.contract)

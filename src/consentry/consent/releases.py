@@ -18,7 +18,7 @@ from consentry.model.records import (
     get_audit_index_fields,
 )
 from consentry.model.signing import Signed
-from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.model.tasks import gather_or_cancel
 from consentry.transport.interface import Peer
 
 _STOP_TIMEOUT_SECONDS = 0.5
@@ -93,14 +93,8 @@ class ReleaseLog:
             return
         closure = await release.stop(is_received)
         if self._open_releases.pop(key, None) is not None:
-            resources = self._resources
-            record = resources.create_closure(key, closure)
-            resources.tasks.start(
-                retry_while_unavailable(
-                    resources.environment.random,
-                    lambda: resources.ledger.append([record], is_urgent=False),
-                )
-            )
+            # A crash may lose the byte count, but never the release record.
+            self._resources.ledger.publish([self._resources.create_closure(key, closure)])
 
     async def _handle_stop(self, peer: Peer, request: StopRelease) -> None:
         await self.close_release(request.release_key)

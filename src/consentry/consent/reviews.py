@@ -1,11 +1,13 @@
 """Officers' review of contracts."""
 
+import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Literal
 
 from msgspec.structs import replace
 
-from consentry.consent.approvals import REVIEW_GROUP, get_review_key
+from consentry.consent.approvals import REVIEW_GROUP, get_review_prefix
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.decisions import (
     Decisions,
@@ -23,7 +25,7 @@ from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.description import describe_flows, summarize_contract
 from consentry.model.encoding import decode
-from consentry.model.errors import ConflictError, PermissionDeniedError, RefusalReason
+from consentry.model.errors import ConflictError, NotFoundError, PermissionDeniedError, RefusalReason
 from consentry.model.hashes import get_function_hash, get_template_hash
 from consentry.model.identity import User
 from consentry.model.records import (
@@ -39,6 +41,7 @@ from consentry.model.views import ContractInfo
 from consentry.policy.preconditions import check_preconditions
 
 _SWEEP_INTERVAL_SECONDS = 600.0
+_ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.5, 1.0, 1.0)
 
 Cursor = tuple[float, str]
 
@@ -66,10 +69,11 @@ class Reviews:
         """Return the contracts that wait for an officer, oldest first."""
         user.require_role("officer", "auditor")
         ledger = self._resources.ledger
-        positions = sorted(
-            (record.time, record.key.partition("/")[2])
-            for record in await ledger.list_open(REVIEW_GROUP)
-        )
+        times: dict[str, float] = {}
+        for record in await ledger.list_open(REVIEW_GROUP):
+            contract_id = record.key.split("/")[1]
+            times[contract_id] = min(record.time, times.get(contract_id, record.time))
+        positions = sorted((time, contract_id) for contract_id, time in times.items())
         positions = [position for position in positions if cursor is None or position > cursor]
         pending: list[ContractInfo] = []
         for start in range(0, len(positions), limit):
@@ -167,12 +171,25 @@ class Reviews:
         return await self._describe(contract_id)
 
     async def _get_reviewable_contract(self, contract_id: str) -> SignedContract:
-        entry = await self._contracts.get_contract(contract_id)
+        entry = await self._wait_for_contract(contract_id)
         if (member := self._resources.member) not in entry.contract.approvers:
             raise PermissionDeniedError(
                 f"{member} only hosts contract {contract_id} and is not one of its approvers"
             )
         return entry
+
+    async def _wait_for_contract(self, contract_id: str) -> SignedContract:
+        """`submit` returns the id of a contract before its proposal reaches the approvers."""
+        for delay_seconds in _ARRIVAL_DELAYS_SECONDS:
+            with suppress(NotFoundError):
+                return await self._contracts.get_contract(contract_id)
+            await asyncio.sleep(delay_seconds)
+        try:
+            return await self._contracts.get_contract(contract_id)
+        except NotFoundError as error:
+            raise NotFoundError(
+                f"{error}; a contract is sent only after its requester's member approves it"
+            ) from None
 
     async def _endorse(
         self, contract_id: str, user: User, conditions: Conditions
@@ -206,8 +223,10 @@ class Reviews:
         resources = self._resources
         record, index_records = self._decisions.create_records(entry, proposal)
         (chosen,) = await resources.ledger.decide([record], index_records)
-        closure = resources.create_closure(get_review_key(entry.contract_id))
-        await resources.ledger.append([chosen, closure])
+        # Reviews for other runs of the contract are no longer listed, and close when it expires.
+        reviews = await resources.ledger.read_last([get_review_prefix(entry.contract_id)])
+        closures = [resources.create_closure(review.key) for review in reviews.values()]
+        await resources.ledger.append([chosen, *closures])
         notify_requester(resources, entry.contract.requester, [entry.contract_id])
         return decode(chosen.value, DecisionRecord)
 
@@ -223,7 +242,7 @@ class Reviews:
         scope = Scope("contract", contract_id)
         prefixes = [
             get_decision_prefix(contract_id),
-            get_review_key(contract_id),
+            get_review_prefix(contract_id),
             get_scope_prefix(scope),
         ]
         found = await ledger.read_last(prefixes)

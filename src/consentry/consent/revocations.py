@@ -11,7 +11,7 @@ from consentry.consent.permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation, is_covered
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import Scope
+from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
@@ -136,7 +136,7 @@ class Revocations:
     async def _check_scope(self, scope: Scope) -> None:
         """Refuse a misspelled member or table, whose revocation would succeed and stop nothing."""
         resources = self._resources
-        if scope.kind in ("counterparty", "escrow"):
+        if scope.kind in MEMBER_SCOPE_KINDS:
             is_known = scope.name in resources.environment.roster
         else:
             is_known = scope.kind != "table" or scope.name in await resources.tables.list_tables()

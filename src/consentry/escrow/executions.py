@@ -197,7 +197,12 @@ class Executions:
         except RefusedError as error:
             raise RefusedError(error.reason, resources.member, str(error)) from None
         reservation.release()
-        return await self._store_output(entry, held, reuse, conditions, output)
+        try:
+            return await self._store_output(entry, held, reuse, conditions, output)
+        except BaseException:
+            for blob in output.steps.values():
+                resources.tasks.start(resources.engine.delete_intermediate(blob))
+            raise
 
     async def _store_output(
         self,

@@ -42,14 +42,15 @@ class Channel:
         self._copies: list[Record] = []
         self._copy_bytes = 0
         self._send_times: list[float] = []
+        self.mean_reply_seconds = 0.0
         self._is_usable = True  # Whether the last batch succeeded with the local boot hash
 
-    def get_penalty(self, now: float) -> float:
+    def get_penalty(self, now: float, load_seconds: float) -> float:
         """Return 0 for a peer that is expected to answer promptly, and more for a worse one."""
         if not self._is_usable:
             return 2 * CALL_TIMEOUT_SECONDS
         age = now - self._send_times[0] if self._send_times else 0.0
-        return age if age > LATE_SECONDS else 0.0
+        return age if age > LATE_SECONDS + load_seconds else 0.0
 
     def add_copies(self, records: Sequence[Record]) -> None:
         """Queue records that need no acknowledgment. Anti-entropy repairs what is dropped."""
@@ -96,6 +97,8 @@ class Channel:
                 round_.add_failure()
         else:
             reply = call.result()
+            reply_seconds = asyncio.get_running_loop().time() - send_time
+            self.mean_reply_seconds += (reply_seconds - self.mean_reply_seconds) / 4
             self._is_usable = reply.boot_hash == self._store.boot_hash
             self._on_boot_hash(self._node, reply.boot_hash)
             for round_, outcome in zip(rounds, reply.outcomes, strict=True):

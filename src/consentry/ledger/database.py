@@ -16,8 +16,8 @@ from consentry.model.errors import ConflictError, InvalidRequestError, Unavailab
 SCHEMA_VERSION = 1
 NODE_COUNTS = (1, 3, 5)
 
-# A checkpoint blocks the event loop. A random threshold keeps replicas from blocking together.
 _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
+# A checkpoint blocks the event loop. A random threshold keeps replicas from blocking together.
 _CHECKPOINT_PAGE_COUNTS = range(1500, 2500)
 
 _SyncRequest = tuple[asyncio.AbstractEventLoop, Callable[[OSError | None], None]]

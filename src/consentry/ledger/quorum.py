@@ -15,7 +15,7 @@ TICK_SECONDS = 0.04
 # A round that is older than this at a tick is sent to all replicas.
 HEDGE_SECONDS = 0.02
 # Copies join the next batch. Alone they wait this long, since every message wakes a peer.
-COPY_DELAY_SECONDS = 0.25
+COPY_DELAY_SECONDS = 1.0
 
 
 class Quorum:
@@ -33,8 +33,12 @@ class Quorum:
         self._copy_timer: asyncio.TimerHandle | None = None
 
     def are_all_peers_responsive(self) -> bool:
-        now = asyncio.get_running_loop().time()
-        return not any(channel.get_penalty(now) for channel in self._channels)
+        now, load_seconds = asyncio.get_running_loop().time(), self._get_load_seconds()
+        return not any(channel.get_penalty(now, load_seconds) for channel in self._channels)
+
+    def _get_load_seconds(self) -> float:
+        """Return the extra time to allow any peer when even the fastest one is slow."""
+        return 4 * min([channel.mean_reply_seconds for channel in self._channels], default=0.0)
 
     def start_write(
         self,
@@ -124,7 +128,8 @@ class Quorum:
     def _flush(self) -> None:
         self._is_flush_scheduled = False
         now = asyncio.get_running_loop().time()
-        ranked = sorted(self._channels, key=lambda channel: channel.get_penalty(now))
+        load_seconds = self._get_load_seconds()
+        ranked = sorted(self._channels, key=lambda channel: channel.get_penalty(now, load_seconds))
         peer_count = self._majority - 1 if self._store.commits.error is None else self._majority
         preferred, spares = ranked[:peer_count], ranked[peer_count:]
         for round_ in self._unsent:
@@ -150,8 +155,9 @@ class Quorum:
     def _tick(self) -> None:
         self._timer = None
         now = asyncio.get_running_loop().time()
+        hedge_seconds = HEDGE_SECONDS + self._get_load_seconds()
         for round_, (send_time, channels) in list(self._spares.items()):
-            if round_.future.done() or now - send_time >= HEDGE_SECONDS:
+            if round_.future.done() or now - send_time >= hedge_seconds:
                 del self._spares[round_]
                 for channel in channels:
                     channel.rounds.append(round_)

@@ -9,6 +9,7 @@ from consentry.model.encoding import compute_digest
 from consentry.model.identity import NodeId
 
 ScopeKind = Literal["contract", "table", "purpose", "counterparty", "escrow", "rule"]
+MEMBER_SCOPE_KINDS: tuple[ScopeKind, ...] = ("counterparty", "escrow")
 
 # owner -> table -> snapshot id
 Snapshots = dict[str, dict[str, str]]

@@ -174,12 +174,8 @@ def _validate_terms(terms: ContractDraft | Contract) -> None:
 
 def _validate_queries(queries: Sequence[tuple[str, str]], function: Function | None) -> None:
     names = [name for name, _ in queries]
-    if not queries:
-        raise InvalidContractError(
-            "missing required field 'sql'"
-            if function is None
-            else "function: add `sql` or `inputs` to declare what the function reads"
-        )
+    if not queries and function is None:
+        raise InvalidContractError("missing required field 'sql'")
     validation.check_count("inputs", names, QUERY_COUNT_MAX)
     IDENTIFIER.check_names("inputs", names)
     if function is not None:

@@ -1,10 +1,13 @@
 """Tells overload from failure, so that hedging does not amplify overload."""
 
+import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 _CPU_WINDOW_SECONDS = 0.25
 _BUSY_CPU_SHARE = 0.7
+_YOUNG_SECONDS = 0.5
+_CONFIRMATION_SECONDS_MAX = 3.0
 _HALF_LIFE_SECONDS = 4.0
 _FACTOR_MAX = 256.0
 
@@ -49,3 +52,18 @@ class CpuMeter:
             self._is_busy = (cpu_time - self._cpu_time) / (now - self._time) > _BUSY_CPU_SHARE
             self._time, self._cpu_time = now, cpu_time
         return self._is_busy
+
+
+def get_confirmation_seconds(elapsed_seconds: float) -> float:
+    """Return how long a silence must last before work of this age is repeated elsewhere."""
+    return min(max(elapsed_seconds - _YOUNG_SECONDS, 0.0) / 4, _CONFIRMATION_SECONDS_MAX)
+
+
+async def confirm_silence(wait_until_silent: Callable[[], Awaitable[None]]) -> None:
+    """Wait for silence twice, so that a false alarm does not duplicate much work."""
+    loop = asyncio.get_running_loop()
+    started_at = loop.time()
+    await wait_until_silent()
+    if delay_seconds := get_confirmation_seconds(loop.time() - started_at):
+        await asyncio.sleep(delay_seconds)
+        await wait_until_silent()

@@ -41,7 +41,6 @@ class PlanRequest(Struct, frozen=True, omit_defaults=True):
     tables: tuple[TableSchema, ...]  # Exactly the tables that `queries` reference
     parameter_types: tuple[tuple[str, str], ...] = ()  # (name, DuckDB type)
     saved_steps: tuple[str, ...] = ()  # CTE names
-    has_function: bool = False  # A function may read parameters that no query uses
 
 
 class Fragment(Struct, frozen=True, omit_defaults=True):

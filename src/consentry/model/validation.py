@@ -86,7 +86,7 @@ def check_duration(path: str, seconds: float) -> None:
     if not 0 < seconds <= DURATION_SECONDS_MAX + 0.001:
         raise InvalidRequestError(
             f"{path}: expected a positive duration of at most "
-            f"{format_duration(DURATION_SECONDS_MAX)}, got {seconds:g} seconds"
+            f"{format_duration(DURATION_SECONDS_MAX)}, got {seconds:,.10g} seconds"
         )
 
 

@@ -23,9 +23,9 @@ from consentry.ledger.interface import Ledger
 from consentry.model.environment import Environment
 from consentry.model.signing import Signer
 from consentry.owner.fragments import FragmentSender
+from consentry.runs.catalogs import Catalogs
 from consentry.runs.coordination import Coordinator
 from consentry.runs.delivery import Deliveries
-from consentry.runs.drafting import Drafter
 from consentry.runs.gateway import Gateway
 from consentry.runs.routing import Router
 from consentry.tables.interface import BlobStore, Tables
@@ -55,16 +55,18 @@ class Services:
         intermediates = Intermediates(resources, limits.intermediate_bytes)
         retention = Retention(resources, intermediates)
         router = Router(resources)
-        drafter = Drafter(resources, contracts, router)
+        catalogs = Catalogs(resources, router)
         coordinator = Coordinator(resources, contracts, router, issued_permits)
 
+        self.catalog = CatalogPublisher(resources, self.policies)
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
         self.revocations = Revocations(resources, contracts, self.holdings)
-        self.gateway = Gateway(resources, contracts, drafter, coordinator)
+        self.gateway = Gateway(resources, contracts, catalogs, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self._start_functions = [
-            CatalogPublisher(resources, self.policies).start,
+            self.catalog.start,
+            catalogs.start,
             Approvals(resources, contracts, decisions).start,
             Permits(resources, contracts, self.policies, decisions).start,
             FragmentSender(resources, contracts, releases).start,

@@ -1,5 +1,6 @@
 """Releases a fragment to the holder of a complete permit set."""
 
+import asyncio
 from dataclasses import dataclass
 
 from consentry.consent.contracts import Contracts
@@ -19,6 +20,7 @@ from consentry.transport.dispatch import DECODE_ERRORS
 
 SLICE_COUNT_MAX = 256
 _CACHE_SIZE = 256
+_BATCH_SECONDS = 0.001
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +31,8 @@ class _VerifiedSet:
     permit_set: PermitSet
     contract: Contract
     guard: tuple[str, ...]
+    # Lets the streams of one attempt, which arrive together, share one ledger write.
+    batched: asyncio.Task[None]
 
 
 class FragmentSender:
@@ -88,6 +92,7 @@ class FragmentSender:
             row_filter=fragment.row_filter,
             snapshot_id=snapshot_id,
         )
+        await asyncio.shield(verified.batched)
         # 4. The release is on a majority that holds neither a revocation nor a fence.
         key = await self._releases.open_release(
             OpenRelease(record, stop_stream), verified.permit_set, verified.guard
@@ -113,6 +118,8 @@ class FragmentSender:
         if record is None:
             raise UnavailableError(f"{resources.member} has no record of its permit")
         guard = tuple(item.revocation_key for item in decode(record.value, PermitRecord).scopes)
-        verified = _VerifiedSet(own.attempt_id, permit_set, contract, guard)
+        delay_seconds = _BATCH_SECONDS if len(contract.get_fragments(resources.member)) > 1 else 0
+        batched = resources.tasks.start(asyncio.sleep(delay_seconds))
+        verified = _VerifiedSet(own.attempt_id, permit_set, contract, guard, batched)
         self._verified_sets.put(encoded_set, verified)
         return verified

@@ -22,6 +22,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
+from consentry.model.overload import get_confirmation_seconds
 from consentry.model.runs import (
     Outcome,
     ResultReference,
@@ -30,7 +31,6 @@ from consentry.model.runs import (
     get_requester,
     get_run_key,
 )
-from consentry.model.tasks import wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.driver import Driver
 from consentry.runs.routing import Router
@@ -40,7 +40,8 @@ from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
 RUN_GROUP = "run"
 WAIT_SECONDS_MAX = 60.0
-_TAKEOVER_INTERVAL_SECONDS = 1.0
+_TAKEOVER_INTERVAL_SECONDS = 2.0
+_TAKEOVER_TIMEOUT_SECONDS = 5.0
 _CACHE_SIZE = 1024
 
 _logger = logging.getLogger(__name__)
@@ -117,6 +118,8 @@ class Coordinator:
             if (active := self._active.get(run.run_id)) is not None:
                 if active.driver.get_status().state == "running" and outcome.result is None:
                     self._resources.tasks.start(self._permits.stop_executions(run.run_id))
+                if outcome.result is None:
+                    self._resources.tasks.start(active.driver.withdraw_reviews())
                 active.task.cancel()
                 status = report.status
                 _logger.info("run %s", status.reason or status.state, extra={"run_id": run.run_id})
@@ -176,7 +179,18 @@ class Coordinator:
         nodes = nodes[run.gateway_index :] + nodes[: run.gateway_index]
         return nodes[: nodes.index(environment.node) + 1]
 
+    async def _confirm_takeover(self, run: RunRecord) -> None:
+        """Raise if an earlier node in the takeover order answers after all."""
+        age_seconds = self._resources.environment.get_time() - run.submitted_at
+        if timeout_seconds := get_confirmation_seconds(age_seconds):
+            predecessors = self._rank_drivers(run)[:-1]
+            answers = [self._is_serving(node, timeout_seconds) for node in predecessors]
+            if any(await asyncio.gather(*answers)):
+                raise UnavailableError(f"another node drives run {run.run_id}")
+
     async def _wait_as_driver(self, run: RunRecord, wait_seconds: float) -> RunReport:
+        if run.run_id not in self._active and self._find_report(run) is None:
+            await self._confirm_takeover(run)
         self.drive_run(run)
         active = self._active.get(run.run_id)
         if active is not None and wait_seconds > 0:
@@ -235,17 +249,11 @@ class Coordinator:
                 if serving.isdisjoint(predecessors):
                     self.drive_run(run)
 
-    async def _is_serving(self, node: NodeId) -> bool:
-        transport = self._resources.transport
-
-        async def ping_node() -> bool:
-            await transport.call(node, Ping())
-            return True
-
-        async def watch_node() -> bool:
-            await transport.wait_until_silent(node)
-            return False
-
+    async def _is_serving(
+        self, node: NodeId, timeout_seconds: float = _TAKEOVER_TIMEOUT_SECONDS
+    ) -> bool:
+        # Not silence detection, whose false alarms under load would duplicate many drivers.
         with suppress(UnavailableError):
-            return await wait_for_first([ping_node(), watch_node()])
+            await self._resources.transport.call(node, Ping(), timeout_seconds)
+            return True
         return False

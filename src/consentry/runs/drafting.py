@@ -1,10 +1,8 @@
 """Turns an analyst's draft into a signed contract, using the owners' catalogs."""
 
-import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from consentry.consent.contracts import Contracts, SignedContract
-from consentry.consent.messages import GetCatalog
 from consentry.consent.resources import Resources
 from consentry.consent.reviews import check_conditions
 from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
@@ -17,46 +15,35 @@ from consentry.model.parameters import create_parameters
 from consentry.model.plan import RESULT_QUERY, PlanRequest, TableSchema
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.policy.document import matches_member
-from consentry.runs.routing import Router
+from consentry.runs.catalogs import Catalogs
 
 _DEFAULT_ESCROW_COUNT = 2
 # Default escrows come from this many members first, whose workers and connections then stay warm.
 _ESCROW_POOL_SIZE = 8
-_STALE_CATALOG_DELAY_SECONDS = 1.0
 
 
 class Drafter:
-    def __init__(self, resources: Resources, contracts: Contracts, router: Router) -> None:
-        self._router = router
+    def __init__(self, resources: Resources, contracts: Contracts, catalogs: Catalogs) -> None:
         self._resources = resources
         self._contracts = contracts
-        self._catalogs: dict[str, Catalog] = {}
-
-    async def get_catalogs(self, members: Iterable[str]) -> dict[str, Catalog]:
-        """Return the current catalogs, or the last known one of a member that does not answer.
-
-        A stale catalog is safe, because each owner compares the contract with its own tables.
-        Omits a member that does not answer and whose catalog is unknown.
-        """
-        resources = self._resources
-
-        async def refresh_catalog(member: str) -> None:
-            self._catalogs[member] = await self._router.call_approver(member, GetCatalog())
-
-        requests = {member: resources.tasks.start(refresh_catalog(member)) for member in members}
-        await asyncio.wait(requests.values(), timeout=_STALE_CATALOG_DELAY_SECONDS)
-        if unknown := [task for member, task in requests.items() if member not in self._catalogs]:
-            await asyncio.wait(unknown)
-        return {member: self._catalogs[member] for member in requests if member in self._catalogs}
+        self._catalogs = catalogs
 
     async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
+        try:
+            return await self._create_contract(user, draft)
+        except InvalidContractError:
+            # The cause may be a cached catalog whose invalidation was lost.
+            self._catalogs.invalidate_catalogs(draft.owners)
+            return await self._create_contract(user, draft)
+
+    async def _create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
         resources, member = self._resources, self._resources.member
         self._check_members(draft)
         queries = (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
         table_names = await resources.engine.find_tables(queries)
         recipients = draft.recipients or (f"{member}/{user.name}",)
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
-        catalogs = await self.get_catalogs(
+        catalogs = await self._catalogs.get_catalogs(
             dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
         )
         if missing := [owner for owner in draft.owners if owner not in catalogs]:
@@ -68,7 +55,6 @@ class Drafter:
             tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
             tuple((parameter.name, parameter.type) for parameter in parameters),
             draft.reuse.save if draft.reuse else (),
-            has_function=draft.function is not None,
         )
         plan = await resources.engine.create_plan(computation)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
@@ -148,9 +134,9 @@ class Drafter:
         for candidate in trusted:
             if len(escrows) == _DEFAULT_ESCROW_COUNT or (escrows and candidate in interested):
                 break
-            catalog = catalogs.get(candidate) or (await self.get_catalogs([candidate])).get(
-                candidate
-            )
+            catalog = catalogs.get(candidate) or (
+                await self._catalogs.get_catalogs([candidate])
+            ).get(candidate)
             if catalog is None:
                 unreachable.append(candidate)
             elif matches_member(catalog.host_for, requester):

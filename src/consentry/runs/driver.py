@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import Literal
 
 from consentry.consent.contracts import Contracts, SignedContract
-from consentry.consent.messages import RequestApproval
+from consentry.consent.messages import RequestApproval, WithdrawReview
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun, ExecutionReply
@@ -56,6 +56,7 @@ class Driver:
         self._events: dict[tuple[str, str | None], RunEvent] = {}
         self._approvals: dict[str, tuple[Signed, Approval]] = {}
         self._node_indexes: dict[str, int] = {}
+        self._reviewers: dict[str, None] = {}  # Approvers that were left to an officer
         self._declined_escrows: dict[str, RefusedError] = {}
         self._changed = asyncio.Event()
 
@@ -67,6 +68,12 @@ class Driver:
         """Make the driver ask its approvers again now."""
         self._changed.set()
         self._changed = asyncio.Event()
+
+    async def withdraw_reviews(self) -> None:
+        """Ask the approvers to remove this refused run from their officers' pending lists."""
+        request = WithdrawReview(self.run.contract_id, self.run.run_id)
+        calls = [self._router.call_approver(member, request) for member in self._reviewers]
+        await asyncio.gather(*calls, return_exceptions=True)
 
     async def drive_run(self) -> Outcome:
         resources = self._resources
@@ -167,6 +174,7 @@ class Driver:
                     self._node_indexes[approver] = reply.node_index
                     self._accept_approval(approver, reply.approval, slot)
                     return
+                self._reviewers[approver] = None
                 delay_seconds = poll_backoff.get_next_delay()
             except UnavailableError:
                 delay_seconds = retry_backoff.get_next_delay()

@@ -19,6 +19,7 @@ from consentry.model.runs import Outcome, RunRecord, get_requester, get_run_key
 from consentry.model.storage import Catalog
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import Explanation, RunEvent, RunStatus
+from consentry.runs.catalogs import Catalogs
 from consentry.runs.coordination import RUN_GROUP, Coordinator, create_not_recipient_error
 from consentry.runs.drafting import Drafter
 from consentry.runs.driver import commit_outcome
@@ -29,17 +30,22 @@ _RUN_TOPIC = "run"
 
 class Gateway:
     def __init__(
-        self, resources: Resources, contracts: Contracts, drafter: Drafter, coordinator: Coordinator
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        catalogs: Catalogs,
+        coordinator: Coordinator,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._coordinator = coordinator
-        self._drafter = drafter
+        self._catalogs = catalogs
+        self._drafter = Drafter(resources, contracts, catalogs)
 
     async def list_catalogs(self, members: Sequence[str] | None = None) -> list[Catalog]:
         roster = self._resources.environment.roster
         selected = map(roster.get_member, members) if members else roster
-        catalogs = await self._drafter.get_catalogs([member.name for member in selected])
+        catalogs = await self._catalogs.get_catalogs([member.name for member in selected])
         return list(catalogs.values())
 
     async def explain(self, user: User, draft: ContractDraft) -> Explanation:

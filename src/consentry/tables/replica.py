@@ -153,12 +153,13 @@ class BlobReplica:
         peers = [
             node for node in self._transport.rank_nodes(local_node.member) if node != local_node
         ]
+        is_present = self.files.get_fingerprint(blob.blob_id) is not None
         try:
             return await self.verify(blob)
         except UnavailableError:
             if not peers:
                 raise
-        if self.files.get_fingerprint(blob.blob_id) is not None:
+        if is_present:
             _logger.warning("replacing the corrupt copy of blob %s from a peer", blob.blob_id)
         peers.sort(key=lambda node: node != source)
         async with _limit_if_large(blob, self._download_slots):

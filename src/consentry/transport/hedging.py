@@ -6,6 +6,7 @@ from typing import Generic, TypeVar
 
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.overload import confirm_silence
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, Transport
 
 ResultT = TypeVar("ResultT")
@@ -55,7 +56,7 @@ class _Hedge(Generic[ResultT]):
         self._watch = self._loop.create_task(self._watch_node(node))
 
     async def _watch_node(self, node: NodeId) -> None:
-        await self._transport.wait_until_silent(node)
+        await confirm_silence(lambda: self._transport.wait_until_silent(node))
         self._watch = None
         self.start_next_node()
 

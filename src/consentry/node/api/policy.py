@@ -27,6 +27,7 @@ async def apply_policy(
 ) -> PolicyInfo:
     """Replace the policy. With `expected_version`, only if that version is the current one."""
     version = await call.context.services.policies.apply_policy(call.user, body, expected_version)
+    await call.context.services.catalog.announce_change()
     return _describe_policy(version, call.user.name, body)
 
 

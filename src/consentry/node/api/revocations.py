@@ -1,7 +1,7 @@
 """Routes for revoking and reinstating scopes, and for what escrows still hold."""
 
 from consentry.model.api import Name, Page, ReinstateRequest, RevokeRequest
-from consentry.model.consent import Scope, ScopeKind
+from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope, ScopeKind
 from consentry.model.views import Holding, RevocationPreview, RevocationStatus
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
@@ -15,9 +15,10 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
     Succeeds only once the revocation is acknowledged. After `wait_seconds` it fails with the code
     `revocation_pending`; the revocation continues, and the same request waits again.
     """
-    return await call.context.services.revocations.revoke(
+    status = await call.context.services.revocations.revoke(
         call.user, Scope(body.kind, body.name), body.reason, body.wait_seconds
     )
+    return await _announce_change(call, status)
 
 
 @router.route("GET", "/v1/revocations")
@@ -41,9 +42,17 @@ async def preview_revocation(call: Call, kind: ScopeKind, name: Name) -> Revocat
 @router.route("POST", "/v1/reinstatements")
 async def reinstate_scope(call: Call, body: ReinstateRequest) -> RevocationStatus:
     """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
-    return await call.context.services.revocations.reinstate(
+    status = await call.context.services.revocations.reinstate(
         call.user, Scope(body.kind, body.name), body.generation
     )
+    return await _announce_change(call, status)
+
+
+async def _announce_change(call: Call, status: RevocationStatus) -> RevocationStatus:
+    """The catalog lists revoked members, so that requesters choose other default escrows."""
+    if status.scope.kind in MEMBER_SCOPE_KINDS:
+        await call.context.services.catalog.announce_change()
+    return status
 
 
 @router.route("GET", "/v1/holdings")

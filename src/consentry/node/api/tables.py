@@ -32,13 +32,16 @@ async def upload_part(call: Call) -> UploadedPart:
 @router.route("POST", "/v1/tables/{name}/loads", roles=("admin",))
 async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
     """Atomically append uploaded parts to a table, or replace its contents with them."""
-    return await call.context.tables.load_table(call.user, name, body)
+    table = await call.context.tables.load_table(call.user, name, body)
+    await call.context.services.catalog.announce_change()
+    return table
 
 
 @router.route("DELETE", "/v1/tables/{name}", roles=("admin",))
 async def drop_table(call: Call, name: str, snapshot_id: str) -> None:
     """Remove a table from the catalog, provided that `snapshot_id` is its current snapshot."""
     await call.context.tables.drop_table(call.user, name, snapshot_id)
+    await call.context.services.catalog.announce_change()
 
 
 async def _iter_body(request: web.Request) -> AsyncIterator[bytes]:
