@@ -56,7 +56,7 @@ for 200 flows over 25 owners. Route 1 is one message per flow.
 **A silent approver ends the attempt.** Pausing the streams would keep permits open and memory
 reserved for as long as the partition lasts. Ending the attempt is at least as safe, and needs no
 pause state in the data plane. The cost is that a large transfer starts again after a whole member
-has been silent for ten seconds.
+has failed a heartbeat, which is sent every five seconds and times out after ten.
 
 **A misspelled scope is an error.** `revoke(table="transaction")` would be acknowledged at once and
 stop nothing. Unknown tables and members are refused unless a live approval names them. An unknown

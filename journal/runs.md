@@ -27,7 +27,7 @@ an officer's decision or a revocation sends a best-effort hint that makes it ask
 **Catalogs are fetched at every submit.** A cache with invalidation needs a subscription protocol,
 and without one a table that was just reloaded gives a confusing refusal. The last known catalog is
 used only when a member is silent for a second. That is safe, because each owner compares the
-contract with its own tables.
+contract with its own tables. (Later replaced by a cache: see [control-plane.md](control-plane.md).)
 
 **Each approver plans the SQL again and compares.** A second verifier for "this fragment reads only
 that table" would be the planner's logic written twice. Plans do not depend on the owner list or on
@@ -40,3 +40,4 @@ the driver's hedge try all ten escrow nodes in turn, each collecting 24 permits 
 **Default escrows avoid the requester and the recipients,** since an escrow's operator can read the
 fragments. Among the others, the order is a hash of the owner set. Runs that could share a step then
 meet on one node with no directory, and different owner sets spread over the alliance.
+(Later narrowed to eight members: see [overload.md](overload.md).)

@@ -1,0 +1,56 @@
+# The fixed cost of an analysis
+
+## The problem
+
+The first working version spent 1.3 to 2.0 CPU-seconds in node processes on one 25-bank analysis
+(`mule_fan_in`, 100,000 rows per bank, 27 banks of 5 nodes), against 0.4 to 0.6 s in the workers that
+touch the data. The estimate before building was 0.2 s: 750 replica operations at about 200 µs, plus
+signatures.
+
+## What the profile showed
+
+The first guess was signatures, since 25 owners each verify 25 permits. They are 83 ms, under a
+tenth. A sampling profile over all nodes was flat: SQLite 250 ms, sockets and TLS 230 ms, the event
+loop 140 ms, and nothing else above 20 ms. A call that costs 90 to 145 µs between two busy processes
+cost about 1.4 ms here, handler included. Each message wakes one of 135 processes whose caches are
+cold, and which handles one message and sleeps again. Ledger batching never starts, because one bank
+sees only about ten operations a second.
+
+So the cost follows the number of messages, and there were 1,380 per analysis. Only 130 were between
+banks. 371 were background copies to spare replicas, and 217 were anti-entropy.
+
+## Changes
+
+Medians of 30 to 40 runs in a row. Rows 1 and 2 ran on a 32-core machine at load average 37, and the
+others on an otherwise idle 8-core virtual machine, so compare only within those groups. Changes that
+share a row were not timed separately; their message counts are given instead.
+
+| | Change | Calls | Node CPU | Latency |
+|---|---|---|---|---|
+| 1 | First version | 1,380 | 2,043 ms | 287 ms |
+| 2 | Copies wait 250 ms (371 to 109 calls); anti-entropy every 5 s (217 to 111); permit returns need no acknowledged write (100 fewer); all callers prefer one node per member | 850 | 1,358 ms | 210 ms |
+| 3 | The same on the idle machine, with cheaper anti-entropy | 750 | 1,184 to 1,305 ms | 284 to 312 ms |
+| 4 | Cached catalogs (75 fewer); returns travel with permit requests (50 to 8); one write for an attempt's releases; unacknowledged release closures; copies wait 1 s; anti-entropy every 15 s (79 to 13) | 460 | 997 ms | 282 ms |
+| 5 | Inline sync while the disk takes under 4 ms | 460 | 936 ms | 268 ms |
+
+Row 4 removed 39% of the calls but only 20% of the CPU. The second guess, that cost is simply
+proportional to calls, was also wrong: the calls removed were the cheap ones, and every record is
+still inserted on five replicas. Row 5 is within the spread of row 3, but the sync threads' CPU, which
+is counted separately, fell from 111 to 44 ms.
+
+**One node per member.** Spreading callers over a member's five nodes made five sender workers, five
+plan caches and five times the connections, all cold. Now a node reports that it is busy when its own
+event loop uses over 70% of a core, and only then do callers spread. The first signal was the number
+of proposals in flight. That fired whenever the machine was overloaded, which is when spreading
+costs most and gains nothing.
+
+**Catalogs.** They were fetched at every submit (3 calls per owner, and one round trip). A gateway now
+keeps one for 30 s. A change invalidates the copies before it is acknowledged, and a binding error
+refetches them. A lost invalidation can cause a refusal, but no release.
+
+## Not done
+
+- Folding the execution permit into the approval would save 3 calls per bank and a round trip. The
+  escrow would have to drive approvals, and hold attempts while officers think.
+- A fast Paxos round asks all five replicas. A ballot owned by one node would need three.
+- The 625 permit checks remain quadratic.
