@@ -21,6 +21,7 @@ from tests.simulation.runner import (
 
 _CHUNK_SIZE = 10
 _FAILURE_COUNT_MAX = 30
+_PROGRESS_INTERVAL = 5000
 
 level_option = click.option(
     "--level", type=click.Choice(LEVELS), default=LEVELS[0], show_default=True
@@ -56,6 +57,8 @@ def run(level, count, jobs, first_seed):
         total.failures.update(summary.failures)
         for seed, message in summary.failures.items():
             click.echo(f"seed {seed}: {message}")
+        if total.counts["schedules"] % _PROGRESS_INTERVAL == 0:
+            click.echo(f"{total.counts['schedules']:,} of {count:,} schedules", err=True)
         if len(total.failures) >= _FAILURE_COUNT_MAX:
             break
     for name, value in sorted(total.counts.items()):

@@ -232,9 +232,14 @@ class SimulatedTransport:
         notify(network.response_observers)
         if caller is self:
             network.loop.call_soon(receive)
-        else:
-            on_departure = partial(notify, network.departure_observers)
-            network.send_message(connection, request, True, receive, on_departure)
+            return
+
+        def on_departure():
+            # The second response to a duplicated request repeats bytes that the caller has.
+            if not future.done() or future.cancelled() or future.exception():
+                notify(network.departure_observers)
+
+        network.send_message(connection, request, True, receive, on_departure)
 
     def _receive(self, connection, request, future, payload):
         if future.done() or connection.reset_by is self:

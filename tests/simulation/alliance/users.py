@@ -4,7 +4,13 @@ import asyncio
 import contextlib
 
 from consentry.model.contract import Conditions
-from consentry.model.errors import ConflictError, NotFoundError, RefusalReason, RefusedError
+from consentry.model.errors import (
+    ConflictError,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+)
 from consentry.model.identity import User
 from tests.simulation.alliance.clients import ClientConnection, call_any_node
 from tests.simulation.alliance.consents import NEVER, create_policy
@@ -142,6 +148,11 @@ class Analyst:
                     if error.reason is not RefusalReason.NOT_RECIPIENT:
                         self._check_refusal(error.reason, str(error))
                     return False
+                except PermissionDeniedError:
+                    # It has already taken another result of the run, and the escrow delivers one.
+                    if world.checker.dishonest_member == self._member:
+                        return False
+                    raise
                 if result_id is not None:
                     self._check_result(result_id)
                     return True
