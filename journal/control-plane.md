@@ -10,13 +10,13 @@ signatures.
 ## What the profile showed
 
 The first guess was signatures, since 25 owners each verify 25 permits. They are 83 ms, under a
-tenth. A sampling profile over all nodes was flat: SQLite 250 ms, sockets and TLS 230 ms, the event
+tenth. A sampling profile over all nodes was flat: SQLite 250 ms, sockets and TLS 200 ms, the event
 loop 140 ms, and nothing else above 20 ms. A call that costs 90 to 145 µs between two busy processes
 cost about 1.4 ms here, handler included. Each message wakes one of 135 processes whose caches are
 cold, and which handles one message and sleeps again. Ledger batching never starts, because one bank
 sees only about ten operations a second.
 
-So the cost follows the number of messages, and there were 1,380 per analysis. Only 130 were between
+So the cost follows the number of messages, and there were 1,380 per analysis. Only 155 were between
 banks. 371 were background copies to spare replicas, and 217 were anti-entropy.
 
 ## Changes
@@ -28,12 +28,12 @@ share a row were not timed separately; their message counts are given instead.
 | | Change | Calls | Node CPU | Latency |
 |---|---|---|---|---|
 | 1 | First version | 1,380 | 2,043 ms | 287 ms |
-| 2 | Copies wait 250 ms (371 to 109 calls); anti-entropy every 5 s (217 to 111); permit returns need no acknowledged write (100 fewer); all callers prefer one node per member | 850 | 1,358 ms | 210 ms |
-| 3 | The same on the idle machine, with cheaper anti-entropy | 750 | 1,184 to 1,305 ms | 284 to 312 ms |
+| 2 | Copies wait 250 ms (371 to 109 calls); anti-entropy every 5 s (217 to 111); permit returns need no acknowledged write (120 fewer); all callers prefer one node per member | 850 | 1,358 ms | 210 ms |
+| 3 | The same on the idle machine, with cheaper anti-entropy | 780 | 1,184 to 1,305 ms | 284 to 312 ms |
 | 4 | Cached catalogs (75 fewer); returns travel with permit requests (50 to 8); one write for an attempt's releases; unacknowledged release closures; copies wait 1 s; anti-entropy every 15 s (79 to 13) | 460 | 997 ms | 282 ms |
 | 5 | Inline sync while the disk takes under 4 ms | 460 | 936 ms | 268 ms |
 
-Row 4 removed 39% of the calls but only 20% of the CPU. The second guess, that cost is simply
+Row 4 removed 41% of the calls but only 20% of the CPU. The second guess, that cost is simply
 proportional to calls, was also wrong: the calls removed were the cheap ones, and every record is
 still inserted on five replicas. Row 5 is within the spread of row 3, but the sync threads' CPU, which
 is counted separately, fell from 111 to 44 ms.

@@ -24,7 +24,7 @@ a harsher test.
 
 | Change | Wave of 300 on 8 cores |
 |---|---|
-| Timeouts triple for each peer above two that went silent recently; workers at niceness 10 | Worse in a new way: nodes took all the CPU, workers starved, 216 of 400 runs finished before it was stopped. Load average 414 |
+| Timeouts triple for each peer above two that went silent recently; workers at niceness 10 | Worse in a new way: nodes took all the CPU, workers starved, at most 216 of 400 runs finished before it was stopped. Load average 414 |
 | Pings slow down with the timeout; one heartbeat per member, shared by attempts; two receivers for small streams; default escrows from 8 members; a short queue before overflow; no private template after a timeout; niceness 5 | 84 receivers, load average 139. Not finished within the 100 s limit, from a cold start |
 | The cuts in [control-plane.md](control-plane.md); ledger hedges wait four times the fastest peer's reply time | All 300 delivered in 86 s at 2.1 CPU-seconds each, against 1.0 at a concurrency of 8 |
 
