@@ -16,7 +16,7 @@ from consentry.transport.hedging import hedge, rank_from_node
 _SLICE_BYTES = 64 << 20
 _SLICES_PER_FRAGMENT_MAX = 10
 # Arrow bytes and operator state for each stored byte of a table that is read whole
-_MEMORY_FACTOR = 3
+_MEMORY_FACTOR = 8
 
 
 def _list_flows(contract: Contract, plan: Plan) -> list[tuple[Fragment, str]]:
