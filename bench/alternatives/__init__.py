@@ -1,0 +1,1 @@
+"""Both sides of design trade-offs, as runnable programs. See README.md."""
