@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import Literal
 
 from msgspec.structs import replace
 
@@ -25,7 +24,12 @@ from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.description import describe_flows, summarize_contract
 from consentry.model.encoding import decode
-from consentry.model.errors import ConflictError, NotFoundError, PermissionDeniedError, RefusalReason
+from consentry.model.errors import (
+    ConflictError,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusalReason,
+)
 from consentry.model.hashes import get_function_hash, get_template_hash
 from consentry.model.identity import User
 from consentry.model.records import (
@@ -37,7 +41,7 @@ from consentry.model.records import (
     get_scope_prefix,
 )
 from consentry.model.tasks import gather_or_cancel
-from consentry.model.views import ContractInfo
+from consentry.model.views import ContractInfo, ContractState
 from consentry.policy.preconditions import check_preconditions
 
 _SWEEP_INTERVAL_SECONDS = 600.0
@@ -247,10 +251,12 @@ class Reviews:
         ]
         found = await ledger.read_last(prefixes)
         decision_record, review, scope_record = (found.get(prefix) for prefix in prefixes)
-        state: Literal["pending", "approved", "rejected", "revoked", "expired"]
+        state: ContractState
         decided_by: Sequence[str]
         if decision_record is None:
             state = "revoked" if get_generation(scope, scope_record)[1] else "pending"
+            if self._resources.member not in contract.approvers:
+                state = "hosted"
             decided_by = [item.user for item in await self._list_endorsements(contract_id)]
             message = decode(review.value, ReviewRecord).message if review else ""
             conditions = Conditions()

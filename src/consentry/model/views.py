@@ -10,6 +10,8 @@ from consentry.model.errors import RefusalReason, RunPendingError
 from consentry.model.plan import Column
 
 RunState = Literal["pending_approval", "running", "ready", "refused"]
+# `hosted`: the member is the contract's escrow and not one of its approvers.
+ContractState = Literal["pending", "approved", "rejected", "revoked", "expired", "hosted"]
 DecisionAction = Literal["approve", "review", "reject"]
 
 
@@ -84,7 +86,7 @@ class ContractInfo(Struct, frozen=True, kw_only=True):
     purpose: str
     requester: str  # "<member>/<user>"
     received_at: float
-    state: Literal["pending", "approved", "rejected", "revoked", "expired"]
+    state: ContractState
     decided_by: tuple[str, ...]  # Officers so far, or "rule:<name>"
     message: str  # Why it needs review or was rejected
     conditions: Conditions  # Added by the local member

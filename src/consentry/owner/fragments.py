@@ -113,6 +113,8 @@ class FragmentSender:
         if attempt.kind != "execution":
             raise PermissionDeniedError("a fragment is released only for an execution attempt")
         contract = (await self._contracts.get_contract(attempt.contract_id)).contract
+        if resources.member not in contract.owners:
+            raise PermissionDeniedError(f"{resources.member} is not an owner of the contract")
         own = verify_permit_set(resources.signer, permit_set, contract.approvers)[resources.member]
         record = await resources.find_record(get_permit_key(own.attempt_id, own.variant))
         if record is None:

@@ -17,6 +17,7 @@ from consentry.model.contract import is_recipient
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     NotFoundError,
+    OverloadedError,
     RefusalReason,
     RefusedError,
     UnavailableError,
@@ -40,6 +41,7 @@ from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
 RUN_GROUP = "run"
 WAIT_SECONDS_MAX = 60.0
+RUNNING_COUNT_MAX = 512
 _TAKEOVER_INTERVAL_SECONDS = 2.0
 _TAKEOVER_TIMEOUT_SECONDS = 5.0
 _CACHE_SIZE = 1024
@@ -100,6 +102,14 @@ class Coordinator:
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
 
+    def check_capacity(self) -> None:
+        """Refuse a new run while too many wait for escrows. Pending runs do not count."""
+        if len(self._active) >= RUNNING_COUNT_MAX and (
+            sum(active.driver.state == "running" for active in self._active.values())
+            >= RUNNING_COUNT_MAX
+        ):
+            raise OverloadedError(f"this node is already driving {RUNNING_COUNT_MAX} running runs")
+
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:
             driver = Driver(self._resources, self._contracts, self._router, run)
@@ -116,7 +126,7 @@ class Coordinator:
         if self._finished.get(run.run_id) is None:
             self._finished.put(run.run_id, report)
             if (active := self._active.get(run.run_id)) is not None:
-                if active.driver.get_status().state == "running" and outcome.result is None:
+                if active.driver.state == "running" and outcome.result is None:
                     self._resources.tasks.start(self._permits.stop_executions(run.run_id))
                 if outcome.result is None:
                     self._resources.tasks.start(active.driver.withdraw_reviews())

@@ -51,7 +51,7 @@ class Driver:
         self.run = run
         self._resources = resources
         self._contracts = contracts
-        self._state: RunState = "pending_approval"
+        self.state: RunState = "pending_approval"
         self._waiting_for: dict[str, None] = {resources.member: None}
         self._events: dict[tuple[str, str | None], RunEvent] = {}
         self._approvals: dict[str, tuple[Signed, Approval]] = {}
@@ -62,7 +62,7 @@ class Driver:
 
     def get_status(self) -> RunStatus:
         events = list(self._events.values())
-        return create_status(self.run, None, self._state, list(self._waiting_for), events)
+        return create_status(self.run, None, self.state, list(self._waiting_for), events)
 
     def notify_change(self) -> None:
         """Make the driver ask its approvers again now."""
@@ -226,7 +226,7 @@ class Driver:
         snapshots = {owner: self._approvals[owner][1].snapshots for owner in entry.contract.owners}
         slot = self._approvals[self._resources.member][1].slot
         busy_nodes: list[NodeId] = []
-        self._state = "running"
+        self.state = "running"
 
         async def execute_on_node(node: NodeId) -> ExecutionReply:
             escrow = node.member

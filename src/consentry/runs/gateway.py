@@ -59,6 +59,7 @@ class Gateway:
         request_digest = compute_digest(draft_to_document(draft))
         record = self._resources.ledger.get_local(get_run_key(run_id))
         if record is None:
+            self._coordinator.check_capacity()
             entry = await self._drafter.create_contract(user, draft)
             record = await self._decide_run(user, run_id, request_digest, entry)
         return await self._start_driver(user, record, request_digest)
@@ -76,6 +77,7 @@ class Gateway:
                 f"only the requester or a recipient at {contract.requester} starts a run "
                 f"of contract {contract_id}"
             )
+        self._coordinator.check_capacity()
         run_id = self._get_run_id(user, idempotency_key)
         record = await self._decide_run(user, run_id, contract_id, entry)
         return await self._start_driver(user, record, contract_id)

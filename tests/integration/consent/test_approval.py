@@ -173,3 +173,9 @@ def test_invalid_contract_is_reported_before_it_is_proposed(analyst, fields, exp
         fields = {**fields, "parameters": {}}
     with pytest.raises(consentry.InvalidContractError, match=expected_text):
         analyst.submit(create_contract(**fields))
+
+
+def test_escrow_lists_a_contract_that_it_only_hosts_as_hosted(alliance, analyst):
+    run = analyst.submit(create_contract())
+    run.wait(TIMEOUT_SECONDS)
+    assert alliance.connect("bank_04", "officer").get_contract(run.contract_id).state == "hosted"
