@@ -15,7 +15,7 @@ from consentry.client.blocking import Client, connect
 from consentry.devtools import layout, ports, processes
 from consentry.devtools.health import NodeState, get_node_states, wait_for_nodes
 from consentry.devtools.layout import NodeEntry
-from consentry.devtools.preparation import AllianceOptions, prepare_alliance
+from consentry.devtools.preparation import AllianceOptions, prepare_alliance, replace_lost_directory
 from consentry.devtools.synthetic.dataset import Dataset
 from consentry.model.errors import NotFoundError, UnavailableError
 
@@ -164,6 +164,8 @@ class LocalAlliance:
             if stopped_nodes := [node for node in nodes if not node.is_running]:
                 local_nodes = [node for node in cluster.nodes if node.host == layout.LOCAL_HOST]
                 ports.reserve_ports(self.directory, [p for n in local_nodes for p in n.ports])
+                for node in stopped_nodes:
+                    replace_lost_directory(self.directory, cluster, node)
                 _fork_nodes(self.directory, stopped_nodes)
         return nodes
 

@@ -11,6 +11,7 @@ import msgspec
 
 from consentry.devtools.processes import get_start_ticks
 from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.node.config import NodeLimits
 
 CLUSTER_FORMAT_VERSION = 1
 CLUSTER_FILE_NAME = "cluster.json"
@@ -50,11 +51,20 @@ class ClusterFile(msgspec.Struct, kw_only=True):
     format_version: int = CLUSTER_FORMAT_VERSION
     nodes: list[NodeEntry]
     setup: Setup
+    node_limits: NodeLimits | None = None
     initialized_members: list[str] = []  # Those that this machine has given `setup`
 
 
 def get_node_directory(directory: Path, member: str, index: int) -> Path:
     return directory / "nodes" / member / str(index)
+
+
+def get_identity_path(directory: Path, member: str) -> Path:
+    return directory / "identities" / f"{member}.json"
+
+
+def get_member_path(directory: Path, member: str) -> Path:
+    return directory / "members" / f"{member}.json"
 
 
 def get_profile_path(directory: Path, member: str, user: str) -> Path:

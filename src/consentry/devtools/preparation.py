@@ -11,10 +11,11 @@ from consentry.devtools import layout
 from consentry.devtools.ports import AUTOMATIC_PORTS, allocate_ports
 from consentry.devtools.synthetic.dataset import get_bank_name
 from consentry.model.errors import ConflictError, InvalidRequestError
+from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import Role
-from consentry.model.membership import write_member_file
+from consentry.model.membership import read_member_file, write_member_file
 from consentry.node.authentication import create_bootstrap_tokens
-from consentry.node.config import NodeLimits
+from consentry.node.config import CONFIG_FILE_NAME, NodeLimits
 from consentry.node.provisioning import (
     Endpoint,
     MemberIdentity,
@@ -77,6 +78,7 @@ def prepare_alliance(directory: Path, options: AllianceOptions) -> None:
     _check_options(directory, options)
     endpoints = _spread_endpoints(options) if options.hosts else []
     (directory / "members").mkdir(parents=True, exist_ok=True)
+    (directory / "identities").mkdir(mode=0o700, exist_ok=True)
     endpoints = endpoints or _allocate_endpoints(directory, options)
     size = options.nodes_per_bank
     identities = [
@@ -104,7 +106,8 @@ def prepare_alliance(directory: Path, options: AllianceOptions) -> None:
                 )
             )
         _write_profiles(directory, identity, node_directories)
-        write_member_file(directory / "members" / f"{member}.json", identity.info)
+        write_member_file(layout.get_member_path(directory, member), identity.info)
+        write_versioned_file(layout.get_identity_path(directory, member), identity)
     row_count = options.synthetic_row_count
     setup = layout.Setup(
         policy=DEFAULT_POLICY if options.policy is None else options.policy,
@@ -112,7 +115,24 @@ def prepare_alliance(directory: Path, options: AllianceOptions) -> None:
         synthetic_row_count=DEFAULT_ROW_COUNT if row_count is None else row_count,
         seed=options.seed,
     )
-    layout.write_cluster_file(directory, layout.ClusterFile(nodes=nodes, setup=setup))
+    cluster = layout.ClusterFile(nodes=nodes, setup=setup, node_limits=limits)
+    layout.write_cluster_file(directory, cluster)
+
+
+def replace_lost_directory(
+    directory: Path, cluster: layout.ClusterFile, node: layout.NodeEntry
+) -> None:
+    """Give the node's identity to an empty disk, if its directory was deleted or emptied."""
+    node_directory = Path(node.data_directory)
+    if (node_directory / CONFIG_FILE_NAME).exists():
+        return
+    identity = read_versioned_file(layout.get_identity_path(directory, node.member), MemberIdentity)
+    members = dict.fromkeys(entry.member for entry in cluster.nodes)
+    roster = [read_member_file(layout.get_member_path(directory, member)) for member in members]
+    limits = cluster.node_limits
+    write_node_directory(
+        node_directory, identity, node.index, roster, limits=limits, is_first_start=False
+    )
 
 
 def _check_options(directory: Path, options: AllianceOptions) -> None:

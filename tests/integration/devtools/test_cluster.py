@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -79,6 +80,19 @@ def test_nodes_are_killed_restarted_stopped_and_started_again(alliance):
     error = run_command("cluster", "up", directory, "--banks", 3, expected_code=1).stderr
     assert "bank_count cannot be changed" in error
     run_command("cluster", "up", directory, "--banks", 2)
+    assert run_contract(alliance) == result
+
+
+def test_node_with_a_deleted_directory_recovers_from_its_peers(create_alliance):
+    alliance = create_alliance(bank_count=2, nodes_per_bank=3)
+    result = run_contract(alliance)
+    alliance.kill_node("bank_01", 1)
+    shutil.rmtree(alliance.get_node("bank_01", 1).data_directory)
+
+    run_command("cluster", "start-node", alliance.directory, "bank_01", 1)
+
+    assert get_states(alliance.directory) == ["serving"] * 6
+    alliance.kill_node("bank_01", 0)  # Every majority now includes the replacement
     assert run_contract(alliance) == result
 
 
