@@ -6,9 +6,7 @@ from msgspec import Struct
 
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
-STAGED_ROW_ID = (
-    "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
-)
+STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
 
 

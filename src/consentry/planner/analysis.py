@@ -54,8 +54,6 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
             bound = bind_statement(statement, sql, schemas, saved_labels)
         root, removed_conjuncts = push_down_filters(bound.root, bound.conjunct_counts)
         queries.append(AnalyzedQuery(name, statement, bound, root, removed_conjuncts))
-    if not request.has_function:
-        _check_parameters_are_used(request, queries)
     _check_steps_exist(request, queries)
     return queries
 
@@ -88,14 +86,6 @@ def _normalize_schema(table: TableSchema) -> TableSchema:
         tuple(Column(column.name, normalize_type(column.type)) for column in table.columns),
         None if table.subject is None else names[table.subject.lower()],
     )
-
-
-def _check_parameters_are_used(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -> None:
-    used = {
-        node["identifier"].lower() for query in queries for node in query.statement.parameters.nodes
-    }
-    if unused := [f"${name}" for name, _ in request.parameter_types if name.lower() not in used]:
-        raise InvalidContractError(f"parameters: no query uses {', '.join(unused)}")
 
 
 def _check_steps_exist(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -> None:

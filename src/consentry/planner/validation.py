@@ -41,9 +41,9 @@ def parse_select(sql: str) -> Json:
     except SqlError as error:
         if error.position is not None or "Only SELECT" not in str(error):
             raise
-        raise SqlError(
-            "expected one SELECT statement; a PIVOT must list its values, as in ON x IN (1, 2)"
-        ) from None
+        has_pivot = "pivot" in sql.lower()
+        hint = "; a PIVOT must list its values, as in ON x IN (1, 2)" if has_pivot else ""
+        raise SqlError(f"expected one SELECT statement{hint}") from None
     if len(statements) != 1:
         raise SqlError(f"expected one SELECT statement, found {len(statements)}")
     root = statements[0]

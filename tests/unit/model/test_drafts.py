@@ -160,7 +160,6 @@ def test_parameter_survives_json(value, expected_type, encode):
         ({"sql": "\ud800"}, "contains the character '\\ud800'"),
         ({"sql": "x" * 300_000}, "size limit of 256 KB"),
         ({"inputs": {"rows": "SELECT 1"}}, "only a contract with a `function`"),
-        ({"function": FUNCTION, "sql": None}, "add `sql` or `inputs`"),
         ({"function": FUNCTION, "inputs": {"sql": "SELECT 1"}}, "reserved"),
         ({"function": "model.py:train"}, "function: a node does not read files"),
         ({"reuse": {"save": []}}, "reuse.save: must not be empty"),

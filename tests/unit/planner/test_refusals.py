@@ -62,7 +62,6 @@ def test_invalid_statement_is_refused_with_its_cause(alliance, sql):
 @pytest.mark.parametrize(
     ("values", "options", "expected_message"),
     [
-        ({"spare": 1}, {}, "no query uses $spare"),
         ({}, {"save": ["absent"]}, "'absent' must name a CTE"),
         ({}, {"save": ["unread"]}, "'unread' must name a CTE"),
         ({}, {"subjects": {"payments": "person"}}, "no subject column 'person'"),
@@ -88,8 +87,8 @@ def test_invalid_schema_is_refused(columns, expected_message):
         create_plan(request)
 
 
-def test_function_may_use_a_parameter_that_no_query_uses():
-    request = PlanRequest((), (), (("threshold", "DOUBLE"),), has_function=True)
+def test_unused_parameter_is_accepted():
+    request = PlanRequest((), (), (("threshold", "DOUBLE"),))
     assert create_plan(request).fragments == ()
 
 
