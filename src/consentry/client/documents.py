@@ -14,12 +14,14 @@ from consentry.model.errors import InvalidPolicyError
 
 Contract = ContractDraft
 
-# A string is YAML or JSON text if it has several lines, and a path otherwise.
+# A string is YAML or JSON text if it has several lines or starts with "{", and a path otherwise.
 Document = Mapping[str, Any] | str | os.PathLike[str]
 
 
 def _is_path(document: object) -> bool:
-    return isinstance(document, os.PathLike) or (isinstance(document, str) and "\n" not in document)
+    if isinstance(document, str):
+        return "\n" not in document and not document.startswith("{")
+    return isinstance(document, os.PathLike)
 
 
 def encode_contract(contract: Contract | Document) -> bytes:

@@ -10,7 +10,7 @@ import aiohttp
 
 from consentry.client.endpoint import Endpoint, Query
 from consentry.client.session import Deadline, Session, quote
-from consentry.model.errors import RunPendingError
+from consentry.model.errors import ConsentryError, RunPendingError
 
 if TYPE_CHECKING:
     import pyarrow
@@ -125,7 +125,7 @@ async def fetch_table(
     async with aclosing(ResultStream(session, run_id)) as stream:
         while chunk := await stream.read(deadline):
             data += chunk
-    return await asyncio.to_thread(lambda: _open_reader(data).read_all())
+    return await asyncio.to_thread(_read_table, data)
 
 
 async def iter_batches(
@@ -137,7 +137,7 @@ async def iter_batches(
         async with aclosing(_BlockingFile(stream, first_chunk, timeout_seconds)) as file:
             reader = await asyncio.to_thread(_open_reader, file)
             batch_count = 0
-            while (batch := await asyncio.to_thread(next, reader, None)) is not None:
+            while (batch := await asyncio.to_thread(_read_batch, reader)) is not None:
                 batch_count += 1
                 yield batch
         # Arrow accepts a stream that stops between batches; only HTTP proves that it is complete.
@@ -147,6 +147,25 @@ async def iter_batches(
         import pyarrow
 
         yield pyarrow.RecordBatch.from_pylist([], schema=reader.schema)
+
+
+def _read_table(data: bytearray) -> "pyarrow.Table":
+    import pyarrow
+
+    reader = _open_reader(data)
+    return pyarrow.Table.from_batches(iter(lambda: _read_batch(reader), None), reader.schema)
+
+
+def _read_batch(reader: "pyarrow.RecordBatchReader") -> "pyarrow.RecordBatch | None":
+    from consentry.model.arrow import validate_batch
+
+    batch = next(reader, None)
+    if batch is not None:
+        try:
+            validate_batch(batch)
+        except ValueError as error:
+            raise ConsentryError(f"the escrow sent an invalid Arrow batch: {error}") from None
+    return batch
 
 
 def _open_reader(source: object) -> "pyarrow.RecordBatchReader":

@@ -110,7 +110,8 @@ class OidcProvider:
         name = claims.get(config.name_claim)
         if not isinstance(name, str):
             raise AuthenticationError(f"the OIDC token lacks the claim {config.name_claim!r}")
-        if config.name_claim == "email" and claims.get("email_verified") is False:
+        # Some providers let users edit the address and omit this claim; others send it as text.
+        if config.name_claim == "email" and claims.get("email_verified") not in (True, "true"):
             raise AuthenticationError("the provider has not verified the user's email address")
         try:
             USER.check_name(config.name_claim, name)

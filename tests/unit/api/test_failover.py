@@ -1,5 +1,7 @@
 import asyncio
 import datetime
+import json
+import struct
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +32,20 @@ def test_submit_repeats_one_key_at_another_node_when_the_first_pauses(member, cl
     paused_nodes[0].run(asyncio.sleep(0.05))
     assert set(member.drafts) == {run.run_id, "second"}
     assert paused_nodes[0].submit_count == 1
+
+
+@pytest.mark.parametrize("method", ["fetch_result", "iter_batches"])
+def test_result_with_an_offset_outside_its_buffer_is_refused(member, client, method):
+    member.set_result(pa.table({"name": ["abc", "defg"]}), 2)
+    offsets = struct.pack("<3i", 0, 3, 7)
+    member.chunks[1] = member.chunks[1].replace(offsets, struct.pack("<3i", 0, 1 << 30, 7))
+    run = client.submit(CONTRACT)
+    with pytest.raises(consentry.ConsentryError, match="invalid Arrow batch"):
+        list(getattr(run, method)(timeout_seconds=30))
+
+
+def test_json_text_on_one_line_is_not_taken_for_a_path(member, client):
+    assert client.submit(json.dumps(CONTRACT)).run_id in member.drafts
 
 
 def test_slow_node_is_not_abandoned(member, client):

@@ -79,6 +79,7 @@ class MockProvider(ThreadingHTTPServer):
             "sub": "17",
             "exp": time.time() + 600,
             "email": "officer_2@bank.example",
+            "email_verified": True,
             "realm": {"groups": ["compliance", "admin"]},
             **overrides,
         }
@@ -131,6 +132,8 @@ def test_bearer_token_gets_only_mapped_roles(member, provider):
         {"email": None},
         {"email": "officer\n"},
         {"email_verified": False},
+        {"email_verified": "false"},
+        {"email_verified": None},
         {"realm": {"groups": ["sales"]}},
         {"realm": {"groups": 1}},
         {"algorithm": "none"},
