@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import signal
+import statistics
 import time
 from collections.abc import AsyncIterator, Coroutine, Iterator
 from contextlib import asynccontextmanager, contextmanager
@@ -44,6 +45,9 @@ async def pause_nodes(nodes: list[NodeEntry], fraction: float, generator: random
     running_nodes = list(nodes)
 
     async def run_slot() -> None:
+        idle_ratio = slot_count / mean_paused_count - 1
+        # Without a random offset, all hosts of an alliance would pause a node at the same time.
+        await asyncio.sleep(generator.uniform(0, statistics.mean(PAUSE_SECONDS_RANGE) * idle_ratio))
         while True:
             node = running_nodes.pop(generator.randrange(len(running_nodes)))
             pause_seconds = generator.uniform(*PAUSE_SECONDS_RANGE)
@@ -53,7 +57,7 @@ async def pause_nodes(nodes: list[NodeEntry], fraction: float, generator: random
             finally:
                 signal_node(node, signal.SIGCONT)
                 running_nodes.append(node)
-            await asyncio.sleep(pause_seconds * (slot_count / mean_paused_count - 1))
+            await asyncio.sleep(pause_seconds * idle_ratio)
 
     await asyncio.gather(*(run_slot() for _ in range(slot_count)))
 
