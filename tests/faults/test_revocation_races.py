@@ -40,7 +40,7 @@ class SlowDownload:
 
     def _block(self):
         self._has_started.set()
-        self._may_continue.wait(4 * TIMEOUT_SECONDS)
+        self._may_continue.wait()
 
     def wait_for_first_bytes(self):
         assert self._has_started.wait(TIMEOUT_SECONDS)
@@ -48,6 +48,19 @@ class SlowDownload:
     def finish(self):
         self._may_continue.set()
         return self._future.result()
+
+
+@pytest.fixture
+def start_download(users, executor):
+    downloads = []
+
+    def start(*arguments):
+        downloads.append(SlowDownload(executor, users, *arguments))
+        return downloads[-1]
+
+    yield start
+    for download in downloads:
+        download.finish()
 
 
 def revoke_contract(users, proposal, bank=REVOKER):
@@ -60,7 +73,7 @@ def assert_revocation_pending(users, proposal):
     assert entry["outcome"] == "unknown", entry
 
 
-def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor):
+def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor, start_download):
     purpose, reviewer = "fraud_1", "bank_05"
     users.apply_policy(reviewer, **{purpose: "review"})
 
@@ -82,7 +95,7 @@ def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor):
     ready = wait_until_ready(submit_many(30, "totals"))
     fetching = wait_until_ready(submit_many(20, "rows"))
     waiting = submit_many(66, "totals", owners=(REVOKER, reviewer))
-    downloads = [SlowDownload(executor, users, p, index % 5) for index, p in enumerate(fetching)]
+    downloads = [start_download(p, index % 5) for index, p in enumerate(fetching)]
     for download in downloads:
         download.wait_for_first_bytes()
     computing = submit_many(4, "endless", escrows=(reviewer,))
@@ -168,10 +181,12 @@ def test_node_paused_between_a_delivery_permit_and_its_use(testbed, users, execu
     assert "byte_count" not in download.result()
 
 
-def test_revocation_waits_for_a_paused_gateway_that_holds_result_bytes(testbed, users, executor):
+def test_revocation_waits_for_a_paused_gateway_that_holds_result_bytes(
+    testbed, users, start_download
+):
     proposal = submit_analysis(users, "rows")
     users.wait_for_run(proposal)
-    download = SlowDownload(executor, users, proposal)
+    download = start_download(proposal)
     download.wait_for_first_bytes()
     with testbed.pause_nodes([GATEWAY]):
         assert_revocation_pending(users, proposal)
@@ -179,10 +194,10 @@ def test_revocation_waits_for_a_paused_gateway_that_holds_result_bytes(testbed, 
     assert download.finish()["outcome"] == "unknown"
 
 
-def test_killed_gateway_flushes_nothing(testbed, users, executor):
+def test_killed_gateway_flushes_nothing(testbed, users, start_download):
     proposal = submit_analysis(users, "rows")
     users.wait_for_run(proposal)
-    download = SlowDownload(executor, users, proposal)
+    download = start_download(proposal)
     download.wait_for_first_bytes()
     testbed.kill_nodes([GATEWAY])
     testbed.start_nodes([GATEWAY])
@@ -190,11 +205,12 @@ def test_killed_gateway_flushes_nothing(testbed, users, executor):
     assert download.finish()["outcome"] == "unknown"
 
 
-def test_late_copy_of_a_revocation_does_not_undo_a_reinstatement(testbed, users):
-    """The client sends its request to a paused node, and then to another."""
+@pytest.mark.parametrize("fault", ["pause_nodes", "isolate_nodes"])
+def test_late_copy_of_a_revocation_does_not_undo_a_reinstatement(testbed, users, fault):
+    """The client sends its request to a faulty node, and then to another."""
     scope = REVOKER, "purpose", "fraud_2"
     for node in testbed.list_nodes(REVOKER):  # One of them is the client's first choice
-        with testbed.pause_nodes([node]):
+        with getattr(testbed, fault)([node]):
             revoke_scope(users, *scope)
             reinstatement = repeat_call(lambda: users.call_scope("reinstate", *scope))
         time.sleep(STALL_SECONDS / 2)

@@ -1,5 +1,6 @@
 """What officers do: review contracts, revoke and reinstate, and set the policy."""
 
+import secrets
 from collections.abc import Mapping
 from typing import Any, TypedDict, Unpack
 
@@ -101,6 +102,7 @@ class ConsentMethods(ClientBase):
         Otherwise raises `RevocationPendingError`. Calling again continues the wait.
         """
         target = _create_scope(scope)
+        key = secrets.token_hex(16)
         deadline = Deadline(timeout_seconds)
         pending = RevocationPendingError(recorded=False, waiting_for=())
 
@@ -108,7 +110,7 @@ class ConsentMethods(ClientBase):
             nonlocal pending
             while True:
                 wait_seconds = min(deadline.get_wait_seconds(), REVOKE_WAIT_SECONDS_MAX)
-                body = RevokeRequest(target.kind, target.name, reason, wait_seconds)
+                body = RevokeRequest(target.kind, target.name, reason, wait_seconds, key)
                 try:
                     return await endpoint.request(
                         "POST", "/v1/revocations", RevocationStatus, body=body

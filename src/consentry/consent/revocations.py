@@ -12,7 +12,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation, is_covered
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
-from consentry.model.encoding import decode
+from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
     ConflictError,
     InvalidRequestError,
@@ -63,9 +63,17 @@ class Revocations:
             self._schedule_resumption(record)
 
     async def revoke(
-        self, user: User, scope: Scope, reason: str = "", timeout_seconds: float = 30.0
+        self,
+        user: User,
+        scope: Scope,
+        reason: str = "",
+        timeout_seconds: float = 30.0,
+        idempotency_key: str | None = None,
     ) -> RevocationStatus:
-        """Return once acknowledged. On a timeout the revocation continues in the background."""
+        """Return once acknowledged. On a timeout the revocation continues in the background.
+
+        All requests with one `idempotency_key` revoke the same generation of the scope.
+        """
         user.require_role("officer")
         scope = _normalize_scope(scope)
         resources = self._resources
@@ -74,6 +82,13 @@ class Revocations:
         async def record_and_wait() -> RevocationStatus:
             await self._check_scope(scope)
             target, last_record = await self._read_scope(scope)
+            if idempotency_key is not None:
+                # A delayed copy of the request must not undo a later reinstatement.
+                key = f"revocation_request/{compute_digest((scope, idempotency_key))}"
+                (chosen,) = await resources.ledger.decide([resources.create_record(key, target)])
+                if (first_target := decode(chosen.value, ScopeGeneration)) != target:
+                    target = first_target
+                    last_record = await resources.find_record(target.revocation_key)
             if last_record is None or last_record.key != target.revocation_key:
                 last_record = self._create_record(
                     target.revocation_key, ScopeRecord(target, user.name, reason), REVOCATION_GROUP

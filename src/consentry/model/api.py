@@ -46,6 +46,7 @@ class RevokeRequest(Struct, frozen=True, forbid_unknown_fields=True):
     name: Name
     reason: Reason = ""
     wait_seconds: WaitSeconds = 30.0
+    idempotency_key: Name | None = None  # Keeps a delayed copy from undoing a reinstatement
 
 
 class ReinstateRequest(Struct, frozen=True, forbid_unknown_fields=True):

@@ -34,6 +34,10 @@ TEMPLATES = {
     "join_counts": f"""{_JOIN_SQL}
         SELECT owner, batch, count(*) AS pair_count, max(region) AS region
         FROM {{step}} GROUP BY ALL""",
+    "join_one_account": """
+        SELECT p._owner AS owner, p.batch, p.amount, h.region
+        FROM alliance.payments p JOIN alliance.holders h ON h.account_id = p.account_id
+        WHERE h.account_id = 7 AND p.amount >= $min_amount""",
     "endless": """
         SELECT _owner AS owner, batch, count(*) AS match_count
         FROM alliance.payments, range(100000000000) AS numbers(n)

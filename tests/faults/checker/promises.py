@@ -18,6 +18,7 @@ _APPROVED_COLUMNS = {
     "rows": {*_TOTALS_COLUMNS, "payment_id", "note"},
     "join": _JOIN_COLUMNS,
     "join_counts": _JOIN_COLUMNS,
+    "join_one_account": _JOIN_COLUMNS,
 }
 
 

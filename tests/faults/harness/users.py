@@ -38,10 +38,9 @@ class Proposal:
         terms = self.terms
         contract = {
             "title": self.key,
-            "valid_for": "15m",
             "parameters": {"min_amount": terms["min_amount"]},
             "sql": dataset.TEMPLATES[terms["template"]].format(step=terms["step"]),
-            **{name: terms[name] for name in ("purpose", "owners", "escrows")},
+            **{name: terms[name] for name in ("purpose", "owners", "escrows", "valid_for")},
         }
         if terms["is_saved"]:
             contract["reuse"] = {"save": [terms["step"]]}
@@ -96,7 +95,12 @@ class Users:
 
     def create_proposal(self, bank, owners, escrows, template="medians", **terms):
         key = f"{self._prefix}_{next(self._numbers)}"
-        defaults = {"purpose": RULE_PURPOSES[0], "min_amount": 0, "is_saved": False}
+        defaults = {
+            "purpose": RULE_PURPOSES[0],
+            "min_amount": 0,
+            "is_saved": False,
+            "valid_for": "15m",
+        }
         parties = {"owners": list(owners), "escrows": list(escrows)}
         terms = {**defaults, **parties, "template": template, "step": f"step_{key}", **terms}
         proposal = self.proposals[key] = Proposal(key, bank, terms)

@@ -16,7 +16,7 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
     `revocation_pending`; the revocation continues, and the same request waits again.
     """
     status = await call.context.services.revocations.revoke(
-        call.user, Scope(body.kind, body.name), body.reason, body.wait_seconds
+        call.user, Scope(body.kind, body.name), body.reason, body.wait_seconds, body.idempotency_key
     )
     return await _announce_change(call, status)
 
