@@ -38,3 +38,12 @@ repeats. It was not timed by itself. [targets.md](targets.md) has the wave on 32
 
 A member's proposals are also handled four at a time at each node, so that a flood queues behind
 itself before any signature is checked.
+
+## Admission by memory
+
+The first version reserved memory before the transfer, from the owners' table size classes. At three
+times the stored size a 5 GB join spilled although memory was free, and took 3.1 times pooled DuckDB's
+time; at eight times it took 1.57. Either factor made a selective query over a large table queue like
+a large join. Staging needs only page cache, so memory is now reserved after it, at four times the
+exact Arrow size. The size classes only decide whether a job gives up its slot for one of two large
+transfers.

@@ -10,6 +10,9 @@ from consentry.model.errors import OverloadedError
 
 _QUEUE_SIZE_PER_MEMBER = 256
 _JOB_MEMORY_BYTES_MIN = 1 << 30
+_LARGE_TRANSFER_COUNT = 2
+# A self-join peaks at 1.5 times its input, and DuckDB spills well before its limit is full.
+_MEMORY_PER_STAGED_BYTE = 4
 
 
 @dataclass(frozen=True)
@@ -75,27 +78,34 @@ class Reservation:
 
     def __init__(self, admission: "Admission", member: str, may_queue: bool) -> None:
         self._admission = admission
-        self._may_queue = may_queue
         self._member = member
+        self._may_queue = may_queue
         self._held: tuple[FairQueue, int] | None = None
 
     async def acquire_slot(self) -> None:
-        # A large job fills the node's link and cores, so a job with a choice goes elsewhere.
-        if not self._may_queue and self._admission.large_jobs.is_in_use:
-            raise OverloadedError("the escrow node is running a large job")
-        # A short wait costs less than starting workers and connections on another node.
-        slots = self._admission.slots
-        await self._acquire(slots, 1, slots.waiter_count < self._admission.short_queue_size)
-
-    async def reserve_memory(self, estimated_bytes: int) -> int:
-        """Return the job's memory limit. A large job gives its slot to small ones, and queues."""
         admission = self._admission
-        if estimated_bytes > admission.slot_bytes:
+        # A large transfer fills the node's link, so a job with a choice goes elsewhere.
+        if not self._may_queue and admission.large_transfers.is_in_use:
+            raise OverloadedError("the escrow node is receiving a large job")
+        # A short wait costs less than starting workers and connections on another node.
+        is_queue_short = admission.slots.waiter_count < admission.short_queue_size
+        await self._exchange(admission.slots, 1, self._may_queue or is_queue_short)
+
+    async def reserve_transfer(self, stored_bytes: int) -> None:
+        """If the inputs may be large, give the slot to small jobs and queue with the large."""
+        if stored_bytes > self._admission.slot_bytes:
             self.release()
-            estimated_bytes = min(estimated_bytes, admission.large_bytes)
-            await self._acquire(admission.large_jobs, estimated_bytes, False)
-        # The estimate knows nothing of join fan-out, so small jobs get room to exceed it.
-        return max(estimated_bytes, min(_JOB_MEMORY_BYTES_MIN, admission.large_bytes))
+            await self._exchange(self._admission.large_transfers, 1, self._may_queue)
+
+    async def reserve_memory(self, staged_bytes: int) -> int:
+        """Return the memory limit of a job whose inputs have this Arrow size."""
+        admission = self._admission
+        memory_bytes = min(_MEMORY_PER_STAGED_BYTE * staged_bytes, admission.large_bytes)
+        if memory_bytes > admission.slot_bytes:
+            # The earlier share is kept meanwhile, which bounds the staged data that waits here.
+            await self._exchange(admission.large_jobs, memory_bytes, True)
+        # The input size says nothing of join fan-out, so small jobs get room to exceed it.
+        return max(memory_bytes, min(_JOB_MEMORY_BYTES_MIN, admission.large_bytes))
 
     def release(self) -> None:
         if self._held is not None:
@@ -103,8 +113,9 @@ class Reservation:
             self._held = None
             queue.release(weight)
 
-    async def _acquire(self, queue: FairQueue, weight: int, is_queue_short: bool) -> None:
-        await queue.acquire(self._member, weight, may_queue=self._may_queue or is_queue_short)
+    async def _exchange(self, queue: FairQueue, weight: int, may_queue: bool) -> None:
+        await queue.acquire(self._member, weight, may_queue=may_queue)
+        self.release()
         self._held = queue, weight
 
 
@@ -116,6 +127,7 @@ class Admission:
         self.large_bytes = limits.memory_bytes * 3 // 4
         self.short_queue_size = 4 * limits.job_count
         self.slots = FairQueue(limits.job_count)
+        self.large_transfers = FairQueue(_LARGE_TRANSFER_COUNT)
         self.large_jobs = FairQueue(self.large_bytes)
 
     @contextmanager

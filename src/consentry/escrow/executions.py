@@ -22,7 +22,7 @@ from consentry.escrow.messages import (
 )
 from consentry.escrow.objects import StoredResult
 from consentry.escrow.retention import Retention
-from consentry.escrow.staging import estimate_memory, stage_inputs
+from consentry.escrow.staging import estimate_stored_bytes, stage_inputs
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.identity import NodeId
@@ -178,10 +178,12 @@ class Executions:
             (permit.conditions for permit in permits.values()),
             contract.conditions,
         )
-        memory_bytes = await reservation.reserve_memory(
-            estimate_memory(contract, plan, held) + sum(blob.byte_count for blob in saved.values())
-        )
+        await reservation.reserve_transfer(estimate_stored_bytes(contract, plan, held))
         inputs = await stage_inputs(resources, self._attempts, workspace, contract, plan, held)
+        memory_bytes = await reservation.reserve_memory(
+            sum(item.part.byte_count for item in inputs)
+            + sum(blob.byte_count for blob in saved.values())
+        )
         try:
             output = await workspace.compute(
                 Job(

@@ -15,8 +15,6 @@ from consentry.transport.hedging import hedge, rank_from_node
 
 _SLICE_BYTES = 64 << 20
 _SLICES_PER_FRAGMENT_MAX = 10
-# Arrow bytes and operator state for each stored byte of a table that is read whole
-_MEMORY_FACTOR = 8
 
 
 def _list_flows(contract: Contract, plan: Plan) -> list[tuple[Fragment, str]]:
@@ -29,11 +27,12 @@ def _get_size_class(held: HeldAttempt, fragment: Fragment, owner: str) -> int:
     return max(0, held.grants[owner].size_classes.get(fragment.table, 0))
 
 
-def estimate_memory(contract: Contract, plan: Plan, held: HeldAttempt) -> int:
+def estimate_stored_bytes(contract: Contract, plan: Plan, held: HeldAttempt) -> int:
+    """Return the stored size of the columns that the plan reads, before any row filter."""
     column_counts = {
         (schema.owner, schema.table): len(schema.columns) for schema in contract.computation.tables
     }
-    return _MEMORY_FACTOR * sum(
+    return sum(
         _get_size_class(held, fragment, owner)
         * len(fragment.columns)
         // column_counts[fragment.owner, fragment.table]

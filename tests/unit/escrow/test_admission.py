@@ -53,27 +53,42 @@ def test_cancelled_waiter_leaks_no_capacity():
     asyncio.run(run())
 
 
+async def reserve(reservation, stored_bytes, staged_bytes):
+    await reservation.acquire_slot()
+    await reservation.reserve_transfer(stored_bytes)
+    return await reservation.reserve_memory(staged_bytes)
+
+
 def test_small_job_does_not_wait_behind_large_ones():
     async def run():
         admission = Admission(EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0))
-
-        async def reserve(reservation, estimated_bytes):
-            await reservation.acquire_slot()
-            return await reservation.reserve_memory(estimated_bytes)
-
         with (
             admission.create_reservation("a", may_queue=True) as running,
             admission.create_reservation("a", may_queue=True) as queued,
             admission.create_reservation("a", may_queue=True) as small,
+            admission.create_reservation("b", may_queue=False) as movable,
         ):
-            assert await reserve(running, 100 * GIB) == 12 * GIB
-            waiter = asyncio.create_task(reserve(queued, 5 * GIB))
+            assert await reserve(running, 100 * GIB, 100 * GIB) == 12 * GIB
+            waiter = asyncio.create_task(reserve(queued, 5 * GIB, 2 * GIB))
             await asyncio.sleep(0)
-            assert await reserve(small, 1000) == GIB
+            assert await reserve(small, 1000, 1000) == GIB
             assert not waiter.done()
-            with pytest.raises(OverloadedError), admission.create_reservation("b", False) as other:
-                await other.acquire_slot()
+            with pytest.raises(OverloadedError):
+                await movable.acquire_slot()
             running.release()
-            assert await waiter == 5 * GIB
+            assert await waiter == 8 * GIB
+
+    asyncio.run(run())
+
+
+def test_selective_job_over_large_tables_does_not_wait_for_memory():
+    async def run():
+        admission = Admission(EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0))
+        with (
+            admission.create_reservation("a", may_queue=True) as large,
+            admission.create_reservation("a", may_queue=True) as selective,
+        ):
+            await reserve(large, 100 * GIB, 100 * GIB)
+            assert await reserve(selective, 100 * GIB, 1000) == GIB
 
     asyncio.run(run())
