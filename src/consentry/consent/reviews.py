@@ -226,7 +226,9 @@ class Reviews:
     async def _decide(self, entry: SignedContract, proposal: DecisionRecord) -> DecisionRecord:
         resources = self._resources
         record, index_records = self._decisions.create_records(entry, proposal)
-        (chosen,) = await resources.ledger.decide([record], index_records)
+        # The officer's node may have the only copy of the contract, from an append that failed.
+        appends = [*index_records, self._contracts.create_record(entry)]
+        (chosen,) = await resources.ledger.decide([record], appends)
         # Reviews for other runs of the contract are no longer listed, and close when it expires.
         reviews = await resources.ledger.read_last([get_review_prefix(entry.contract_id)])
         closures = [resources.create_closure(review.key) for review in reviews.values()]

@@ -8,6 +8,7 @@ import pytest
 
 from consentry.consent.messages import DeleteDerivedData, StopAttempt, StopRelease
 from consentry.escrow.messages import ReadDelivery
+from consentry.ledger.messages import LedgerBatch
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, ReuseDraft
 from consentry.model.errors import PermissionDeniedError
@@ -15,6 +16,7 @@ from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT, TABLES
 from tests.simulation.alliance.dishonest import DishonestRequester
 from tests.simulation.alliance.schedule import finish_workload
+from tests.simulation.alliance.users import OFFICER, Analyst
 from tests.simulation.alliance.workload import (
     ESCROW,
     INITIAL_POLICY,
@@ -275,7 +277,35 @@ async def force_recovery_without_revocation(seed):
         await asyncio.sleep(20)
 
 
+async def approve_contract_that_one_replica_holds(seed):
+    """The node at which an officer approves has the only copy of the contract, and loses it."""
+    async with _start_workload(seed, OWNERS[:1]) as workload:
+        world, officer = workload.world, workload.officers[OWNERS[0]]
+        await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
+        world.network.get_extra_delay = lambda _, __, request, is_reply: (
+            30.0
+            * (
+                isinstance(request, LedgerBatch)
+                and "Record(key='review/" in repr(request.operations)
+            )
+        )
+        analyst = Analyst(world, REQUESTER)
+        await analyst.submit(workload.create_draft())
+        await asyncio.sleep(1)
+        contract_id, machines = analyst.status.contract_id, world.list_machines(OWNERS[0])
+        [machine] = [item for item in machines if item.ledger.get_local(f"contract/{contract_id}")]
+        world.network.get_extra_delay = None
+        review = world.checker.consents[OWNERS[0]].reviews[contract_id]
+        review.is_approval_requested = True
+        await machine.process.create_task(machine.services.reviews.approve(OFFICER, contract_id))
+        review.is_approved = True
+        machine.restore()
+        await world.boot_all()
+        await officer.verify_durability()
+
+
 ALL_SCENARIOS = (
+    approve_contract_that_one_replica_holds,
     force_recovery_without_revocation,
     review_hosted_contract,
     revoke_during_execution,
