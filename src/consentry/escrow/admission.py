@@ -11,7 +11,7 @@ from consentry.model.errors import OverloadedError
 _QUEUE_SIZE_PER_MEMBER = 256
 _JOB_MEMORY_BYTES_MIN = 1 << 30
 _LARGE_TRANSFER_COUNT = 2
-# A self-join peaks at 1.5 times its input, and DuckDB spills well before its limit is full.
+# A measured self-join peaked at 1.5 times its input. The rest is slack, since spilling is slow.
 _MEMORY_PER_STAGED_BYTE = 4
 
 
