@@ -101,9 +101,14 @@ def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor, sta
     computing = submit_many(4, "endless", escrows=(reviewer,))
     for proposal in computing:
         wait_until(lambda p=proposal: list_records(users, REVOKER, p, "release"), "a release")
-    with hold_transfers(testbed, OTHER_OWNER, testbed.list_nodes(ESCROW)):
+    flow_counts = {ESCROW: 20, REQUESTER: 10, REVOKER: 10}  # By escrow; some have to queue
+    with hold_transfers(testbed, OTHER_OWNER, testbed.list_nodes(*flow_counts)):
         started_at = time.time()
-        streaming = submit_many(40, "rows")  # Those beyond the escrow's job slots are queued
+        streaming = [
+            proposal
+            for escrow, count in flow_counts.items()
+            for proposal in submit_many(count, "rows", escrows=(escrow,))
+        ]
         wait_until(lambda: len(list_transfers(testbed, OTHER_OWNER, started_at)) >= 10, "streams")
         acknowledged_at = revoke_scope(users, REVOKER, "purpose", purpose)
 

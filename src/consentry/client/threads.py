@@ -16,10 +16,17 @@ Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
 
 
+def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # uvloop reports this when it drains a connection that a node has reset. The request fails over.
+    if context["message"] != "Fatal error on SSL protocol":
+        loop.default_exception_handler(context)
+
+
 class LoopThread:
     def __init__(self) -> None:
         self._process_id = os.getpid()
         self._loop = uvloop.new_event_loop()
+        self._loop.set_exception_handler(_handle_loop_error)
         self._thread = threading.Thread(
             target=self._loop.run_forever, name="consentry-client", daemon=True
         )
