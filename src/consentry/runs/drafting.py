@@ -46,9 +46,6 @@ class Drafter:
         catalogs = await self._catalogs.get_catalogs(
             dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
         )
-        if missing := [owner for owner in draft.owners if owner not in catalogs]:
-            raise UnavailableError(f"the catalog of {', '.join(missing)} is not available")
-
         parameters = create_parameters(draft.parameters)
         computation = PlanRequest(
             queries,
@@ -127,16 +124,18 @@ class Drafter:
                 matches_member(catalogs[owner].trusted_escrows, candidate)
                 and candidate not in catalogs[owner].revoked_members
                 for owner in draft.owners
+                if owner in catalogs
             )
         )
+        requested = {*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]}
         escrows: list[str] = []
         unreachable: list[str] = []
         for candidate in trusted:
             if len(escrows) == _DEFAULT_ESCROW_COUNT or (escrows and candidate in interested):
                 break
-            catalog = catalogs.get(candidate) or (
-                await self._catalogs.get_catalogs([candidate])
-            ).get(candidate)
+            catalog = catalogs.get(candidate)
+            if candidate not in requested:
+                catalog = (await self._catalogs.get_catalogs([candidate])).get(candidate)
             if catalog is None:
                 unreachable.append(candidate)
             elif matches_member(catalog.host_for, requester):
@@ -167,13 +166,20 @@ def _find_table(catalog: Catalog, name: str) -> PublishedTable:
 def _create_schema(
     name: tuple[str | None, str], owners: Sequence[str], catalogs: dict[str, Catalog]
 ) -> TableSchema:
-    """Return an owner's table, or for `alliance.<table>` the columns that all owners have."""
+    """Return an owner's table, or for `alliance.<table>` the columns that all owners have.
+
+    The latter omits owners whose catalogs are unknown, so that the run can wait for them. Each
+    refuses the contract later if its table lacks one of the columns.
+    """
     owner, table_name = name
     if owner is not None and owner not in owners:
         raise InvalidContractError(
             f"the SQL reads {owner}.{table_name}, but {owner!r} is not among the owners"
         )
-    members = owners if owner is None else [owner]
+    holders = owners if owner is None else [owner]
+    members = [member for member in holders if member in catalogs]
+    if not members:
+        raise UnavailableError(f"the catalog of {', '.join(holders)} is not available")
     first, *others = (_find_table(catalogs[member], table_name) for member in members)
     columns, subject = first.columns, first.subject
     for member, table in zip(members[1:], others, strict=True):

@@ -1,0 +1,35 @@
+"""A gateway that has never seen an owner's catalog still records a run that needs that owner."""
+
+import pyarrow as pa
+
+from tests.integration.consent.helpers import (
+    TIMEOUT_SECONDS,
+    assert_refused,
+    create_contract,
+    create_policy,
+    list_releases,
+    wait_until,
+)
+
+
+def test_run_waits_for_the_owner_which_then_checks_its_own_table(create_alliance):
+    alliance = create_alliance(
+        bank_count=3, nodes_per_bank=1, synthetic_row_count=0, policy=create_policy()
+    )
+    for bank, column in zip(alliance.banks, ("amount", "amount", "other"), strict=True):
+        admin = alliance.connect(bank, "admin")
+        admin.load_table("shared", pa.table({"amount": [1]}))
+        admin.load_table("different", pa.table({column: [1]}))
+    alliance.kill_node("bank_03", 0)
+    analyst = alliance.connect("bank_01")
+
+    run, mismatched_run = (
+        analyst.submit(create_contract(escrows=None, sql=f"SELECT amount FROM alliance.{table}"))
+        for table in ("shared", "different")
+    )
+
+    wait_until(lambda: run.get_status().waiting_for == ("bank_03",))
+    assert list_releases(alliance, run, ["bank_01", "bank_02"]) == []
+    alliance.restart_node("bank_03", 0)
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 3
+    assert_refused(mismatched_run, "input_unavailable", "bank_03")
