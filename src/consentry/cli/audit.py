@@ -42,10 +42,12 @@ def _parse_time(_context: click.Context, _option: click.Parameter, text: str | N
 
 @click.group(cls=Group, invoke_without_command=True)
 @click.pass_context
-def audit(context: click.Context) -> None:
-    """Search, export and verify the audit trail. Without a subcommand, list the latest records."""
+def audit(context: click.Context, /, **options: Any) -> None:
+    """Search, export and verify the audit trail. Without a subcommand, the same as `list`."""
     if context.invoked_subcommand is None:
-        context.invoke(list_records)
+        context.invoke(list_records, **options)
+    elif any(options.values()):
+        raise click.UsageError("Filters apply only to `audit` and `audit list`, after that name.")
 
 
 @audit.command("list")
@@ -73,6 +75,9 @@ def list_records(limit: int | None, is_csv: bool, **filters: Any) -> None:
     else:
         items = list(records)
         print_result(items, lambda: _print_records(items, limit))
+
+
+audit.params[:0] = [option for option in list_records.params if option.expose_value]
 
 
 @audit.command()

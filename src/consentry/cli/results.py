@@ -1,6 +1,7 @@
 """Prints a result, or writes it to a Parquet or CSV file."""
 
 import json
+import math
 from collections.abc import Iterable, Iterator
 from itertools import chain, count
 from pathlib import Path
@@ -22,7 +23,7 @@ def collect_batches(batches: Iterable[pyarrow.RecordBatch]) -> pyarrow.Table:
 
 
 def print_rows(table: pyarrow.Table) -> None:
-    columns = [column.to_pylist() for column in table.slice(0, PRINTED_ROW_COUNT_MAX).columns]
+    columns = map(_convert_to_values, table.slice(0, PRINTED_ROW_COUNT_MAX).columns)
     rows = zip(*columns, strict=True)
     print_table(table.column_names, ([_format_cell(cell) for cell in row] for row in rows))
     if table.num_rows > PRINTED_ROW_COUNT_MAX:
@@ -32,6 +33,31 @@ def print_rows(table: pyarrow.Table) -> None:
         )
     else:
         print_line(f"{table.num_rows:,} row{'' if table.num_rows == 1 else 's'}", "dim")
+
+
+def _convert_to_values(column: pyarrow.Array | pyarrow.ChunkedArray) -> list[Any]:
+    """Return the cells, as text where a Python or JSON type cannot hold every value."""
+    if types.is_interval(column.type):
+        return [value and _format_interval(value) for value in column.to_pylist()]
+    if types.is_temporal(column.type):  # `datetime` has no nanoseconds, and no year after 9999
+        column = column.cast(pyarrow.string())
+    values: list[Any] = column.to_pylist()
+    if types.is_floating(column.type):
+        return [value if value is None or math.isfinite(value) else str(value) for value in values]
+    return values
+
+
+def _format_interval(interval: pyarrow.MonthDayNano) -> str:
+    """Return text that DuckDB casts back to the same INTERVAL."""
+    seconds, microseconds = divmod(abs(interval.nanoseconds) // 1000, 1_000_000)
+    sign = "-" if interval.nanoseconds < 0 else ""
+    parts = [
+        f"{interval.months} months " if interval.months else "",
+        f"{interval.days} days " if interval.days else "",
+        f"{sign}{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}",
+        f".{microseconds:06}" if microseconds else "",
+    ]
+    return "".join(parts)
 
 
 def _format_cell(value: object) -> str:
@@ -45,8 +71,9 @@ def _format_value(value: object) -> str:
 
 
 def convert_to_records(table: pyarrow.Table) -> list[dict[str, Any]]:
-    records: list[dict[str, Any]] = table.rename_columns(_get_unique_names(table)).to_pylist()
-    return records
+    names = _get_unique_names(table)
+    rows = zip(*map(_convert_to_values, table.columns), strict=True)
+    return [dict(zip(names, row, strict=True)) for row in rows]
 
 
 def _get_unique_names(data: pyarrow.Table | pyarrow.RecordBatch) -> list[str]:
@@ -86,7 +113,17 @@ def write_batches(batches: Iterable[pyarrow.RecordBatch], path: Path) -> int:
 
 
 def _convert_for_parquet(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
-    return batch.rename_columns(_get_unique_names(batch))
+    columns = [  # Arrow's Parquet writer has no interval type
+        _convert_to_text(column) if types.is_interval(column.type) else column
+        for column in batch.columns
+    ]
+    return pyarrow.record_batch(columns, names=_get_unique_names(batch))
+
+
+def _convert_to_text(column: pyarrow.Array) -> pyarrow.Array:
+    values = _convert_to_values(column)
+    texts = [None if value is None else _format_value(value) for value in values]
+    return pyarrow.array(texts, pyarrow.string())
 
 
 def _convert_for_csv(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
@@ -103,6 +140,5 @@ def _convert_column_for_csv(column: pyarrow.Array) -> pyarrow.Array:
     if is_temporal or is_number or types.is_decimal(column_type) or types.is_boolean(column_type):
         return column
     if not types.is_string(column_type):
-        texts = [None if value is None else _format_value(value) for value in column.to_pylist()]
-        column = pyarrow.array(texts, pyarrow.string())
+        column = _convert_to_text(column)
     return compute.replace_substring_regex(column, FORMULA_PATTERN, r"'\1", max_replacements=1)

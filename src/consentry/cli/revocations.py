@@ -34,14 +34,18 @@ _SCOPE_OPTIONS = (
 def _add_scope_options(function: Callable[..., None]) -> Callable[..., None]:
     for option in reversed(_SCOPE_OPTIONS):
         function = option(function)
-    return function
+    return click.argument("positional_id", metavar="[CONTRACT_ID]", required=False)(function)
 
 
-def _check_scope(scope: dict[str, str | None]) -> None:
-    if sum(value is not None for value in scope.values()) != 1:
+def _select_scope(arguments: dict[str, str | None]) -> dict[str, str]:
+    given = [(name, value) for name, value in arguments.items() if value is not None]
+    if len(given) != 1:
         raise click.UsageError(
-            "Give exactly one of --contract, --table, --purpose, --counterparty, --escrow, --rule."
+            "Give exactly one of CONTRACT_ID, --contract, --table, --purpose, --counterparty, "
+            "--escrow, --rule."
         )
+    ((name, value),) = given
+    return {"contract_id" if name == "positional_id" else name: value}
 
 
 @click.command(cls=Command)
@@ -55,7 +59,7 @@ def revoke(reason: str, is_preview: bool, timeout_seconds: float, **scope: Any) 
     Exits with 0 only once the revocation is acknowledged. After exit code 4, repeat the command to
     continue waiting.
     """
-    _check_scope(scope)
+    scope = _select_scope(scope)
     client = connect()
     if is_preview:
         preview = client.preview_revocation(**scope)
@@ -70,7 +74,7 @@ def revoke(reason: str, is_preview: bool, timeout_seconds: float, **scope: Any) 
 @_add_scope_options
 def reinstate(**scope: Any) -> None:
     """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
-    _check_scope(scope)
+    scope = _select_scope(scope)
     status = connect().reinstate(**scope)
     print_result(status, lambda: _print_status(status))
 

@@ -11,9 +11,12 @@ if TYPE_CHECKING:
     from consentry.model.membership import RosterView
 
 
-@click.group(cls=Group)
-def roster() -> None:
-    """Manage the members that this member recognizes. Changes need no restart."""
+@click.group(cls=Group, invoke_without_command=True)
+@click.pass_context
+def roster(context: click.Context) -> None:
+    """Manage the members that this member recognizes. Without a subcommand, list them."""
+    if context.invoked_subcommand is None:
+        context.invoke(list_members)
 
 
 @roster.command("list")

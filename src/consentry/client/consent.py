@@ -104,7 +104,9 @@ class ConsentMethods(ClientBase):
         target = _create_scope(scope)
         key = secrets.token_hex(16)
         deadline = Deadline(timeout_seconds)
-        pending = RevocationPendingError(recorded=False, waiting_for=())
+        pending = RevocationPendingError(
+            recorded=False, waiting_for=(self._session.profile.member,)
+        )
 
         async def revoke_at(endpoint: Endpoint) -> RevocationStatus:
             nonlocal pending

@@ -104,7 +104,8 @@ class Revocations:
         if task.done():
             return task.result()
         progress = started[-1] if started else _Progress()
-        raise RevocationPendingError(progress.is_recorded, progress.waiting_for)
+        waiting_for = progress.waiting_for or (resources.member,)
+        raise RevocationPendingError(progress.is_recorded, waiting_for)
 
     async def reinstate(
         self, user: User, scope: Scope, generation: int | None = None

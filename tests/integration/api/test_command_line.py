@@ -51,10 +51,12 @@ def test_officer_commands(invoke, reviewed_contract, tmp_path):
     assert invoke(analyst, "fetch", run_id, "--json")["rows"]
     assert contract_id in invoke(officer, "holdings")
     assert contract_id in invoke(officer, "revoke", "--contract", contract_id, "--preview")
-    assert "acknowledged" in invoke(officer, "revoke", "--contract", contract_id)
+    assert "acknowledged" in invoke(officer, "revoke", contract_id)
     assert contract_id in invoke(officer, "revocations")
     assert "revoked" in invoke(analyst, "fetch", run_id, expected_code=3)
     assert "reinstated" in invoke(officer, "reinstate", "--contract", contract_id)
+    records = invoke(officer, "audit", "--contract", contract_id, "--kind", "revocation", "--json")
+    assert [record["kind"] for record in records] == ["revocation"]
 
 
 def test_shown_policy_is_a_valid_policy(invoke, tmp_path):
@@ -66,6 +68,7 @@ def test_shown_policy_is_a_valid_policy(invoke, tmp_path):
 def test_admin_commands(invoke, tmp_path):
     admin = "bank_05/admin"
     assert [node["state"] for node in invoke(admin, "health", "--json")] == ["ready"] * 3
+    assert "bank_01" in invoke(admin, "roster")
     arguments = ("token", "create", "auditor_2", "--role", "auditor", "-o", "auditor_2.toml")
     token_id = invoke(admin, *arguments, "--json")["info"]["token_id"]
     invoke(admin, *arguments, expected_code=2)

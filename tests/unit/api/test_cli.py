@@ -3,6 +3,7 @@ import csv
 import json
 from decimal import Decimal
 
+import duckdb
 import pyarrow as pa
 import pytest
 from click.testing import CliRunner
@@ -50,6 +51,8 @@ def test_shared_options_work_on_either_side(invoke, monkeypatch, arguments):
         ("ready", ("status", "r", "--profile", "contract.yaml"), 1),
         ("ready", ("run", "contract.yaml", "--output", "x.txt"), 2),
         ("ready", ("revoke",), 2),
+        ("ready", ("revoke", "id", "--table", "transactions"), 2),
+        ("ready", ("audit", "--kind", "release", "export", "x.jsonl"), 2),
         ("refused", ("run", "contract.yaml"), 3),
         ("refused", ("status", "r"), 3),
         ("running", ("submit", "contract.yaml"), 0),
@@ -93,6 +96,25 @@ def test_repeated_column_names_lose_no_values(member, invoke, tmp_path):
     assert json.loads(invoke("fetch", "r", "--json").stdout)["rows"] == expected_rows
     invoke("fetch", "r", "-o", "x.parquet")
     assert parquet.read_table(tmp_path / "x.parquet").to_pylist() == expected_rows
+
+
+def test_json_keeps_values_that_python_or_json_types_cannot_hold(member, invoke):
+    sql = """
+        SELECT 'inf'::DOUBLE AS ratio, DATE '10000-01-01' AS day,
+            TIMESTAMP_NS '2027-01-01 00:00:00.123456789' AS booked_at
+    """
+    member.set_result(duckdb.sql(sql).to_arrow_table(), 10)
+    assert json.loads(invoke("fetch", "r", "--json").stdout)["rows"] == [
+        {"ratio": "inf", "day": "10000-01-01", "booked_at": "2027-01-01 00:00:00.123456789"}
+    ]
+
+
+def test_intervals_are_written_as_text_that_casts_back(member, invoke):
+    texts = ["0 seconds", "14 months -3 days 100 hours 5 microseconds", "-90 seconds", None]
+    table = duckdb.sql("SELECT unnest($1)::INTERVAL AS gap", params=[texts]).to_arrow_table()
+    member.set_result(table, 2)
+    assert invoke("fetch", "r", "-o", "x.parquet").exit_code == 0
+    assert duckdb.sql("SELECT gap::INTERVAL AS gap FROM 'x.parquet'").to_arrow_table() == table
 
 
 def test_refusal_midway_keeps_the_existing_output(member, invoke, tmp_path):
