@@ -3,6 +3,7 @@
 The members' engines share one event loop and skip consent. Workers and TLS sockets are real.
 """
 
+import asyncio
 import resource
 import statistics
 import tempfile
@@ -17,6 +18,8 @@ import uvloop
 
 from consentry.engine.template import start_template
 from tests.integration.engine import harness
+
+_EXIT_SECONDS = 1.0  # For a retired worker to exit and be counted
 
 TABLE_SQL = """
 SELECT i AS id, (hash(i, 1) % {total})::BIGINT AS other_id, (hash(i, 2) % 50000)::BIGINT AS account,
@@ -33,11 +36,14 @@ FROM pairs WHERE account >= 0 GROUP BY ALL ORDER BY ALL
 
 
 def get_cpu_seconds(template):
-    """Return the CPU time of this process, and of the live workers by role."""
+    """Return the CPU time of this process, and of the workers by role."""
     usage = resource.getrusage(resource.RUSAGE_SELF)
     seconds = Counter(nodes=usage.ru_utime + usage.ru_stime)
-    for worker in psutil.Process(template.process.pid).children(recursive=True):
-        seconds[worker.name()] += time.clock_gettime((~worker.pid << 3) | 2)
+    root = psutil.Process(template.process.pid)
+    for process in (root, *root.children(recursive=True)):
+        times = process.cpu_times()
+        seconds["compute"] += times.children_user + times.children_system  # Retired workers
+        seconds[process.name()] += time.clock_gettime((~process.pid << 3) | 2)  # Its CPU-time clock
     return seconds
 
 
@@ -82,10 +88,12 @@ async def run_benchmark(directory, owner_count, row_count, thread_count, memory_
         }
         _, seconds, byte_count = await time_analysis(escrow, owners, expected, **options)
         print(f"cold: {seconds * 1e3:.0f} ms, {byte_count / 1e6:.0f} MB staged")
+        await asyncio.sleep(_EXIT_SECONDS)
         before = get_cpu_seconds(template)
         samples = [
             await time_analysis(escrow, owners, expected, **options) for _ in range(repeat_count)
         ]
+        await asyncio.sleep(_EXIT_SECONDS)
         used = get_cpu_seconds(template) - before
     staging_seconds, seconds, _ = zip(*samples, strict=True)
     print(

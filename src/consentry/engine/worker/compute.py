@@ -24,6 +24,8 @@ from consentry.model.plan import RESULT_QUERY
 from consentry.model.sql import quote_identifier
 
 _ROWS_PER_THREAD = 250_000
+_LARGE_ROW_COUNT = 4_000_000
+_INTERMEDIATE_BYTES_PER_ROW = 32
 _MEMORY_BYTES_PER_THREAD = 64 << 20
 
 _thread_count_max: int
@@ -107,7 +109,11 @@ def _select_columns(batch: pyarrow.RecordBatch, indexes: list[int]) -> list[pyar
 def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, ObjectSummary]]]:
     """Yield a session with the plan's fragments, reused steps and steps."""
     parameters = database.get_parameter_values(request.parameters)
-    with open_session(parameters, _choose_thread_count(request), request.memory_bytes) as session:
+    row_count = _estimate_row_count(request)
+    thread_count = _choose_thread_count(row_count, request.memory_bytes)
+    # Each batch of a step costs a reader several GIL handoffs, but is also its unit of parallelism.
+    step_batch_row_count = database.BATCH_ROW_COUNT * (4 if row_count > _LARGE_ROW_COUNT else 1)
+    with open_session(parameters, thread_count, request.memory_bytes) as session:
         for reused_step in request.plan.reused_steps:
             source = open_intermediate(
                 request.intermediates[reused_step.name], session.prefetchers.light
@@ -130,7 +136,10 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
         for step in request.plan.steps:
             file = request.steps[step.name]
             steps[step.name] = write_intermediate(
-                session.open_reader(step.sql, is_lossless=True), file
+                session.open_reader(
+                    step.sql, is_lossless=True, batch_row_count=step_batch_row_count
+                ),
+                file,
             )
             session.add_source(
                 step.name, open_intermediate(file, session.prefetchers.light), step.columns
@@ -141,11 +150,15 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
         path.unlink()
 
 
-def _choose_thread_count(request: ComputeRequest) -> int:
+def _estimate_row_count(request: ComputeRequest) -> int:
     row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
     for intermediate in request.intermediates.values():
-        row_count += os.fstat(intermediate.file.fileno()).st_size // 32
+        row_count += os.fstat(intermediate.file.fileno()).st_size // _INTERMEDIATE_BYTES_PER_ROW
+    return row_count
+
+
+def _choose_thread_count(row_count: int, memory_bytes: int) -> int:
     # A power of two, because a change of the thread count restarts DuckDB's threads.
     thread_count = 2 << (row_count // (2 * _ROWS_PER_THREAD)).bit_length()
-    memory_limit = max(1, request.memory_bytes // _MEMORY_BYTES_PER_THREAD)
+    memory_limit = max(1, memory_bytes // _MEMORY_BYTES_PER_THREAD)
     return min(thread_count, memory_limit, _thread_count_max)

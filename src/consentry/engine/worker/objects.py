@@ -20,6 +20,7 @@ from consentry.engine.worker.relations import BatchLoader, BatchSource
 from consentry.engine.worker.segments import encode_segment, split_batch
 from consentry.model.encoding import encode
 
+_BATCH_BYTES_TARGET = 48 << 20
 _INDEX_SIZE = struct.Struct("<Q")
 
 _BatchIndex = list[tuple[int, Segment]]  # The offset and segment of each column
@@ -54,7 +55,7 @@ def write_intermediate(reader: pyarrow.RecordBatchReader, target: ObjectFile) ->
     writer = ObjectWriter(target)
     batches: list[_BatchIndex] = []
     for batch in reader:
-        for piece in split_batch(batch):
+        for piece in split_batch(batch, _BATCH_BYTES_TARGET):
             batches.append([])
             for column_index in range(piece.num_columns):
                 segment, buffers = encode_segment(piece.select([column_index]), is_compressed=False)

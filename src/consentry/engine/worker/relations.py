@@ -22,7 +22,7 @@ from consentry.model.plan import STAGED_ROW_ID
 _ROW_ID_FIELD = pyarrow.field(STAGED_ROW_ID, pyarrow.int64())
 _OWNER_FIELD = pyarrow.field("_owner", pyarrow.dictionary(pyarrow.int8(), pyarrow.string()))
 
-_PREFETCH_BATCH_COUNT = 16
+_PREFETCH_BATCH_COUNT = 8
 _PREFETCH_BYTES_MIN = 256 << 20
 
 # Returns the columns of one batch that have the given indexes.

@@ -11,6 +11,8 @@ from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 
+import pyarrow
+
 import consentry
 from consentry.engine.worker.seccomp import create_filter
 from consentry.model.errors import RefusalReason, RefusedError
@@ -59,6 +61,7 @@ def get_library_paths() -> list[Path]:
         sysconfig.get_path("stdlib"),
         os.path.join(sys.base_prefix, "lib"),
         *consentry.__path__,
+        os.path.dirname(pyarrow.__path__[0]),  # Differs from the above after `pip install --target`
     ]
     return list(dict.fromkeys(Path(path).resolve() for path in paths if os.path.exists(path)))
 

@@ -21,21 +21,20 @@ _OFFSET, _VTABLE_ENTRY = struct.Struct("<i"), struct.Struct("<H")
 EncodedSegment = tuple[Segment, list[memoryview]]
 
 
-def split_batch(batch: pyarrow.RecordBatch) -> Iterator[pyarrow.RecordBatch]:
-    """Yield non-empty slices that are near the target size, or that have a single row."""
-    if batch.num_rows > 1 and _is_oversized(batch):
-        yield from split_batch(batch.slice(0, batch.num_rows // 2))
-        yield from split_batch(batch.slice(batch.num_rows // 2))
+def split_batch(
+    batch: pyarrow.RecordBatch, target_bytes: int = _SEGMENT_BYTES_TARGET
+) -> Iterator[pyarrow.RecordBatch]:
+    """Yield non-empty slices that are at most `target_bytes`, or that have a single row."""
+    if batch.num_rows > 1 and _is_oversized(batch, target_bytes):
+        yield from split_batch(batch.slice(0, batch.num_rows // 2), target_bytes)
+        yield from split_batch(batch.slice(batch.num_rows // 2), target_bytes)
     elif batch.num_rows:
         yield batch
 
 
-def _is_oversized(batch: pyarrow.RecordBatch) -> bool:
+def _is_oversized(batch: pyarrow.RecordBatch, target_bytes: int) -> bool:
     # The first is a cheap upper bound of the second.
-    return bool(
-        batch.get_total_buffer_size() > _SEGMENT_BYTES_TARGET
-        and batch.nbytes > _SEGMENT_BYTES_TARGET
-    )
+    return bool(batch.get_total_buffer_size() > target_bytes and batch.nbytes > target_bytes)
 
 
 class _BufferList(io.RawIOBase):

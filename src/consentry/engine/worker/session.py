@@ -55,9 +55,15 @@ class Session:
             database.select_parameters(sql, self._parameters),
         ).fetchall()
 
-    def open_reader(self, sql: str, *, is_lossless: bool = False) -> pyarrow.RecordBatchReader:
+    def open_reader(
+        self,
+        sql: str,
+        *,
+        is_lossless: bool = False,
+        batch_row_count: int = database.BATCH_ROW_COUNT,
+    ) -> pyarrow.RecordBatchReader:
         database.set_lossless_export(is_lossless)
-        return database.open_reader(self._cursor, sql, self._parameters)
+        return database.open_reader(self._cursor, sql, self._parameters, batch_row_count)
 
     def _register(self, name: str, relation: object) -> None:
         self._cursor.register(name, relation)
