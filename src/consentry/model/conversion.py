@@ -133,8 +133,9 @@ def _convert_struct(value: object, info: inspect.StructType, path: str) -> Struc
 def _convert_text(value: object, path: str) -> str:
     if isinstance(value, str) and not _is_null(value):
         return str(value)
-    if type(value) is int and value.bit_length() <= 128:
-        return str(value)
+    # Another YAML loader has already resolved scalars such as `when: true` in a dict.
+    if isinstance(value, int) and value.bit_length() <= 128:
+        return str(value).lower()
     raise _create_type_error(path, "text", value)
 
 

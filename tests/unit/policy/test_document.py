@@ -100,3 +100,10 @@ def test_check_preconditions_names_error(expression, expected_message):
     with pytest.raises(InvalidContractError) as exception_info:
         check_preconditions([expression], ["accounts"])
     assert expected_message in str(exception_info.value)
+
+
+def test_boolean_in_a_dict_is_the_same_expression_as_in_yaml():
+    document = {"rules": [{"name": "all", "when": True, "action": "review"}]}
+    assert parse_policy(document) == parse_policy(
+        "rules: [{name: all, when: true, action: review}]"
+    )
