@@ -29,6 +29,7 @@ async def run_function(escrow, owner, body, **options):
         ("return context.read('totals')", {"n": [10]}),
         ("return {'n': [context.read().num_rows * context.parameters['scale']]}", {"n": [30]}),
         ("return [{'a': 1}, {'b': 'x'}]", {"a": [1, None], "b": [None, "x"]}),
+        ("return {'accuracy': 0.5, 'model': 'tree'}", {"accuracy": [0.5], "model": ["tree"]}),
         (
             "return context.read('sql').to_pandas().groupby('key')[['id']].sum()",
             {"key": [0, 1], "id": [20, 25]},
@@ -45,7 +46,7 @@ async def run_function(escrow, owner, body, **options):
             {"accuracy": [1.0]},
         ),
     ],
-    ids=["table", "columns", "rows", "named_index", "unnamed_index", "scikit_learn"],
+    ids=["table", "columns", "rows", "scalars", "named_index", "unnamed_index", "scikit_learn"],
 )
 def test_return_value_becomes_the_result(run_scenario, body, expected):
     @run_scenario()

@@ -16,8 +16,9 @@ from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
 from consentry.engine.worker.objects import open_intermediate, write_intermediate
 from consentry.engine.worker.relations import BatchLoader, BatchSource, create_fragment_source
-from consentry.engine.worker.segments import open_untrusted_stream, validate_batch
+from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
+from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import RESULT_QUERY

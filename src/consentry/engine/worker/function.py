@@ -6,7 +6,7 @@ import resource
 import sys
 import threading
 import types
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sized
 from queue import SimpleQueue
 from typing import Any
 
@@ -93,7 +93,13 @@ def _call_function(context: _Context, output_file: io.FileIO) -> FunctionOutcome
     return FunctionOutcome.RETURNED
 
 
+def _is_scalar(value: object) -> bool:
+    return isinstance(value, str | bytes) or not isinstance(value, Sized)
+
+
 def _convert_to_table(value: Any) -> pyarrow.Table:
+    if isinstance(value, dict) and all(map(_is_scalar, value.values())):
+        value = [value]
     if isinstance(value, list):
         # `Table.from_pylist` would drop the keys that the first row lacks.
         names = dict.fromkeys(name for row in value for name in row.keys())  # noqa: SIM118

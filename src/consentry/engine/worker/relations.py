@@ -14,7 +14,8 @@ import pyarrow
 from duckdb._sources import ArrowScanSource
 
 from consentry.engine.messages import InputPart, Segment
-from consentry.engine.worker.segments import decode_segment, validate_batch
+from consentry.engine.worker.segments import decode_segment
+from consentry.model.arrow import validate_batch
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
 from consentry.model.plan import STAGED_ROW_ID
 

@@ -98,12 +98,3 @@ def _find_table(flatbuffer: bytes, table: int, field_index: int) -> int:
         return 0
     offset = _VTABLE_ENTRY.unpack_from(flatbuffer, vtable + entry)[0]
     return int(offset and table + offset + _OFFSET.unpack_from(flatbuffer, table + offset)[0])
-
-
-def validate_batch(batch: pyarrow.RecordBatch) -> None:
-    """Raise `ValueError` unless DuckDB can read `batch` without leaving its buffers."""
-    batch.validate()
-    for column in batch.columns:
-        # Every bit pattern of a fixed-width value is safe to read.
-        if not (pyarrow.types.is_primitive(column.type) or pyarrow.types.is_decimal(column.type)):
-            column.validate(full=True)
