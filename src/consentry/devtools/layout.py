@@ -97,7 +97,10 @@ def read_cluster_file(directory: Path) -> ClusterFile:
 
 def write_cluster_file(directory: Path, cluster: ClusterFile) -> None:
     temporary_path = directory / f".{CLUSTER_FILE_NAME}"
-    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(cluster)))
+    with open(temporary_path, "wb") as file:
+        file.write(msgspec.json.format(msgspec.json.encode(cluster)))
+        file.flush()
+        os.fsync(file.fileno())  # A power loss could otherwise keep the rename without the data.
     temporary_path.replace(directory / CLUSTER_FILE_NAME)
 
 
