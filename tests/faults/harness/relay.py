@@ -23,7 +23,6 @@ CONTROL_BYTES_MAX = 1024
 
 _READ_BYTES = 1 << 18
 _TLS_HEADER = struct.Struct("!3xH")
-_CONTROL_RECORD_BYTES_MAX = 256  # A segment's header, or the trailer
 _ABORTIVE_CLOSE = struct.pack("ii", 1, 0)
 
 
@@ -186,7 +185,7 @@ class Relay:
             if len(header) < _TLS_HEADER.size:
                 raise BlockingIOError
             end.record_bytes_left = _TLS_HEADER.size + _TLS_HEADER.unpack(header)[0]
-            is_boundary = end.record_bytes_left <= _CONTROL_RECORD_BYTES_MAX
+            is_boundary = end.record_bytes_left <= CONTROL_BYTES_MAX  # A header or the trailer
             if is_boundary and self._find_rule(end, is_cut=True):
                 end.transfer["is_cut"] = True
                 end.other.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))

@@ -1,0 +1,83 @@
+# Fault testing on real processes
+
+## The problem
+
+The simulation replaces sockets, disks, workers and the client. The promises also rest on those: a
+reset that discards kernel buffers, a worker that dies with its node, a client that sends one request
+to two nodes. The check had to use only what a bank could see from outside, and had to be able to fail.
+
+## Observing and partitioning traffic
+
+| Option | Verdict |
+|---|---|
+| Believe the audit trail | It cannot show a release that was never logged |
+| A network namespace per node, with nftables | Real packet loss, but it needs root or user namespaces, and cannot hold a stream at a chosen byte. Not built |
+| A relay port for each pair of nodes | A roster change copies one node's addresses to its whole bank. Not built |
+| A relay that decrypts with the nodes' keys | It would have to parse the product's wire format. Not built |
+| **One relay that reads TLS record headers** | Chosen. It finds a connection's source node from the socket's inode |
+
+An ordinary proxy would invent violations: bytes in its buffer would arrive after the sender's reset.
+The relay peeks, sends, and only then consumes, and it forwards nothing once either end has reset.
+Its time stamp is taken before it checks both ends, so a late stamp is proof.
+
+Data connections are pooled and encrypted, so a transfer names no contract. The checker looks for a
+one-to-one matching of transfers with release records by node pair, time and size. It then repeats the
+matching without the records that were revoked at the transfer's last byte.
+
+**A read proves nothing about delivery.** A slow client reads buffered bytes long after an
+acknowledgment, which is allowed. The downloader samples `tcpi_bytes_received`, and reports a time
+after which the kernel still received bytes.
+
+**A result names its snapshots.** Trying every combination of snapshots grows exponentially with the
+owners. Every analysis instead groups by owner and appended batch. The checker reads the batches from
+the result, checks that they were current, and runs pooled DuckDB once.
+
+## Faults found in the product
+
+**Replacing disks one after another lost an acknowledged load.** Nodes A, B and C stored a load. C came
+back with an old disk and reported `ready` as soon as its ledger had recovered, but its first fetch of
+missing parts was scheduled five seconds later. A and B were wiped within that time. The ledger still
+named the part, no node had it, and every run on the table stalled. At no time did more than two nodes
+appear faulty. It showed by accident, as one named case ran straight after another; the random run could
+not hit it, because its injector waited five seconds after each disk fault. A node now fetches missing
+blobs at once and is `recovering` until that pass has ended, and the injector no longer waits.
+`test_load_survives_disks_that_are_replaced_one_after_another` fails without the fix.
+
+The pass is tried once. If it had to succeed, one blob that is gone for good would keep every node of
+the member from ever being ready.
+
+**A late copy of a revocation undid a reinstatement.** The client sends a request to a second node when
+the first is silent. The first node later read the scope, found it reinstated, and revoked the new
+generation. No data leaked, but the scope was blocked without any officer knowing. It needs a
+reinstatement within the pause. Reinstatements already carried a generation. For revocations that would
+cost the client a read before the most urgent request, so the client sends a random key instead, and the
+ledger decides once which generation that key revokes. That is one more ledger round per request.
+`test_late_copy_of_a_revocation_does_not_undo_a_reinstatement` failed with pauses and with partitions.
+
+**The client printed tracebacks.** In 240 seconds of faults, uvloop logged "Fatal error on SSL protocol"
+24 times for connections that were already closed. The calls had failed over. The blocking client's own
+event loop now drops that report; `connect_async` under uvloop still shows it.
+
+## Mistakes in the check
+
+- The first run reported a P1 violation: a reused step whose origin had logged no release. The origin
+  had itself reused a step and saved it again. Lineage is now followed transitively, which also made the
+  P2 check stricter.
+- The 200-flow case waits for ten held streams. When escrows began to queue on a node before they
+  overflow to the next, 40 runs gave only 8. The 40 runs now go to three escrows; ten is still required.
+- The relay took a TLS record of up to 256 bytes as a batch boundary. When the sender began to join a
+  header with small buffers (541 bytes), the cut moved to the trailer. The test's own assertion on the
+  cut's position caught that.
+
+## Can it fail?
+
+Besides the handwritten histories of `test_checker.py`, three defects were put into copies of the
+product, each for one 60-second run with seed 1:
+
+| Defect | Verdict | Violations reported |
+|---|---|---|
+| A revocation closes no permit | P2 invalid | 24 |
+| A release does not wait for its record, and 2% write none | P1 invalid | 24 |
+| 3% of jobs omit one input | P4 invalid | 3 |
+
+The other promises stayed valid in each run. P3 and P5 were shown to fail only on handwritten histories.
