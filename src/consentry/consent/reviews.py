@@ -239,7 +239,8 @@ class Reviews:
     async def _describe(self, contract_id: str) -> ContractInfo:
         entry = await self._contracts.get_contract(contract_id)
         record = await self._resources.find_record(get_contract_key(contract_id))
-        assert record is not None
+        if record is None:  # The cached contract came from a write that a full disk rolled back.
+            raise NotFoundError(f"contract {contract_id!r} is not stored yet; try again")
         return await self._describe_entry(entry, record.time)
 
     async def _describe_entry(self, entry: SignedContract, received_at: float) -> ContractInfo:

@@ -45,7 +45,9 @@ class Checker:
             self.contracts[signed.digest] = document
             self._signing_times[signed.digest] = self._loop.now
         elif isinstance(document, Approval):
-            self.consents[signed.member].approved_ids.add(document.contract_id)
+            approvals = self.consents[signed.member].approvals
+            earlier_escrows = approvals.get(document.contract_id, ())
+            approvals[document.contract_id] = {*earlier_escrows, *document.escrows}
             key = document.contract_id, document.run_id, signed.member
             pinned = self._pins.setdefault(key, document.snapshots)
             self._require(pinned == document.snapshots, "P4", f"{key} pinned two snapshot sets")
@@ -147,7 +149,7 @@ class Checker:
                 attempt.attempt_id, (attempt, self._loop.step_count, self._loop.now)
             )
         elif isinstance(request, RequestApproval) and caller.member != callee.member:
-            is_approved = request.contract.digest in self.consents[caller.member].approved_ids
+            is_approved = request.contract.digest in self.consents[caller.member].approvals
             is_allowed = is_approved or caller.member == self.dishonest_member
             self._require(is_allowed, "P1", f"{caller} disclosed a contract before approving it")
         elif caller.member == self.dishonest_member and hasattr(request, "chunk_index"):

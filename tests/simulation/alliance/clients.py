@@ -19,6 +19,8 @@ async def call_any_node(world, member, operation, timeout_seconds=2.0):
             if task.done():
                 with contextlib.suppress(UnavailableError, RevocationPendingError):
                     return task.result()
+            else:
+                timeout_seconds += 0.5
         await asyncio.sleep(delay)
         delay = min(2 * delay, 2.0)
 

@@ -44,8 +44,8 @@ class Review:
 class Generation:
     recorded_step: float = NEVER
     acknowledged_step: float = NEVER
-    # The contracts approved before the first call to reinstate, or None before that call
-    approved_ids: frozenset | None = None
+    # The member's approvals at the first call to reinstate, or None before that call
+    approvals: dict | None = None
 
 
 @dataclass
@@ -54,7 +54,7 @@ class MemberConsents:
     policies: list = field(default_factory=list)  # [terms, step of its acknowledgment]
     reviews: dict = field(default_factory=lambda: defaultdict(Review))  # By contract id
     generations: dict = field(default_factory=lambda: defaultdict(Generation))  # (scope, number)
-    approved_ids: set = field(default_factory=set)  # Those for which it signed an approval
+    approvals: dict = field(default_factory=dict)  # Contract id -> escrows that it signed for
 
     def list_possible_policies(self, start_step):
         """Return the policies that may have been in force at some time since `start_step`."""
@@ -83,10 +83,12 @@ class MemberConsents:
     def find_revocations(self, contract_id, contract, escrow):
         """Yield each (scope, generation) whose revocation certainly covers the contract."""
         for (scope, _), generation in self.generations.items():
-            is_current = generation.approved_ids is None or contract_id in generation.approved_ids
-            if is_current and scope.name in self._list_names(
-                scope.kind, contract_id, contract, escrow
-            ):
+            covered_escrow = escrow
+            if generation.approvals is not None:  # Only earlier approvals stay withdrawn.
+                if contract_id not in generation.approvals:
+                    continue
+                covered_escrow = escrow if escrow in generation.approvals[contract_id] else None
+            if scope.name in self._list_names(scope.kind, contract_id, contract, covered_escrow):
                 yield scope, generation
 
     def _list_names(self, kind, contract_id, contract, escrow):

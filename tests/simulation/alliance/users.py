@@ -60,7 +60,7 @@ class Officer:
         with contextlib.suppress(ConflictError, NotFoundError):
             await self._call(lambda node: node.reviews.reject(OFFICER, contract_id, "no"))
             review.is_rejected = True
-            is_signed = contract_id in self._consents.approved_ids
+            is_signed = contract_id in self._consents.approvals
             self._world.require(not is_signed, "P3", "a signed approval was later rejected")
             self._check_review(review)
 
@@ -83,8 +83,8 @@ class Officer:
         self._world.loop.trace(self._member, "reinstates", scope, number)
         self._world.counts["reinstatements"] += 1
         generation = self._consents.generations[scope, number]
-        if generation.approved_ids is None:
-            generation.approved_ids = frozenset(self._consents.approved_ids)
+        if generation.approvals is None:
+            generation.approvals = dict(self._consents.approvals)
         await self._call(lambda node: node.revocations.reinstate(OFFICER, scope, number))
 
     async def verify_durability(self):

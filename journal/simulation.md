@@ -1,0 +1,67 @@
+# Deterministic simulation
+
+`docs/simulation.md` says what is injected and checked. This file records why, and what it found.
+
+## Problem
+
+The races that matter need a pause between two particular awaits on one node while a revocation
+finishes on others. Real processes reach such a point by luck, and cannot repeat it.
+
+## Choices
+
+- **One event loop for all nodes.** A context variable ties each callback to a process, so a pause
+  parks its callbacks and a crash drops them. Production code needs no hook. Tasks of a killed process
+  stay referenced until the end, since garbage collection would run their `finally` blocks.
+- **Faults are placed by callback count, not by time,** so they land inside busy nodes. At first they
+  fed on each other, because recovery runs many callbacks: some ledger schedules completed 2 of 120
+  operations. A new fault is now less likely for each one that is active, and about 90 complete.
+- **The real SQL runs on an in-memory SQLite database.** A sync persists the image that was taken
+  when it started. Persisting whatever exists when it ends would hide a reply that is sent too early.
+- **The checker observes bytes and users' calls.** An officer's call that has not returned can justify
+  a flow but never forbids one. It reads the ledger only for what P1 says about the release log, and
+  observes `Ledger.revoke` to know when a revocation counts as recorded.
+- **Mutations edit source text in memory.** A copy of the function in test code would silently go
+  stale, and a switch in production code would be a way to turn safety off. Only a safety violation
+  counts as detection: a mutation that merely hangs or raises proves nothing about the checker.
+
+## Random schedules are not enough
+
+Of the first 23 ledger mutations, 2,000 random schedules missed five, among them both boot-hash rules
+and the rule that recovering peers do not count. Each needs three or four particular faults in order.
+They now have directed scenarios. Nine of the first 58 alliance mutations survived 360 seeds of their
+scenario. That exposed three gaps in the simulator itself:
+
+- A schedule ended when the last call returned, before bytes that were still buffered had left.
+- Route 1 of a revocation nearly always won, so fences were hardly exercised. Schedules now also
+  delay one message type throughout.
+- The dishonest requester's own nodes refused its bad requests before any other member saw them.
+
+## Bugs found in the product
+
+| Symptom | Cause | Fix | Regression test |
+|---|---|---|---|
+| Four nodes stayed in recovery for ever | Only they knew the id of a boot that had died, so the active node's hash never matched theirs | A recovery request carries the caller's hash, and a mismatch starts a pull | Ledger schedules |
+| A run never ended | A second proposer chose a run record, while the contract appended with it was on no majority | A vote names its appended records, and whoever adopts it stores them first | `adopt_proposal_of_isolated_coordinator` |
+| A ready result could never be fetched | The outcome was chosen, but a full disk rolled back the only copy of its record | Replicas finish decisions whose record does not arrive | Ledger schedules check that each decision is stored |
+| An acknowledged approval had no contract (P3) | The officer's node had the only copy, from a failed append, and lost it | The decision appends the contract | `approve_contract_that_one_replica_holds` |
+| A fetch was refused as revoked, with no revocation | An escrow's officer could decide a contract that it only hosted, which made it an origin approver | Such a decision is refused | `review_hosted_contract` |
+| The same message, another cause | A node with a fast clock had deleted the result as expired | The refusal says `expired` | `fetch_result_that_expired_on_another_clock` |
+| An assertion failed in `get_contract` | The cached contract came from a write that was rolled back | `NotFoundError` | None; any unexpected exception fails a schedule |
+
+None of them released data without consent. One oddity remains: a node may report a run as running
+shortly after another has reported it ready, because the outcome is copied lazily. Clients retry.
+
+## False alarms
+
+Each was traced to its cause before the simulator was changed, and all mutations were run again.
+
+- **P2, twice in the first 5,000 schedules with slow message types.** The network had duplicated a
+  chunk request, and the second response left the escrow after a revocation. The gateway already had
+  that chunk, and one TLS connection cannot duplicate a request. A response to a call that has
+  already succeeded no longer counts as a release.
+- **P2, once.** An owner approved a contract without trusting one of its escrows, revoked and
+  reinstated that escrow, and then trusted it. The checker assumed that the revocation had withdrawn
+  the approval, which never named that escrow. It now uses the escrows in the signed approval.
+- **Liveness, once.** The simulated client gave up after 2 s on a call that waits up to 2.9 s.
+- A dishonest requester can stall its own run, or take the one result that an escrow delivers before
+  its own analyst does. Neither counts as a violation.
