@@ -9,8 +9,8 @@ from consentry.engine.worker.segments import (
     decode_segment,
     encode_segment,
     split_batch,
-    validate_batch,
 )
+from consentry.model.arrow import validate_batch
 
 BATCH = pyarrow.record_batch(
     {
