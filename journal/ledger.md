@@ -13,7 +13,7 @@ A revocation must be ordered against permits, and must survive a minority of old
 25-bank analysis waits for 25 ledgers, so a leader election in any of them would set its p99.
 Preliminary measurements gave 1.2 s for a failover in etcd, and showed that it returns a revoked
 approval after one disk is rolled back. Consent needs no total order, so any node coordinates and
-the first majority decides. The ledger was not benchmarked against etcd side by side.
+the first majority decides. [A later comparison](ledger-against-etcd.md) measures both.
 
 ## Which replicas get an operation at once
 

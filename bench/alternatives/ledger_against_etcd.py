@@ -181,9 +181,11 @@ async def measure_system(
     return {**report, **samples.summarize(), "load_average": get_load_average()}
 
 
-async def compare_systems(group_count: int, repeat_count: int, seed: int) -> None:
-    totals = {name: Samples() for name in SYSTEMS}
-    for repeat, name in itertools.product(range(repeat_count), SYSTEMS):
+async def compare_systems(
+    names: tuple[str, ...], group_count: int, repeat_count: int, seed: int
+) -> None:
+    totals = {name: Samples() for name in names}
+    for repeat, name in itertools.product(range(repeat_count), names):
         with tempfile.TemporaryDirectory() as directory:
             report = await measure_system(
                 name, group_count, seed + repeat, totals[name], Path(directory)
@@ -193,6 +195,7 @@ async def compare_systems(group_count: int, repeat_count: int, seed: int) -> Non
 
 
 @click.command(help=__doc__)
+@click.option("--system", "names", type=click.Choice(SYSTEMS), multiple=True, default=list(SYSTEMS))
 @click.option("--groups", "group_count", default=4, show_default=True)
 @click.option("--repeats", "repeat_count", default=3, show_default=True)
 @click.option("--seed", default=0, help="Of the pauses, which are equal for all systems.")
