@@ -30,7 +30,7 @@ from consentry.model.records import (
     get_sequence_number,
 )
 from consentry.policy.document import Policy
-from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_limits
+from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_review
 
 _DAY_SECONDS = 86400.0
 
@@ -92,9 +92,9 @@ class Decisions:
     async def assess_contract(
         self, entry: SignedContract, *, is_by_officer: bool = False
     ) -> Assessment:
-        """Evaluate the contract. With `is_by_officer`, only the limits that bind officers apply."""
+        """Evaluate the contract. With `is_by_officer`, no rule approves or rejects it."""
         member = self._resources.member
-        evaluate = evaluate_limits if is_by_officer else evaluate_contract
+        evaluate = evaluate_review if is_by_officer else evaluate_contract
         decision_prefix = get_decision_prefix(entry.contract_id)
         while True:
             # The scopes depend on the evaluation, so the read confirms the policy afterwards.

@@ -41,12 +41,16 @@ async def enforce_preconditions(
         scan = await create_scan(resources, contract, fragment, snapshots[fragment.table])
         return await resources.engine.count_rows(scan)
 
-    row_counts: dict[str, int] = {}
+    row_counts: dict[str, list[int]] = {}
     counts = await gather_or_cancel(map(count_rows, fragments))
     for fragment, row_count in zip(fragments, counts, strict=True):
-        # Fragments of one table may overlap, so their sum could exceed the distinct rows.
-        row_counts[fragment.table] = max(row_count, row_counts.get(fragment.table, 0))
-    expression = find_failed_precondition(expressions, row_counts)
+        row_counts.setdefault(fragment.table, []).append(row_count)
+    # Fragments of one table may overlap, so its distinct rows lie between these two bounds.
+    lower_bounds = {table: max(counts) for table, counts in row_counts.items()}
+    upper_bounds = {table: sum(counts) for table, counts in row_counts.items()}
+    expression = find_failed_precondition(expressions, lower_bounds) or find_failed_precondition(
+        expressions, upper_bounds
+    )
     if expression is not None:
         raise RefusedError(
             RefusalReason.PRECONDITION_FAILED,

@@ -80,6 +80,15 @@ def evaluate_contract(contract: Contract, member: str, policy: Policy) -> Evalua
     return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
 
 
+def evaluate_review(contract: Contract, member: str, policy: Policy) -> Evaluation:
+    """Apply what binds an officer: the limits, and the conditions of a matching `review` rule."""
+    limits = evaluate_limits(contract, member, policy)
+    evaluation = evaluate_contract(contract, member, policy)
+    if evaluation.action != "review":
+        return limits
+    return replace(limits, conditions=evaluation.conditions)
+
+
 def _apply_entry(entry: Rule | Template, member: str, limits: Evaluation) -> Evaluation:
     action = entry.action if isinstance(entry, Rule) else "approve"
     kind = "rule" if isinstance(entry, Rule) else "template"

@@ -111,3 +111,30 @@ def test_function_needs_an_officer_and_reads_only_its_inputs(alliance, analyst, 
         assert result.to_pylist() == [{"channel_count": channels.num_rows}]
     else:
         assert_refused(run, "execution_failed")
+
+
+def test_officer_approval_keeps_the_conditions_of_the_review_rule(alliance, analyst, apply_policy):
+    rule = {"name": "all", "when": "true", "action": "review", "conditions": {"max_result_rows": 1}}
+    apply_policy("bank_02", rules=[rule])
+    run = analyst.submit(create_contract())
+    officer = alliance.connect("bank_02", "officer")
+    wait_for_review(officer, run)
+    officer.approve(run.contract_id)
+    assert_refused(run, "postcondition_failed")
+
+
+def test_splitting_a_table_into_flows_does_not_escape_a_row_limit(analyst):
+    owners = ["bank_01"]
+    statement = "SELECT {} AS value FROM bank_01.transactions WHERE amount {} 100"
+    statements = [statement.format("channel", "<"), statement.format("amount::VARCHAR", ">=")]
+    row_counts = [
+        analyst.submit(create_contract(owners=owners, sql=sql))
+        .fetch_result(TIMEOUT_SECONDS)
+        .num_rows
+        for sql in statements
+    ]
+    assert min(row_counts) > 0
+    conditions = {"pre": [f"input.row_count <= {max(row_counts)}"]}
+    sql = " UNION ALL ".join(statements)
+    run = analyst.submit(create_contract(owners=owners, sql=sql, conditions=conditions))
+    assert_refused(run, "precondition_failed")
