@@ -4,26 +4,27 @@ import asyncio
 import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import (
-    CheckReceipt,
-    FenceAttempt,
-    StopAttempt,
-)
+from consentry.consent.messages import CheckReceipt, FenceAttempt, StopAttempt
 from consentry.consent.permits import PERMIT_GROUP, verify_fence_receipt
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import FenceReceipt
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError
-from consentry.model.records import ROSTER_PREFIX, PermitClosure, PermitRecord, RosterVersion
+from consentry.model.records import (
+    ROSTER_PREFIX,
+    ClosureRoute,
+    PermitClosure,
+    PermitRecord,
+    RosterVersion,
+)
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_member
 
 ResultT = TypeVar("ResultT")
-Route = Literal["holder", "fence", "receipt", "removal"]
 
 # Route 2 costs a ledger write at every owner, so route 1 gets a short head start.
 _SECOND_ROUTE_DELAY_SECONDS = 0.15
@@ -40,6 +41,7 @@ class PermitCloser:
         self._key = record.key
         self._attempt = decode(record.value, PermitRecord).attempt
         self._attempt_id = self._attempt.attempt_id
+        self._is_escrow_removed = False
         self.waiting_for: dict[str, tuple[str, ...]] = {}  # Step -> nodes or members
 
     async def close_permit(self) -> Record:
@@ -49,7 +51,8 @@ class PermitCloser:
         else:
             routes = [self._stop_gateway(), self._fence_escrow()]
         route = await wait_for_first([*routes, self._watch_ledger()])
-        return self._resources.create_closure(self._key, PermitClosure(route))
+        closure = PermitClosure("removal" if self._is_escrow_removed else route)
+        return self._resources.create_closure(self._key, closure)
 
     async def has_ended(self) -> bool:
         request = StopAttempt(self._attempt_id, is_probe=True)
@@ -64,13 +67,13 @@ class PermitCloser:
                     return result
             await backoff.sleep()
 
-    async def _watch_ledger(self) -> Route:
+    async def _watch_ledger(self) -> ClosureRoute:
         async def find_closure() -> Record | None:
             return self._resources.ledger.get_local(CLOSED_PREFIX + self._key)
 
         return decode((await self._poll(find_closure)).value, PermitClosure).route
 
-    async def _stop_holder(self) -> Route:
+    async def _stop_holder(self) -> ClosureRoute:
         holder = self._attempt.holder
         self.waiting_for["holder"] = (str(holder),)
         request = StopAttempt(self._attempt_id)
@@ -81,6 +84,10 @@ class PermitCloser:
         return "holder"
 
     async def _request_fence(self, member: str) -> FenceReceipt:
+        if member == self._attempt.escrow and await self._is_removed(member):
+            # It can never answer. The gateway, or each other owner, must still confirm.
+            self._is_escrow_removed = True
+            return FenceReceipt(self._attempt_id, released=True, open_senders=())
         signed = await call_member(
             self._resources.transport,
             member,
@@ -100,13 +107,13 @@ class PermitCloser:
 
         return await self._poll(request_complete_fence)
 
-    async def _fence_owners(self) -> Route:
+    async def _fence_owners(self) -> ClosureRoute:
         await asyncio.sleep(_SECOND_ROUTE_DELAY_SECONDS)
         entry = await self._poll(lambda: self._contracts.get_contract(self._attempt.contract_id))
         await gather_or_cancel(map(self._fence_member, entry.contract.owners))
         return "fence"
 
-    async def _stop_gateway(self) -> Route:
+    async def _stop_gateway(self) -> ClosureRoute:
         await self._stop_holder()
         # The gateway is not trusted, so the escrow must also refuse further releases. For a sender
         # that does not answer, the gateway's reset of their connection stands in.
@@ -114,16 +121,16 @@ class PermitCloser:
         await self._poll(lambda: self._request_fence(self._attempt.escrow))
         return "holder"
 
-    async def _fence_escrow(self) -> Route:
+    async def _fence_escrow(self) -> ClosureRoute:
         await asyncio.sleep(_SECOND_ROUTE_DELAY_SECONDS)
         attempt = self._attempt
         if not (await self._fence_member(attempt.escrow)).released:
             return "fence"
 
-        async def check_receipt() -> Route | None:
+        async def check_receipt() -> ClosureRoute | None:
             member = attempt.holder.member
-            if member not in self._resources.environment.roster:
-                return "removal" if await self._is_removed(member) else None
+            if await self._is_removed(member):
+                return "removal"
             is_confirmed = await call_member(
                 self._resources.transport,
                 member,
@@ -136,6 +143,8 @@ class PermitCloser:
 
     async def _is_removed(self, member: str) -> bool:
         """Confirm with a majority, since this node's roster may predate the member."""
+        if member in self._resources.environment.roster:
+            return False
         record = (await self._resources.ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
         return record is not None and all(
             item.name != member for item in decode(record.value, RosterVersion).members

@@ -109,6 +109,7 @@ class Reviews:
         )
 
     async def get_contract(self, user: User, contract_id: str) -> ContractInfo:
+        user.require_role("analyst", "officer", "auditor")
         info = await self._describe(contract_id)
         name = f"{self._resources.member}/{user.name}"
         if name != info.requester and not is_recipient(name, info.contract.recipients):

@@ -24,13 +24,22 @@ from consentry.escrow.objects import StoredResult
 from consentry.escrow.retention import Retention
 from consentry.escrow.staging import estimate_stored_bytes, stage_inputs
 from consentry.model.contract import Conditions
-from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConsentryError,
+    ErrorInfo,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 from consentry.model.runs import ResultReference
 from consentry.model.tasks import gather_or_cancel
 from consentry.policy.document import matches_member
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Peer
+
+_DATA_DEPENDENT_REASONS = (RefusalReason.EXECUTION_FAILED, RefusalReason.POSTCONDITION_FAILED)
 
 _logger = logging.getLogger(__name__)
 
@@ -73,8 +82,11 @@ class Executions:
     async def _handle_preview(self, peer: Peer, request: PreviewReuse) -> tuple[str, ...]:
         contract = self._contracts.verify_contract(request.contract, peer.member).contract
         reuse = await self._intermediates.find_reuse(contract, request.snapshots, is_local=False)
+        # The contract is not approved, and a match confirms a guess of an origin's parameters.
         is_usable = reuse is not None and all(
-            contract.conditions.implies(origin.conditions) for origin in reuse.origins
+            contract.conditions.implies(origin.conditions)
+            and peer.member in (*origin.approvers, *contract.recipient_members)
+            for origin in reuse.origins
         )
         return reuse.labels if reuse and is_usable else ()
 
@@ -105,13 +117,21 @@ class Executions:
                 if node == resources.environment.node:
                     return await self._run_job(entry, request, None)
                 forwarded = replace(request, is_forwarded=True)
-                return await transport.call(node, forwarded, EXECUTION_TIMEOUT_SECONDS)
+                reply = await transport.call(node, forwarded, EXECUTION_TIMEOUT_SECONDS)
+                if reply.waiting_for:  # This node may reach them, and then recomputes
+                    raise UnavailableError(f"{node} cannot reach {', '.join(reply.waiting_for)}")
+                return reply
 
             return await hedge(transport, [reuse.node, resources.environment.node], run_on_node)
 
     async def _run_job(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None
     ) -> ExecutionReply:
+        resources = self._resources
+        # Each failure discloses a bit of the inputs, so a requester must not repeat it at will.
+        failure_key = f"failure/{entry.contract_id}/{request.run_id}"
+        if (failure := resources.ledger.get_local(failure_key)) is not None:
+            raise ConsentryError.from_info(decode(failure.value, ErrorInfo))
         # Queueing here costs less than recomputing the intermediate on an idle node.
         may_queue = request.may_queue or reuse is not None
         with self._admission.create_reservation(entry.contract.requester, may_queue) as reservation:
@@ -121,6 +141,11 @@ class Executions:
             except MemberUnavailableError as error:
                 _logger.info("attempt stalled: %s", error, extra={"run_id": request.run_id})
                 return ExecutionReply(waiting_for=(error.member,))
+            except RefusedError as error:
+                if error.reason in _DATA_DEPENDENT_REASONS:
+                    record = resources.create_record(failure_key, error.to_info())
+                    await resources.ledger.append([record])
+                raise
 
     async def _run_attempt(
         self,

@@ -6,10 +6,11 @@ id, if any, as their subject.
 | Key                                      | Value                                        |
 |------------------------------------------|----------------------------------------------|
 | `contract/<contract>`                    | `Signed` contract; topic `contract`          |
-| `review/<contract>`                      | `ReviewRecord`; open until decided           |
+| `review/<contract>/<run>`                | `ReviewRecord`; open until decided           |
 | `endorsement/<contract>/<user>` *        | `EndorsementRecord`                          |
 | `decision/<contract>/<n>` *              | `DecisionRecord`; n > 0 is a re-evaluation   |
 | `coverage/<contract>/<n>`                | `CoverageRecord`; its time is the expiry     |
+| `plan/<digest>`                          | Empty: the member derived this plan itself   |
 | `origin/<origin id>`                     | Contract id                                  |
 | `slot/<contract>/<n>`                    | `SlotRecord`                                 |
 | `permit/<attempt>/<variant>` *           | `PermitRecord`                               |
@@ -18,6 +19,7 @@ id, if any, as their subject.
 | `release/<attempt>/<stream>` *           | `ReleaseRecord`                              |
 | `closed/release/<attempt>/<stream>`      | `ReleaseClosure`                             |
 | `fence/<attempt>`                        | Empty                                        |
+| `failure/<contract>/<run>`               | `ErrorInfo` of a failed computation          |
 | `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
 | `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
@@ -48,6 +50,8 @@ ESCROW_USE_TOPIC = "escrow_use"
 POLICY_PREFIX = "policy/"
 ROSTER_PREFIX = "roster/"
 VOID_PREFIX = "void/"
+
+ClosureRoute = Literal["holder", "fence", "receipt", "removal"]
 
 
 def get_sequence_key(prefix: str, number: int) -> str:
@@ -141,7 +145,7 @@ class PermitRecord(Struct, frozen=True):
 
 
 class PermitClosure(Struct, frozen=True):
-    route: Literal["holder", "fence", "receipt", "removal"]
+    route: ClosureRoute
 
 
 class PermitSet(Struct, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import ClassVar
 
 from msgspec import Struct
 
@@ -63,6 +64,14 @@ class WaitForRun(Request[RunReport], frozen=True):
     wait_seconds: float
 
 
+class TakeOverRuns(Request[None], frozen=True):
+    """From a driver that cannot reach `member`. Fails unless the callee can."""
+
+    is_internal: ClassVar[bool] = True
+    member: str
+    run_ids: tuple[str, ...]
+
+
 def create_not_recipient_error(member: str, recipient: str) -> RefusedError:
     return RefusedError(
         RefusalReason.NOT_RECIPIENT,
@@ -97,6 +106,7 @@ class Coordinator:
     def start(self) -> None:
         resources = self._resources
         resources.transport.register(WaitForRun, self._handle_wait)
+        resources.transport.register(TakeOverRuns, self._handle_takeover)
         resources.transport.register(NotifyChange, self._handle_change)
         resources.ledger.add_listener(get_run_key(""), lambda _: self._has_open_runs.set())
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
@@ -238,6 +248,7 @@ class Coordinator:
         known_runs: dict[str, RunRecord] = {}
         while True:
             await asyncio.sleep(_TAKEOVER_INTERVAL_SECONDS)
+            self._request_takeovers()
             self._has_open_runs.clear()
             earlier_runs = known_runs
             known_runs = {
@@ -258,6 +269,33 @@ class Coordinator:
             for run, predecessors in orders:
                 if serving.isdisjoint(predecessors):
                     self.drive_run(run)
+
+    def _request_takeovers(self) -> None:
+        """Offer stalled runs to other nodes, which would otherwise see only a healthy driver."""
+        run_ids: dict[str, list[str]] = {}
+        for run_id, active in self._active.items():
+            for member in active.driver.unreachable_members:
+                run_ids.setdefault(member, []).append(run_id)
+        for member, ids in run_ids.items():
+            self._resources.tasks.start(self._request_takeover(TakeOverRuns(member, tuple(ids))))
+
+    async def _request_takeover(self, request: TakeOverRuns) -> None:
+        transport, local_node = self._resources.transport, self._resources.environment.node
+        try:
+            await self._ping_member(request.member)
+        except UnavailableError:
+            nodes = [node for node in transport.rank_nodes(local_node.member) if node != local_node]
+            await hedge(transport, nodes, lambda node: transport.call(node, request))
+
+    async def _handle_takeover(self, peer: Peer, request: TakeOverRuns) -> None:
+        await self._ping_member(request.member)
+        for run_id in request.run_ids:
+            self.drive_run(await self.get_run(run_id))
+
+    async def _ping_member(self, member: str) -> None:
+        await call_member(
+            self._resources.transport, member, Ping(), timeout_seconds=_TAKEOVER_TIMEOUT_SECONDS
+        )
 
     async def _is_serving(
         self, node: NodeId, timeout_seconds: float = _TAKEOVER_TIMEOUT_SECONDS

@@ -52,6 +52,7 @@ class Driver:
         self._resources = resources
         self._contracts = contracts
         self.state: RunState = "pending_approval"
+        self.unreachable_members: dict[str, None] = {}  # Those whose latest call failed
         self._waiting_for: dict[str, None] = {resources.member: None}
         self._events: dict[tuple[str, str | None], RunEvent] = {}
         self._approvals: dict[str, tuple[Signed, Approval]] = {}
@@ -168,6 +169,7 @@ class Driver:
                 reply = await self._router.call_approver(
                     approver, request, _APPROVAL_TIMEOUT_SECONDS
                 )
+                self.unreachable_members.pop(approver, None)
                 if reply.is_busy:
                     self._router.report_busy(approver)
                 if reply.approval is not None:
@@ -177,6 +179,7 @@ class Driver:
                 self._reviewers[approver] = None
                 delay_seconds = poll_backoff.get_next_delay()
             except UnavailableError:
+                self.unreachable_members[approver] = None
                 delay_seconds = retry_backoff.get_next_delay()
             except RefusedError as error:
                 raise RefusedError(error.reason, approver, str(error)) from None
@@ -259,10 +262,13 @@ class Driver:
 
         self._add_event("executing")
         try:
-            return await hedge(transport, self._add_queueing_pass(nodes), execute_on_node)
+            reply = await hedge(transport, self._add_queueing_pass(nodes), execute_on_node)
         except UnavailableError as error:
             _logger.info("no escrow node ran the job: %s", error, extra={"run_id": self.run.run_id})
+            self.unreachable_members[nodes[0].member] = None
             return ExecutionReply(waiting_for=tuple(self._waiting_for))
+        self.unreachable_members.clear()
+        return reply
 
     def _add_queueing_pass(self, nodes: list[NodeId]) -> list[NodeId]:
         """Repeat one node of the first escrow, where the run queues if all its nodes are busy.

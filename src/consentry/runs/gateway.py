@@ -83,6 +83,7 @@ class Gateway:
         return await self._start_driver(user, record, contract_id)
 
     async def get_status(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunStatus:
+        user.require_role("analyst", "officer", "auditor")
         report = await self._coordinator.wait_for_run(run_id, user.name, wait_seconds)
         name = f"{self._resources.member}/{user.name}"
         if not (

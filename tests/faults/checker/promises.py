@@ -127,7 +127,14 @@ def check_revocation(history):
 
     def find_revocation(record, time):
         analysis = history.by_contract.get(record["contract_id"])
-        return analysis and history.find_acknowledged_revocation(analysis, time - skew, time + skew)
+        revocation = analysis and history.find_acknowledged_revocation(
+            analysis, time - skew, time + skew
+        )
+        # A bank does not wait for an escrow that it removed, as sender of a result or to itself.
+        is_escrow = record["kind"] == "delivery" or record["destination"] == record["bank"]
+        if revocation and is_escrow and _is_removed(removals, revocation, record["bank"]):
+            return None
+        return revocation
 
     for record in history.list_audit_records("release", "delivery"):
         # A record alone is no release: its guarded write may have failed.
@@ -147,8 +154,14 @@ def check_revocation(history):
 
 def _is_gateway_removed(removals, revocation, analysis, fetch):
     """A bank does not wait for a member that it removed, which may relay what it already has."""
-    return fetch["start"] < revocation.acknowledged_at and any(
-        (bank, member) == (revocation.bank, analysis.requester)
+    return fetch["start"] < revocation.acknowledged_at and _is_removed(
+        removals, revocation, analysis.requester
+    )
+
+
+def _is_removed(removals, revocation, name):
+    return any(
+        (bank, member) == (revocation.bank, name)
         and start < revocation.acknowledged_at
         and end > revocation.requested_at
         for bank, member, start, end in removals

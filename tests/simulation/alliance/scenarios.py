@@ -32,7 +32,7 @@ _SCOPE = Scope("purpose", "fraud")
 
 
 @contextlib.asynccontextmanager
-async def _start_workload(seed, replicated_members=()):
+async def start_workload(seed, replicated_members=()):
     node_counts = {member: 3 if member in replicated_members else 1 for member in MEMBERS}
     with use_hash_signatures():
         workload = Workload(Alliance(seed, node_counts))
@@ -64,7 +64,7 @@ def _revoke_at(workload, events, scope=_SCOPE, count=1):
 
 
 async def revoke_during_execution(seed):
-    async with _start_workload(seed, OWNERS) as workload:
+    async with start_workload(seed, OWNERS) as workload:
         workload.world.slow_work_probability = workload.random.choice([0.0, 0.5])
         _revoke_at(
             workload, ["Approval", "Permit", "send", "batch"], count=workload.random.randint(1, 3)
@@ -74,7 +74,7 @@ async def revoke_during_execution(seed):
 
 async def revoke_without_holder(seed):
     """The holder does not learn of the revocation in time, so only fences can close the permit."""
-    async with _start_workload(seed, OWNERS) as workload:
+    async with start_workload(seed, OWNERS) as workload:
         random, world = workload.random, workload.world
         _delay_requests(workload, StopAttempt, StopRelease, seconds=2.5)
 
@@ -89,7 +89,7 @@ async def revoke_without_holder(seed):
 
 async def revoke_with_buffered_chunk(seed):
     """A chunk waits in the escrow's or the gateway's socket buffer."""
-    async with _start_workload(seed) as workload:
+    async with start_workload(seed) as workload:
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
         workload.world.network.get_extra_delay = lambda _, __, request, is_reply: float(
             is_reply and isinstance(request, ReadDelivery)
@@ -101,7 +101,7 @@ async def revoke_with_buffered_chunk(seed):
 
 
 async def revoke_during_delivery(seed):
-    async with _start_workload(seed, [REQUESTER, ESCROW]) as workload:
+    async with start_workload(seed, [REQUESTER, ESCROW]) as workload:
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
         workload.world.network.faults.delay_probability = workload.random.choice([0.0, 0.2])
         _revoke_at(workload, ["Permit", "read", "write"], count=workload.random.randint(1, 3))
@@ -111,7 +111,7 @@ async def revoke_during_delivery(seed):
 
 async def withdraw_consent_before_fetch(seed):
     """After a result is ready, its owner changes its policy, or revokes and perhaps reinstates."""
-    async with _start_workload(seed) as workload:
+    async with start_workload(seed) as workload:
         officer = workload.officers[OWNERS[0]]
         draft = workload.create_draft(row_count=10, valid_for="30s")
         analyst = await workload.run_analysis(draft, fetch_count=0)
@@ -136,7 +136,7 @@ async def withdraw_consent_before_fetch(seed):
 
 async def revoke_again_after_reinstatement(seed):
     """The second revocation must also close the permits that the first is still waiting for."""
-    async with _start_workload(seed) as workload:
+    async with start_workload(seed) as workload:
         world, officer = workload.world, workload.officers[OWNERS[0]]
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
 
@@ -157,14 +157,14 @@ async def revoke_again_after_reinstatement(seed):
 
 async def review_and_repeat(seed):
     """Officers review a contract, whose runs then exceed its limit."""
-    async with _start_workload(seed) as workload:
+    async with start_workload(seed) as workload:
         draft = workload.create_draft(row_count=workload.random.choice([3, 10]), purpose="research")
         analyst = await workload.run_analysis(draft)
         await workload.repeat_run(analyst.status.contract_id)
 
 
 async def duplicate_drivers_and_break_streams(seed):
-    async with _start_workload(seed, [REQUESTER, ESCROW]) as workload:
+    async with start_workload(seed, [REQUESTER, ESCROW]) as workload:
         faults = workload.world.network.faults
         faults.false_suspicion_probability, faults.loss_probability = 1.0, 0.02
         workload.world.slow_work_probability = 0.3
@@ -176,7 +176,7 @@ async def duplicate_drivers_and_break_streams(seed):
 
 async def reuse_with_one_difference(seed):
     """A second contract differs from the saved step's origin in exactly one respect."""
-    async with _start_workload(seed) as workload:
+    async with start_workload(seed) as workload:
         origin, later = {"reuse": _REUSE}, {}
         case = seed % 8
         match case:
@@ -203,7 +203,7 @@ async def reuse_with_one_difference(seed):
 
 async def revoke_origin(seed):
     """The origin, or the origin of the origin, is revoked before, during or after a later run."""
-    async with _start_workload(seed) as workload:
+    async with start_workload(seed) as workload:
         _delay_requests(workload, DeleteDerivedData)
         origin = await workload.run_analysis(workload.create_draft(reuse=_REUSE), fetch_count=0)
         if seed % 2:
@@ -221,7 +221,7 @@ async def revoke_origin(seed):
 
 
 async def attack_as_requester(seed):
-    async with _start_workload(seed, [ESCROW] if seed % 2 else []) as workload:
+    async with start_workload(seed, [ESCROW] if seed % 2 else []) as workload:
         random = workload.random
         DishonestRequester(workload, attack_count=24, attack_probability=0.7)
         _delay_requests(workload, StopRelease, DeleteDerivedData, seconds=5.0)
@@ -239,7 +239,7 @@ async def attack_as_requester(seed):
 
 async def fetch_result_that_expired_on_another_clock(seed):
     """An escrow node with a fast clock removes the result. The refusal must not say `revoked`."""
-    async with _start_workload(seed, [ESCROW]) as workload:
+    async with start_workload(seed, [ESCROW]) as workload:
         analyst = await workload.run_analysis(workload.create_draft(valid_for="1h"), fetch_count=0)
         workload.world.list_machines(ESCROW)[seed % 3].jump_clock(3600)
         await asyncio.sleep(70)
@@ -248,7 +248,7 @@ async def fetch_result_that_expired_on_another_clock(seed):
 
 async def review_hosted_contract(seed):
     """A decision by an escrow that is no approver once blocked results that reused the contract."""
-    async with _start_workload(seed) as workload:
+    async with start_workload(seed) as workload:
         analyst = await workload.run_analysis(workload.create_draft(reuse=_REUSE), fetch_count=0)
         officer = workload.officers[ESCROW]
         with pytest.raises(PermissionDeniedError, match="only hosts"):
@@ -257,7 +257,7 @@ async def review_hosted_contract(seed):
 
 async def force_recovery_without_revocation(seed):
     """The nodes that return have lost a revocation, so ending their wait must void approvals."""
-    async with _start_workload(seed, OWNERS[:1]) as workload:
+    async with start_workload(seed, OWNERS[:1]) as workload:
         world = workload.world
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
         _delay_requests(workload, DeleteDerivedData)
@@ -279,7 +279,7 @@ async def force_recovery_without_revocation(seed):
 
 async def approve_contract_that_one_replica_holds(seed):
     """The node at which an officer approves has the only copy of the contract, and loses it."""
-    async with _start_workload(seed, OWNERS[:1]) as workload:
+    async with start_workload(seed, OWNERS[:1]) as workload:
         world, officer = workload.world, workload.officers[OWNERS[0]]
         await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
         world.network.get_extra_delay = lambda _, __, request, is_reply: (

@@ -1,0 +1,155 @@
+"""Runs, fetches and revocations end although a fault lasts forever."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from consentry.ledger.interface import Record
+from consentry.ledger.messages import LedgerBatch
+from consentry.model.consent import Scope
+from consentry.model.contract import ReuseDraft
+from consentry.model.encoding import encode
+from consentry.model.errors import UnavailableError
+from consentry.model.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
+from consentry.model.runs import get_outcome_key
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.users import ANALYST, Analyst
+from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.runner import run_simulation
+
+TIMEOUT_SECONDS = 120
+SEEDS = range(4)
+
+
+def cut_links(world, machine, members):
+    for member in members:
+        for other in world.list_machines(member):
+            world.network.cut_links |= {(machine.node, other.node), (other.node, machine.node)}
+    world.network.report_change()
+
+
+async def submit_at_node(workload, machine):
+    gateway = machine.services.gateway
+    return await machine.process.create_task(
+        gateway.submit(ANALYST, workload.create_draft(), "key")
+    )
+
+
+async def wait_until_finished(machine, run_id):
+    gateway = machine.services.gateway
+    while not (
+        status := await machine.process.create_task(gateway.get_status(ANALYST, run_id, 10))
+    ).is_finished:
+        pass
+    return status
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("members", [[*OWNERS, ESCROW], OWNERS[:1], [ESCROW]], ids="+".join)
+def test_run_finishes_when_only_its_driver_cannot_reach_a_member(seed, members):
+    async def run_scenario():
+        async with start_workload(seed, [REQUESTER]) as workload:
+            world = workload.world
+            driver = world.list_machines(REQUESTER)[seed % 3]
+            await driver.process.create_task(driver.services.gateway.list_catalogs())
+            cut_links(world, driver, members)
+            run_id = (await submit_at_node(workload, driver)).run_id
+            status = await world.wait_for(
+                wait_until_finished(driver, run_id), TIMEOUT_SECONDS, "the run"
+            )
+            assert status.state == "ready"
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_run_recomputes_when_the_node_with_the_intermediate_cannot_reach_an_owner(seed):
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW]) as workload:
+            world = workload.world
+            await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",))), 0)
+            await asyncio.sleep(5)
+            [holder] = [m for m in world.list_machines(ESCROW) if m.engine.intermediate_ids]
+            cut_links(world, holder, OWNERS[:1])
+            analysis = workload.run_analysis(workload.create_draft(), 0)
+            analyst = await world.wait_for(analysis, TIMEOUT_SECONDS, "the run")
+            assert analyst.status.state == "ready"
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_result_is_delivered_when_the_driver_fails_before_it_appends_the_outcome(seed):
+    async def run_scenario():
+        async with start_workload(seed, [REQUESTER]) as workload:
+            world = workload.world
+            driver, successor, _ = world.list_machines(REQUESTER)
+            run_id = (await submit_at_node(workload, driver)).run_id
+            # Paxos messages pass. The copies of the chosen record never arrive.
+            world.network.get_extra_delay = lambda source, _, request, is_reply: (
+                1000.0
+                * (
+                    source == driver.node
+                    and isinstance(request, LedgerBatch)
+                    and driver.ledger.get_local(get_outcome_key(run_id)) is not None
+                )
+            )
+            status = await wait_until_finished(successor, run_id)
+            driver.crash()
+            assert successor.ledger.get_local(get_outcome_key(run_id)) is None
+
+            async def fetch_result():
+                while True:
+                    with contextlib.suppress(UnavailableError):
+                        fetch_id = world.random.randbytes(16).hex()
+                        deliveries = successor.services.deliveries
+                        return await deliveries.open_fetch(ANALYST, run_id, fetch_id, lambda: None)
+                    await asyncio.sleep(1)
+
+            assert status.state == "ready"
+            await world.wait_for(
+                successor.process.create_task(fetch_result()), TIMEOUT_SECONDS, "the fetch"
+            )
+
+    run_simulation(run_scenario())
+
+
+async def remove_member(machine, member):
+    members = tuple(item for item in machine.environment.roster if item.name != member)
+    value = encode(RosterVersion(1, members))
+    record = Record(get_sequence_key(ROSTER_PREFIX, 1), value, machine.get_time())
+    await machine.process.create_task(machine.ledger.append([record]))
+    machine.environment.roster.replace_members(members)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("kind", ["delivery", "execution"])
+def test_revocation_waits_for_a_lost_escrow_only_until_its_removal(seed, kind):
+    async def run_scenario():
+        async with start_workload(seed) as workload:
+            world = workload.world
+            [owner], [escrow] = world.list_machines(OWNERS[0]), world.list_machines(ESCROW)
+            analyst = Analyst(world, REQUESTER)
+            if kind == "delivery":
+                await analyst.submit(workload.create_draft())
+                await workload.follow_run(analyst, 0)
+                await asyncio.sleep(5)
+                escrow.crash()
+                fetch = workload.start(analyst.fetch_result(REQUESTER))
+                await asyncio.sleep(1)
+                fetch.cancel()
+                workload.tasks.remove(fetch)
+            else:
+                workload.add_trigger("compute", 1, lambda _: world.loop.call_soon(escrow.crash))
+                await analyst.submit(workload.create_draft(owners=(OWNERS[0], ESCROW)))
+                await asyncio.sleep(5)
+            revocation = workload.start(
+                workload.officers[OWNERS[0]].revoke(Scope("escrow", ESCROW))
+            )
+            await asyncio.sleep(30)
+            assert not revocation.done()
+            await remove_member(owner, ESCROW)
+            await world.wait_for(revocation, TIMEOUT_SECONDS, "the revocation")
+
+    run_simulation(run_scenario())
