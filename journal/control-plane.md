@@ -48,6 +48,12 @@ costs most and gains nothing.
 keeps one for 30 s. A change invalidates the copies before it is acknowledged, and a binding error
 refetches them. A lost invalidation can cause a refusal, but no release.
 
+**A cold standby.** Preferring one node leaves the next one without a planner, so a failover paid for
+starting one. A node now records each plan that it has verified in its member's ledger. With an
+owner's first node paused (8 trials, 9 owners, load average 46 to 58), approval took 254 to 449 ms
+before and 192 to 306 ms after, while the unpaused time was 25 and 61 ms in those two runs. The whole
+run did not measurably improve (median 522 and 526 ms), as the machine was slower in the second.
+
 ## Not done
 
 - Folding the execution permit into the approval would save 3 calls per bank and a round trip. The

@@ -23,6 +23,7 @@ id, if any, as their subject.
 | `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
 | `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
+| `pending_deletion/<revocation key>`      | `ScopeGeneration`; open until repeated       |
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
 | `event/<id>` *                           | `EventRecord`                                |

@@ -304,7 +304,7 @@ MUTATIONS = {
         pinned_snapshots_not_checked=[Edit(f"{_PERMITS}._get_pin", "!= pin.snapshots", "is None")],
         slot_not_checked=[Edit(f"{_PERMITS}._get_pin", "pin.run_id != attempt.run_id", "False")],
         requester_plan_trusted=[
-            Edit("consent.approvals:Approvals._accept_contract", "!= contract.plan", "is None")
+            Edit("consent.approvals:Approvals._verify_plan", "!= contract.plan", "is None")
         ],
         result_lineage_not_checked=[
             Edit(

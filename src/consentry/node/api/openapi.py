@@ -2,12 +2,12 @@
 
 import inspect
 from collections.abc import Callable, Sequence
-from importlib.metadata import version
 from typing import Any
 
 import msgspec
 
 from consentry.model.api import ErrorResponse
+from consentry.model.version import VERSION
 from consentry.node.api.routing import JSON_MEDIA_TYPE, Route
 
 Schema = dict[str, Any]
@@ -30,7 +30,7 @@ def create_description(routes: Sequence[Route]) -> Schema:
         )
     return {
         "openapi": "3.1.0",
-        "info": {"title": "Consentry", "version": version("consentry")},
+        "info": {"title": "Consentry", "version": VERSION},
         "paths": paths,
         "components": {
             "schemas": components,
