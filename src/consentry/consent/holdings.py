@@ -1,5 +1,6 @@
 """What escrows hold of this member's data, and its deletion after a revocation."""
 
+import asyncio
 from collections.abc import Sequence
 from functools import partial
 
@@ -7,6 +8,7 @@ from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import is_covered
+from consentry.ledger.interface import Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
@@ -23,6 +25,8 @@ from consentry.model.views import Holding
 from consentry.transport.hedging import call_member
 
 _DELETION_BATCH_SIZE = 100
+_DELETION_GROUP = "pending_deletion"
+_SWEEP_INTERVAL_SECONDS = 60.0
 
 
 async def list_covered_contracts(
@@ -43,6 +47,18 @@ async def list_covered_contracts(
 class Holdings:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
+        self._repeated_keys: set[str] = set()  # Pending deletions that this node is repeating
+
+    def start(self) -> None:
+        self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._sweep_deletions)
+
+    def create_pending_deletion(self, target: ScopeGeneration) -> Record:
+        """Return the record that makes some node repeat `request_deletions` later.
+
+        The first request is lost if its node fails, and misses an object that is being stored.
+        """
+        key = f"{_DELETION_GROUP}/{target.revocation_key}"
+        return self._resources.create_record(key, target, group=_DELETION_GROUP)
 
     async def list_holdings(
         self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
@@ -81,8 +97,25 @@ class Holdings:
                 by_escrow.setdefault(escrow, []).append(item.contract_id)
         for requester, contract_ids in by_requester.items():
             notify_requester(resources, requester, contract_ids)
-        for escrow, contract_ids in by_escrow.items():
-            resources.tasks.start(self._collect_receipts(escrow, contract_ids))
+        # An escrow's error is its final answer, and must not cancel the other requests.
+        tasks = [resources.tasks.start(self._collect_receipts(*item)) for item in by_escrow.items()]
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _sweep_deletions(self) -> None:
+        environment = self._resources.environment
+        delay_seconds = (1 + environment.node.index) * _SWEEP_INTERVAL_SECONDS
+        for record in self._resources.ledger.list_open_local(_DELETION_GROUP):
+            is_due = environment.get_time() - record.time > delay_seconds
+            if is_due and record.key not in self._repeated_keys:
+                self._repeated_keys.add(record.key)
+                self._resources.tasks.start(self._repeat_deletions(record))
+
+    async def _repeat_deletions(self, record: Record) -> None:
+        try:
+            await self.request_deletions(decode(record.value, ScopeGeneration))
+            self._resources.ledger.publish([self._resources.create_closure(record.key)])
+        finally:
+            self._repeated_keys.remove(record.key)
 
     async def _collect_receipts(self, escrow: str, contract_ids: Sequence[str]) -> None:
         resources = self._resources

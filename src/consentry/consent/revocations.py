@@ -232,6 +232,7 @@ class Revocations:
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
         records = await gather_or_cancel(map(close_permit, list(progress.closers)))
         records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
+        records.append(self._holdings.create_pending_deletion(value.target))
         await retry_while_unavailable(random, lambda: ledger.append(records))
         resources.tasks.start(self._holdings.request_deletions(value.target))
 

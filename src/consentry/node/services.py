@@ -86,6 +86,7 @@ class Services:
             retention.start,
             coordinator.start,
             self.reviews.start,
+            self.holdings.start,
             self.revocations.start,
             self.deliveries.start,
         ]

@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from consentry.escrow.objects import RESULT_GROUP
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import LedgerBatch
 from consentry.model.consent import Scope
@@ -151,5 +152,25 @@ def test_revocation_waits_for_a_lost_escrow_only_until_its_removal(seed, kind):
             assert not revocation.done()
             await remove_member(owner, ESCROW)
             await world.wait_for(revocation, TIMEOUT_SECONDS, "the revocation")
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_escrow_deletes_a_result_although_the_revoking_node_restarts(seed):
+    async def run_scenario():
+        async with start_workload(seed) as workload:
+            world = workload.world
+            [owner], [escrow] = world.list_machines(OWNERS[0]), world.list_machines(ESCROW)
+            await workload.run_analysis(workload.create_draft(), 0)
+            await asyncio.sleep(5)
+            cut_links(world, owner, [ESCROW])
+            await workload.officers[OWNERS[0]].revoke(Scope("purpose", "fraud"))
+            owner.crash()
+            world.network.cut_links.clear()
+            assert escrow.ledger.list_open_local(RESULT_GROUP)
+            await world.boot_all()
+            await asyncio.sleep(2 * TIMEOUT_SECONDS)
+            assert not escrow.ledger.list_open_local(RESULT_GROUP)
 
     run_simulation(run_scenario())
