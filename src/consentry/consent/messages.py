@@ -30,7 +30,7 @@ class RefreshCatalog(Request[None], frozen=True):
 
 class ApprovalReply(Struct, frozen=True):
     approval: Signed | None  # An `Approval`, or None while an officer has not decided
-    node_index: int  # The answering node, which has the contract and the decision at hand
+    node_index: int  # The answering node, whose replica has the contract and the decision
     is_busy: bool  # Asks the caller to spread its requests over the member's nodes
 
 

@@ -75,7 +75,7 @@ class Executions:
         key = entry.contract_id, request.run_id
         job = self._jobs.get(key)
         if job is None:  # Otherwise this is a second driver, or a retry
-            job = self._jobs[key] = self._resources.tasks.start(self._place_job(entry, request))
+            job = self._jobs[key] = self._resources.tasks.start(self._route_job(entry, request))
             job.add_done_callback(lambda _: self._jobs.pop(key))
         return await asyncio.shield(job)
 
@@ -90,7 +90,7 @@ class Executions:
         )
         return reuse.labels if reuse and is_usable else ()
 
-    async def _place_job(self, entry: SignedContract, request: ExecuteRun) -> ExecutionReply:
+    async def _route_job(self, entry: SignedContract, request: ExecuteRun) -> ExecutionReply:
         """Run the job here, or on the node that holds an intermediate for it."""
         resources, contract = self._resources, entry.contract
         member, transport = resources.member, resources.transport

@@ -85,7 +85,7 @@ class ResultSender:
         stream = self._streams.get(request.stream_key)
         if stream is None or stream.peer != peer:
             raise UnavailableError("the delivery is not open on this connection")
-        # A fence may not have reached this node, and the gateway's reset is only its own word.
+        # A fence may not have reached this node, and a gateway's claim of a reset is not trusted.
         chunk, fences = await asyncio.gather(
             self._read_chunk(stream.blob, request.chunk_index),
             self._resources.ledger.read([get_fence_key(stream.attempt_id)]),

@@ -88,7 +88,7 @@ class Quorum:
             round_.finish(Failure.UNAVAILABLE)
         if self._timer is not None:
             self._timer.cancel()
-        self._tick()
+        self._handle_timer()
         self._send_copies()
 
     def _create_round(self, operation: Operation, needs_all: bool) -> Round:
@@ -150,9 +150,9 @@ class Quorum:
 
     def _start_timer(self) -> None:
         if self._timer is None and self._replica.is_active:
-            self._timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._tick)
+            self._timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._handle_timer)
 
-    def _tick(self) -> None:
+    def _handle_timer(self) -> None:
         self._timer = None
         now = asyncio.get_running_loop().time()
         hedge_seconds = HEDGE_SECONDS + self._get_load_seconds()

@@ -49,4 +49,4 @@ class Outcome(Struct, frozen=True, omit_defaults=True):
     result: ResultReference | None = None
     refusal: ErrorInfo | None = None
     events: tuple[RunEvent, ...] = ()
-    approvals: tuple[Signed, ...] = ()
+    approvals: tuple[Signed, ...] = ()  # Kept as the requester's evidence of each `Approval`

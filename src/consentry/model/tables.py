@@ -22,7 +22,7 @@ PART_BYTES_MAX = 256 << 20
 LOAD_PARTS_MAX = 5000
 COLUMN_COUNT_MAX = 1000
 COLUMN_NAME_LENGTH_MAX = 128
-OWNER_COLUMN = "_owner"
+OWNER_COLUMN_NAME = "_owner"
 
 _TABLE_NAME_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,62}")
 
@@ -60,7 +60,7 @@ def check_column_names(names: Sequence[str]) -> None:
                 f"invalid column name {name[:COLUMN_NAME_LENGTH_MAX]!r}: use 1 to "
                 f"{COLUMN_NAME_LENGTH_MAX} printable characters"
             )
-        if name.lower() == OWNER_COLUMN:
+        if name.lower() == OWNER_COLUMN_NAME:
             raise InvalidRequestError(f"the column name {name!r} is reserved; rename the column")
         if name.lower() in seen_names:
             raise InvalidRequestError(f"the column name {name!r} is repeated (case is ignored)")

@@ -8,7 +8,8 @@ from typing import Any
 
 import msgspec
 
-from consentry.planner.database import RESERVED_PREFIX, Json, quote_identifier, quote_string
+from consentry.model.sql import quote_literal
+from consentry.planner.database import RESERVED_PREFIX, Json, format_identifier
 from consentry.planner.expressions import (
     INTEGER_TYPES,
     NULL_TYPE,
@@ -63,7 +64,7 @@ def convert_type(node: Json) -> str:
         name = f"MAP({', '.join(convert_type(entry['second']) for entry in entries)})"
     elif type_id == "STRUCT" and all(entry.get("first") for entry in info.get("child_types", ())):
         fields = (
-            f"{quote_identifier(entry['first'])} {convert_type(entry['second'])}"
+            f"{format_identifier(entry['first'])} {convert_type(entry['second'])}"
             for entry in info.get("child_types", ())
         )
         name = f"STRUCT({', '.join(fields)})"
@@ -157,9 +158,9 @@ def _convert_constant(node: Json) -> Expression:
     if type_name == "BOOLEAN":
         return Expression("constant", type_name, str(value).lower())
     if text := _format_temporal_value(type_name, value):  # The binder folds some arguments
-        return create_cast(Expression("constant", "VARCHAR", quote_string(text)), type_name)
+        return create_cast(Expression("constant", "VARCHAR", quote_literal(text)), type_name)
     if type_name == "VARCHAR" and RESERVED_PREFIX not in value and PLACEHOLDER not in value:
-        return Expression("constant", type_name, quote_string(value))
+        return Expression("constant", type_name, quote_literal(value))
     return Expression("opaque", type_name)
 
 
@@ -191,7 +192,7 @@ def _convert_function(node: Json, type_name: str, children: tuple[Expression, ..
         return Expression("operator", type_name, "AND", tuple(bounds))
     if names := node.get("named_arguments"):
         children = children[: -len(names)] + tuple(
-            Expression("clause", "", f"{quote_identifier(key)} := {PLACEHOLDER}", (child,))
+            Expression("clause", "", f"{format_identifier(key)} := {PLACEHOLDER}", (child,))
             for key, child in zip(names, children[-len(names) :], strict=True)
         )
     return Expression("function", type_name, name, children, detail=_encode_detail(data))

@@ -10,6 +10,7 @@ import duckdb
 import msgspec
 
 from consentry.model.plan import Column
+from consentry.model.sql import quote_identifier, quote_literal
 
 Json = dict[str, Any]
 
@@ -73,7 +74,7 @@ def _decode_reply(text: str) -> Json:
 
 def parse_statements(sql: str) -> list[Json]:
     """Return the query node of each SELECT statement in `sql`."""
-    reply = _decode_reply(fetch_value(f"SELECT json_serialize_sql({quote_string(sql)})"))
+    reply = _decode_reply(fetch_value(f"SELECT json_serialize_sql({quote_literal(sql)})"))
     return [statement["node"] for statement in reply["statements"]]
 
 
@@ -85,7 +86,7 @@ def format_query(node: Json) -> str:
 
 def bind_query(sql: str) -> Json:
     """Return the root operator of the bound, unoptimized plan of `sql`."""
-    text = fetch_value(f"SELECT json_serialize_plan({quote_string(sql)}, optimize := false)")
+    text = fetch_value(f"SELECT json_serialize_plan({quote_literal(sql)}, optimize := false)")
     if len(text) > PLAN_BYTES_MAX:
         raise SqlError(f"the bound plan has {len(text)} bytes; the limit is {PLAN_BYTES_MAX}")
     # A DOUBLE constant can overflow, which DuckDB writes as a bare word that JSON does not have.
@@ -114,11 +115,11 @@ def _get_parameter_names(sql: str) -> set[str]:
 def declare_tables(tables: Mapping[tuple[str, str], Iterable[Column]]) -> Iterator[None]:
     """Create empty tables, keyed by (schema, name), for the duration of the block."""
     schemas = sorted({schema for schema, _ in tables} - {"main"})
-    statements = [f"CREATE SCHEMA {quote_identifier(schema)}" for schema in schemas]
+    statements = [f"CREATE SCHEMA {format_identifier(schema)}" for schema in schemas]
     for (schema, name), columns in tables.items():
-        definitions = (f"{quote_identifier(c.name)} {normalize_type(c.type)}" for c in columns)
+        definitions = (f"{format_identifier(c.name)} {normalize_type(c.type)}" for c in columns)
         statements.append(
-            f"CREATE TABLE {quote_identifier(schema)}.{quote_identifier(name)} "
+            f"CREATE TABLE {format_identifier(schema)}.{format_identifier(name)} "
             f"({', '.join(definitions)})"
         )
     _fetch_rows("BEGIN")
@@ -144,11 +145,8 @@ def _get_keywords() -> frozenset[str]:
     return frozenset(fetch_value(sql))
 
 
-def quote_identifier(name: str) -> str:
+def format_identifier(name: str) -> str:
+    """Return `name` as SQL, quoted only if necessary."""
     if name.isascii() and name.isidentifier() and name.lower() not in _get_keywords():
         return name
-    return '"' + name.replace('"', '""') + '"'
-
-
-def quote_string(text: str) -> str:
-    return "'" + text.replace("'", "''") + "'"
+    return quote_identifier(name)

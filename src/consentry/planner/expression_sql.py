@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 from consentry.planner.bound_plans import convert_plan
-from consentry.planner.database import SqlError, bind_query, quote_identifier
+from consentry.planner.database import SqlError, bind_query, format_identifier
 from consentry.planner.expressions import (
     COMPARISONS,
     PLACEHOLDER,
@@ -104,14 +104,14 @@ class _Formatter:
         if expression.kind == "clause":
             return _fill_template(name, list(map(_parenthesize, children, operands)))
         if not _is_operator(expression):
-            function = name if expression.kind == "operator" else quote_identifier(name)
+            function = name if expression.kind == "operator" else format_identifier(name)
             return f"{function}({', '.join(operands)})"
         return _format_operator(name, list(map(_parenthesize, children, operands)))
 
     def _format_aggregate(self, expression: Expression) -> str:
         arguments, argument_order, condition, *window = map(self.format, expression.children)
         name, separator, modifier = expression.name.partition(" ")
-        sql = f"{quote_identifier(name)}({arguments}{argument_order}{separator}{modifier})"
+        sql = f"{format_identifier(name)}({arguments}{argument_order}{separator}{modifier})"
         sql = "count(*)" if sql == "count_star()" else sql
         sql += f" FILTER ({condition})" if condition else ""
         return f"{sql} OVER ({''.join(window).lstrip()})" if window else sql

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from consentry.model.plan import STAGED_ROW_ID, Column, Fragment, TableSchema
-from consentry.planner.database import quote_identifier
+from consentry.planner.database import format_identifier
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
     UNKNOWN_TYPE_PREFIX,
@@ -59,7 +59,7 @@ class ScanFragments:
         """Return a query with all columns of the table. Those that are not released are NULL."""
         released = self._providers[_get_key(scan)].indexes
         items = (
-            f"{self._format_column(scan, index)} AS {quote_identifier(column.name)}"
+            f"{self._format_column(scan, index)} AS {format_identifier(column.name)}"
             if index in released or column == OWNER_COLUMN
             else format_null_column(column)
             for index, column in enumerate(get_readable_columns(scan.table))
@@ -88,12 +88,12 @@ def get_fragment_name(index: int) -> str:
 
 def format_stored_column(column: Column, relation_name: str) -> str:
     """Return SQL that reads `column` with its bound type, which storage may have widened."""
-    name = f"{relation_name}.{quote_identifier(column.name)}"
+    name = f"{relation_name}.{format_identifier(column.name)}"
     return name if UNKNOWN_TYPE_PREFIX in column.type else f"CAST({name} AS {column.type})"
 
 
 def format_null_column(column: Column) -> str:
-    return f"CAST(NULL AS {column.type}) AS {quote_identifier(column.name)}"
+    return f"CAST(NULL AS {column.type}) AS {format_identifier(column.name)}"
 
 
 def format_at_owner(scan: Scan, expression: Expression, *, is_readable: bool = False) -> str:
@@ -101,7 +101,7 @@ def format_at_owner(scan: Scan, expression: Expression, *, is_readable: bool = F
 
     def get_column_sql(index: int) -> str:
         if index < len(scan.table.columns) or is_readable:
-            return quote_identifier(scan.names[index])
+            return format_identifier(scan.names[index])
         return f"CAST(${OWNER_COLUMN.name} AS VARCHAR)"
 
     return format_expression(expression, get_column_sql, is_readable=is_readable)
@@ -124,7 +124,7 @@ def create_fragment(
             for sql in [format_at_owner(scan, item, is_readable=True)]
         )
     items = (
-        sql if sql == (alias := quote_identifier(column.name)) else f"{sql} AS {alias}"
+        sql if sql == (alias := format_identifier(column.name)) else f"{sql} AS {alias}"
         for column, sql in outputs
     )
     return Fragment(
@@ -141,7 +141,7 @@ def create_fragment(
 
 def _create_row_fragment(selection: _Selection) -> Fragment:
     columns = [selection.scan.table.columns[index] for index in sorted(selection.indexes)]
-    outputs = [(column, quote_identifier(column.name)) for column in columns]
+    outputs = [(column, format_identifier(column.name)) for column in columns]
     return create_fragment(
         selection.name, selection.scan, outputs or [(_CONSTANT_COLUMN, "true")], selection.indexes
     )

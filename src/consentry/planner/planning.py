@@ -21,7 +21,7 @@ from consentry.model.plan import (
 )
 from consentry.planner.analysis import AnalyzedQuery, analyze_request, find_column_usage
 from consentry.planner.blocks import encode_descriptor
-from consentry.planner.database import RESERVED_PREFIX, quote_identifier
+from consentry.planner.database import RESERVED_PREFIX, format_identifier
 from consentry.planner.expressions import Expression
 from consentry.planner.fragments import ScanFragments, format_null_column, format_stored_column
 from consentry.planner.group_sizes import create_size_query, measure_groups
@@ -133,7 +133,7 @@ class _Planner:
                 sql = self._format_statement(draft, step_queries, relation.label)
             steps.append(structs.replace(step, sql=sql))
             items = (
-                f"{format_stored_column(column, step.name)} AS {quote_identifier(column.name)}"
+                f"{format_stored_column(column, step.name)} AS {format_identifier(column.name)}"
                 for column in step.columns[: len(relation.names)]
             )
             step_queries[relation.label] = f"SELECT {', '.join(items)} FROM {step.name}"

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
-from consentry.planner.database import quote_identifier
+from consentry.planner.database import format_identifier
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
     NOT_DISTINCT,
@@ -45,7 +45,7 @@ _RELATION_DEPTH_MAX = 200  # Keeps nested subqueries within the limit of DuckDB'
 def format_relation(root: Relation, names: Sequence[str], format_scan: ScanFormatter) -> str:
     """Return a query for the first `len(names)` columns of `root`, or raise `UnsupportedError`."""
     formatter = _Formatter(root, len(names), format_scan)
-    items = (f"c{index} AS {quote_identifier(name)}" for index, name in enumerate(names))
+    items = (f"c{index} AS {format_identifier(name)}" for index, name in enumerate(names))
     sql = f"SELECT {', '.join(items)} FROM {formatter.sources[root]}"
     return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
 

@@ -6,9 +6,10 @@ from functools import cached_property
 from typing import Literal
 
 from consentry.model.plan import Column, TableSchema
+from consentry.model.tables import OWNER_COLUMN_NAME
 from consentry.planner.expressions import Expression, create_columns
 
-OWNER_COLUMN = Column("_owner", "VARCHAR")
+OWNER_COLUMN = Column(OWNER_COLUMN_NAME, "VARCHAR")
 # Numbers the rows of a scan in the escrow. It measures group sizes and never leaves an owner.
 ROW_ID_COLUMN = Column("_row_id", "BIGINT")
 

@@ -9,8 +9,8 @@ from consentry.planner.bound_plans import CONJUNCT_PREFIX, READ_TABLE_PREFIX, SA
 from consentry.planner.database import (
     Json,
     SqlError,
+    format_identifier,
     format_query,
-    quote_identifier,
 )
 from consentry.planner.parameters import ParameterUses
 from consentry.planner.syntax import (
@@ -104,7 +104,7 @@ class Statement:
         for entry in root["cte_map"]["map"]:
             label = entry["key"].lower()
             if label == output_label:
-                root = parse_query(f"SELECT * FROM {quote_identifier(label)}")
+                root = parse_query(f"SELECT * FROM {format_identifier(label)}")
                 entries.append(entry)
                 break
             is_stored = label in step_queries
@@ -218,7 +218,7 @@ def _mark_conjunct(index: int, node: Json) -> Json:
 
 
 def _create_cte(name: str, sql: str) -> Json:
-    entry: Json = parse_query(f"WITH {quote_identifier(name)} AS ({sql}) SELECT 1")["cte_map"][
+    entry: Json = parse_query(f"WITH {format_identifier(name)} AS ({sql}) SELECT 1")["cte_map"][
         "map"
     ][0]
     return entry
@@ -227,9 +227,9 @@ def _create_cte(name: str, sql: str) -> Json:
 def _mark_saved_cte(entry: Json) -> list[Json]:
     """Return CTEs that are equivalent to `entry` and route its rows through a marked CTE."""
     label = entry["key"].lower()
-    marked = _create_cte(SAVED_CTE_PREFIX + label, f"SELECT * FROM {quote_identifier(label)}")
+    marked = _create_cte(SAVED_CTE_PREFIX + label, f"SELECT * FROM {format_identifier(label)}")
     query = marked["value"]["query_node"] | {"cte_map": {"map": [entry]}}
     return [
         marked | {"value": marked["value"] | {"query_node": query}},
-        _create_cte(entry["key"], f"SELECT * FROM {quote_identifier(marked['key'])}"),
+        _create_cte(entry["key"], f"SELECT * FROM {format_identifier(marked['key'])}"),
     ]

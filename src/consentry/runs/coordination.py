@@ -13,6 +13,7 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.messages import NotifyChange, Ping
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
+from consentry.model.api import WAIT_SECONDS_MAX
 from consentry.model.cache import LruCache
 from consentry.model.contract import is_recipient
 from consentry.model.encoding import decode
@@ -41,7 +42,6 @@ from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
 RUN_GROUP = "run"
-WAIT_SECONDS_MAX = 60.0
 RUNNING_COUNT_MAX = 512
 _TAKEOVER_INTERVAL_SECONDS = 2.0
 _TAKEOVER_TIMEOUT_SECONDS = 5.0

@@ -202,7 +202,7 @@ class Fetch:
             self._resources.tasks.start(self._return_permits(delivery))
 
     async def _return_permits(self, delivery: _Delivery) -> None:
-        """Obtain the escrow's word that the attempt can release nothing more, for the issuers."""
+        """Obtain the escrow's `FenceReceipt`, without which no issuer closes the permit."""
         sender = delivery.sender or NodeId(self._result.escrow, self._result.node_index)
         request = FenceAttempt(delivery.held.attempt_id, is_received=True)
         receipt = await call_from_node(self._resources.transport, sender, request)

@@ -61,7 +61,7 @@ class BlobDirectory:
         return self.path / f"{secrets.token_hex(16)}.tmp"
 
     def install(self, blob: Blob, temporary_path: Path) -> Fingerprint | None:
-        """Durably move `temporary_path` into place. Return None if its checksum is wrong."""
+        """Durably store `temporary_path` as the blob. Return None if its checksum is wrong."""
         if _compute_checksum(temporary_path) != blob.checksum:
             return None
         _sync_file(temporary_path)

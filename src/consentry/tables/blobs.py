@@ -27,7 +27,7 @@ ORPHAN_AGE_SECONDS = 3600.0  # An uncommitted file may be in use for this long
 # A new record normally arrives together with its file, so the first check for the file is delayed.
 FETCH_DELAY_SECONDS = 5.0
 
-_FETCH_DELAY_MAX_SECONDS = 300.0
+_FETCH_DELAY_SECONDS_MAX = 300.0
 _STORE_TIMEOUT_SECONDS = 20.0
 _TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
@@ -199,7 +199,7 @@ class ReplicatedBlobStore:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._has_unchecked_blobs.wait(), delay_seconds)
             self._has_unchecked_blobs.set()
-            delay_seconds = min(2 * delay_seconds, _FETCH_DELAY_MAX_SECONDS)
+            delay_seconds = min(2 * delay_seconds, _FETCH_DELAY_SECONDS_MAX)
 
     async def _check_blobs(self) -> bool:
         """Verify or fetch each queued blob, and return whether all succeeded."""

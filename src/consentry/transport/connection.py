@@ -16,13 +16,13 @@ from consentry.transport.framing import Frame, FrameDecoder, ProtocolError
 from consentry.transport.tls import set_abortive_close
 
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
-MAX_BACKLOG_BYTES = 64 * 1024 * 1024
+BACKLOG_BYTES_MAX = 64 * 1024 * 1024
 
 # Without this limit, exponential retransmission backoff keeps a connection stalled long after a
 # partition has healed. A paused peer's kernel still acknowledges, until its buffer is full.
 _UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 3000
 _CHUNK_BYTES = 64 * 1024  # Bounds the OpenSSL buffers, which never shrink
-_MAX_CHUNKS_PER_READ = 16
+_CHUNKS_PER_READ_MAX = 16
 _TLS_RECORD_BYTES = 16 * 1024
 _EMPTY = memoryview(b"")
 
@@ -172,7 +172,7 @@ class Connection(ABC):
 
     def _read(self) -> None:
         try:
-            for _ in range(_MAX_CHUNKS_PER_READ):
+            for _ in range(_CHUNKS_PER_READ_MAX):
                 data = self._socket.recv(_CHUNK_BYTES)
                 if not data:
                     raise ProtocolError("closed by the peer")

@@ -19,8 +19,8 @@ from consentry.model.errors import (
 )
 from consentry.transport.interface import Lane, Peer, Request
 
-MAX_REQUESTS_PER_MEMBER = 4096
-MAX_INTERNAL_REQUESTS = 65536
+REQUESTS_PER_MEMBER_MAX = 4096
+INTERNAL_REQUEST_COUNT_MAX = 65536
 
 # msgspec raises `UnicodeDecodeError` for invalid text and `RecursionError` for deep nesting.
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
@@ -111,13 +111,13 @@ class Dispatcher:
         if handler is None:
             raise _create_unserved_error(type(request).__name__)
         if member == self._member:
-            limit = MAX_INTERNAL_REQUESTS
+            limit = INTERNAL_REQUEST_COUNT_MAX
         elif request.is_internal:
             raise PermissionDeniedError(
                 f"{type(request).__name__} is internal to {self._member}; the caller is {member}"
             )
         else:
-            limit = MAX_REQUESTS_PER_MEMBER
+            limit = REQUESTS_PER_MEMBER_MAX
         if self._in_flight_counts[member] >= limit and request.lane is not Lane.URGENT:
             raise OverloadedError(f"{member} has {limit} requests in flight at this node")
         return handler

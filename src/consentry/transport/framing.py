@@ -7,7 +7,7 @@ payload. Each side starts with a `HELLO` frame, whose layout must stay the same 
 import struct
 
 PROTOCOL_VERSION = 1
-MAX_PAYLOAD_BYTES = 32 * 1024 * 1024
+PAYLOAD_BYTES_MAX = 32 * 1024 * 1024
 
 # Frame kinds. Plain integers, because they are compared once per frame.
 HELLO = 0  # The call id is the protocol version. A client's payload is one byte: its lane
@@ -50,9 +50,9 @@ class FrameDecoder:
         size = len(data)
         while (end := offset + _HEADER_BYTES) <= size:
             payload_size, kind, method_size, call_id = _HEADER.unpack_from(data, offset)
-            if payload_size > MAX_PAYLOAD_BYTES:
+            if payload_size > PAYLOAD_BYTES_MAX:
                 raise ProtocolError(
-                    f"a frame of {payload_size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
+                    f"a frame of {payload_size} bytes exceeds the limit of {PAYLOAD_BYTES_MAX}"
                 )
             if kind > PONG:
                 raise ProtocolError(f"unknown frame kind {kind}")

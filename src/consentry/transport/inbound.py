@@ -10,13 +10,13 @@ from functools import partial
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport import framing
-from consentry.transport.connection import MAX_BACKLOG_BYTES, Connection, configure_socket
+from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, configure_socket
 from consentry.transport.dispatch import Dispatcher, encode_message
 from consentry.transport.framing import Frame, ProtocolError
 from consentry.transport.interface import Lane, Peer
 from consentry.transport.tls import TlsIdentity
 
-MAX_HANDSHAKES = 1024
+HANDSHAKE_COUNT_MAX = 1024
 
 _ACCEPT_RETRY_SECONDS = 0.1
 _LOG_INTERVAL_SECONDS = 10.0
@@ -41,7 +41,9 @@ class Server:
 
     def listen(self, host: str, port: int) -> int:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._listener = socket.create_server((host, port), family=family, backlog=MAX_HANDSHAKES)
+        self._listener = socket.create_server(
+            (host, port), family=family, backlog=HANDSHAKE_COUNT_MAX
+        )
         configure_socket(self._listener)
         self._resume_accepting()
         return int(self._listener.getsockname()[1])
@@ -87,7 +89,7 @@ class Server:
             self._loop.add_reader(self._listener.fileno(), self._accept, self._listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        for _ in range(MAX_HANDSHAKES):
+        for _ in range(HANDSHAKE_COUNT_MAX):
             try:
                 context = self.identity.get_server_context()
                 tcp_socket, address = listener.accept()
@@ -99,8 +101,8 @@ class Server:
                 self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting)
                 return
             configure_socket(tcp_socket)
-            if len(self._handshakes) >= MAX_HANDSHAKES:
-                next(iter(self._handshakes)).abort(f"over {MAX_HANDSHAKES} pending handshakes")
+            if len(self._handshakes) >= HANDSHAKE_COUNT_MAX:
+                next(iter(self._handshakes)).abort(f"over {HANDSHAKE_COUNT_MAX} pending handshakes")
             connection_id = next(self._connection_ids)
             connection = InboundConnection(self, connection_id, address[0], tcp_socket, context)
             self._handshakes[connection] = None
@@ -152,14 +154,14 @@ class InboundConnection(Connection):
                 self.send(_PONG_FRAME, is_urgent=True)
             else:
                 raise ProtocolError(f"unexpected frame kind {kind} from a client")
-        if self.backlog_bytes > 2 * MAX_BACKLOG_BYTES:
+        if self.backlog_bytes > 2 * BACKLOG_BYTES_MAX:
             raise ProtocolError("the peer does not read its responses")
 
     def _respond(self, call_id: int, is_urgent: bool, outcome: object) -> None:
         try:
             if isinstance(outcome, ConsentryError):
                 frame = _encode_error(call_id, outcome)
-            elif self.backlog_bytes > MAX_BACKLOG_BYTES and not is_urgent:
+            elif self.backlog_bytes > BACKLOG_BYTES_MAX and not is_urgent:
                 frame = _encode_error(call_id, UnavailableError("too many responses are queued"))
             else:
                 frame = _encode_response(call_id, outcome)
@@ -174,8 +176,8 @@ class InboundConnection(Connection):
 
 def _encode_response(call_id: int, response: object) -> bytes:
     payload = encode_message(response)
-    if len(payload) > framing.MAX_PAYLOAD_BYTES:
-        raise ValueError(f"{len(payload)} bytes exceed the limit of {framing.MAX_PAYLOAD_BYTES}")
+    if len(payload) > framing.PAYLOAD_BYTES_MAX:
+        raise ValueError(f"{len(payload)} bytes exceed the limit of {framing.PAYLOAD_BYTES_MAX}")
     return framing.encode_frame(framing.RESPONSE, call_id, b"", payload)
 
 

@@ -11,14 +11,14 @@ from time import monotonic
 from consentry.model.overload import SilenceCounter
 
 MIN_SLACK_SECONDS = 0.03
-MAX_SLACK_SECONDS = 1.0
+SLACK_SECONDS_MAX = 1.0
 
-_MAX_OVERLOAD_SECONDS = 10.0
+_OVERLOAD_SECONDS_MAX = 10.0
 _INITIAL_ROUND_TRIP_SECONDS = 0.1
 _PEAK_HALF_LIFE_SECONDS = 2.0
-_MAX_SHARED_DELAY_SECONDS = 0.1  # Bounds the effect of one slow peer on the others' timeouts
+_SHARED_DELAY_SECONDS_MAX = 0.1  # Bounds the effect of one slow peer on the others' timeouts
 _MIN_PING_INTERVAL_SECONDS = 0.01
-_MAX_PING_INTERVAL_SECONDS = 1.0
+_PING_INTERVAL_SECONDS_MAX = 1.0
 _REPEAT_PING_INTERVAL_SECONDS = 0.06
 _PING_INTERVAL_PER_WATCH_SECOND = 0.25
 _RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
@@ -96,7 +96,7 @@ class FailureDetector:
 
     def record_connect(self, duration_seconds: float) -> None:
         """Record a TCP handshake. It is no sign of life: a paused peer's kernel completes it."""
-        self._round_trip_seconds = min(duration_seconds, MAX_SLACK_SECONDS)
+        self._round_trip_seconds = min(duration_seconds, SLACK_SECONDS_MAX)
         if self._probe_time is not None:
             self._probe_time = monotonic()
             self._check()
@@ -113,11 +113,11 @@ class FailureDetector:
         self._ping_time = None
         if delay < 0:
             self._round_trip_seconds += delay
-        elif delay < MAX_SLACK_SECONDS:  # A longer delay is a pause, which predicts nothing
+        elif delay < SLACK_SECONDS_MAX:  # A longer delay is a pause, which predicts nothing
             delay = min(delay, self._get_slack(now))  # One outlier at most triples the slack
             self._round_trip_seconds += delay / 16
             self._delay.add_sample(delay, now)
-            self._shared_delay.add_sample(min(delay, _MAX_SHARED_DELAY_SECONDS), now)
+            self._shared_delay.add_sample(min(delay, _SHARED_DELAY_SECONDS_MAX), now)
 
     def record_failure(self) -> None:
         """Record that the connection which carries the pings has failed."""
@@ -127,11 +127,11 @@ class FailureDetector:
 
     def _get_slack(self, now: float) -> float:
         peak = max(self._delay.get_seconds(now), self._shared_delay.get_seconds(now))
-        return min(MIN_SLACK_SECONDS + 2 * peak, MAX_SLACK_SECONDS)
+        return min(MIN_SLACK_SECONDS + 2 * peak, SLACK_SECONDS_MAX)
 
     def _get_scaled_slack(self, now: float) -> float:
         factor = self._silences.get_timeout_factor(now)
-        return min(self._get_slack(now) * factor, _MAX_OVERLOAD_SECONDS)
+        return min(self._get_slack(now) * factor, _OVERLOAD_SECONDS_MAX)
 
     def _get_ping_interval(self, now: float) -> float:
         """Long watches ping rarely: detection then adds a fixed fraction to the time waited."""
@@ -142,7 +142,7 @@ class FailureDetector:
         floor = _REPEAT_PING_INTERVAL_SECONDS if has_answered else _MIN_PING_INTERVAL_SECONDS
         # Under load the timeout grows, and pings at a fixed rate would add to that load.
         added_slack = self._get_scaled_slack(now) - MIN_SLACK_SECONDS
-        return min(max(interval, floor), _MAX_PING_INTERVAL_SECONDS) + added_slack
+        return min(max(interval, floor), _PING_INTERVAL_SECONDS_MAX) + added_slack
 
     def _ensure_ping(self) -> None:
         if self._ping_time is None:
@@ -164,7 +164,7 @@ class FailureDetector:
                 return
         deadline = self._probe_time + self._round_trip_seconds + self._get_scaled_slack(now)
         if now < deadline:
-            self._set_timer(min(deadline - now, MAX_SLACK_SECONDS))  # The slack decays meanwhile
+            self._set_timer(min(deadline - now, SLACK_SECONDS_MAX))  # The slack decays meanwhile
         elif has_polled:
             self._silences.record_silence(now)
             self._suspect()
@@ -183,7 +183,7 @@ class FailureDetector:
     def _handle_timer(self, scheduled_time: float, is_poll: bool) -> None:
         now = monotonic()
         lag = now - scheduled_time
-        if lag < MAX_SLACK_SECONDS:
+        if lag < SLACK_SECONDS_MAX:
             self._shared_delay.add_sample(lag, now)
         self._check(has_polled=is_poll)
 

@@ -19,7 +19,7 @@ from consentry.model.errors import (
 from consentry.model.identity import NodeId
 from consentry.transport import framing
 from consentry.transport.addresses import split_address
-from consentry.transport.connection import MAX_BACKLOG_BYTES, Connection, create_socket
+from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, create_socket
 from consentry.transport.dispatch import DECODE_ERRORS, decode_response, encode_message
 from consentry.transport.framing import Frame, ProtocolError
 from consentry.transport.interface import Lane, Request
@@ -54,14 +54,14 @@ class Link:
         request_type = type(request)
         is_urgent = request.lane is Lane.URGENT
         payload = encode_message(request)
-        if len(payload) > framing.MAX_PAYLOAD_BYTES:
+        if len(payload) > framing.PAYLOAD_BYTES_MAX:
             raise InvalidRequestError(
                 f"the {request_type.__name__} request has {len(payload)} bytes; "
-                f"the limit is {framing.MAX_PAYLOAD_BYTES}"
+                f"the limit is {framing.PAYLOAD_BYTES_MAX}"
             )
         connection = self._get_connection(Lane.NORMAL if is_urgent else request.lane)
-        if connection.backlog_bytes > MAX_BACKLOG_BYTES and not is_urgent:
-            raise OverloadedError(f"over {MAX_BACKLOG_BYTES} bytes are queued for {self.node}")
+        if connection.backlog_bytes > BACKLOG_BYTES_MAX and not is_urgent:
+            raise OverloadedError(f"over {BACKLOG_BYTES_MAX} bytes are queued for {self.node}")
         call_id = connection.calls.add(future, request_type, timeout_seconds)
         frame = framing.encode_frame(framing.REQUEST, call_id, _get_method(request_type), payload)
         connection.send(frame, is_urgent)

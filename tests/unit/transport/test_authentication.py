@@ -126,7 +126,7 @@ async def test_protocol_violation_resets_only_that_connection(tmp_path, data):
 
 @run_async
 async def test_idle_handshakes_do_not_lock_out_members(tmp_path, monkeypatch):
-    monkeypatch.setattr(inbound, "MAX_HANDSHAKES", 4)
+    monkeypatch.setattr(inbound, "HANDSHAKE_COUNT_MAX", 4)
     with Network(tmp_path) as network:
         client, _, node = network.start_pair()
         port = network.get_port(node)

@@ -52,12 +52,12 @@ async def test_concurrent_calls_of_mixed_sizes_get_their_own_responses(tmp_path)
 async def test_payload_limit(tmp_path):
     with Network(tmp_path) as network:
         client, _, node = network.start_pair()
-        largest = bytes(framing.MAX_PAYLOAD_BYTES - 32)
+        largest = bytes(framing.PAYLOAD_BYTES_MAX - 32)
         assert await client.call(node, Echo(largest)) == largest
         with pytest.raises(InvalidRequestError, match="the limit is 33554432"):
-            await client.call(node, Echo(bytes(framing.MAX_PAYLOAD_BYTES)))
+            await client.call(node, Echo(bytes(framing.PAYLOAD_BYTES_MAX)))
         with pytest.raises(UnavailableError, match="internal error in the response"):
-            await client.call(node, Download(framing.MAX_PAYLOAD_BYTES))
+            await client.call(node, Download(framing.PAYLOAD_BYTES_MAX))
 
 
 @pytest.mark.parametrize("is_local", [False, True])
@@ -125,7 +125,7 @@ async def test_in_flight_limit_is_per_member_and_spares_urgent_requests(tmp_path
         (other,) = network.add_member("other")
         client, server, node = network.start_pair()
         server.register(Urgent, lambda peer, request: "served")
-        calls = [client.call(node, Block()) for _ in range(dispatch.MAX_REQUESTS_PER_MEMBER)]
+        calls = [client.call(node, Block()) for _ in range(dispatch.REQUESTS_PER_MEMBER_MAX)]
         with pytest.raises(OverloadedError, match="client has 4096 requests"):
             await client.call(node, Echo())
         assert await client.call(node, Urgent()) == "served"

@@ -70,7 +70,7 @@ def test_mutated_stream_yields_a_prefix_of_itself_or_a_protocol_error():
 
 
 def test_oversized_frame_is_refused_from_its_header():
-    header = encode_frame(framing.REQUEST, payload=bytes(framing.MAX_PAYLOAD_BYTES + 1))[:14]
+    header = encode_frame(framing.REQUEST, payload=bytes(framing.PAYLOAD_BYTES_MAX + 1))[:14]
     with pytest.raises(ProtocolError, match="33554433 bytes exceeds the limit"):
         FrameDecoder().feed(header)
 

@@ -74,7 +74,7 @@ async def test_local_stall_is_not_blamed_on_the_peer():
         watch = asyncio.create_task(peer.detector.wait_until_silent())
         await asyncio.sleep(0)
         assert peer.ping_count == 1
-        time.sleep(liveness.MAX_SLACK_SECONDS + 0.1)
+        time.sleep(liveness.SLACK_SECONDS_MAX + 0.1)
         await asyncio.sleep(0.05)
         assert not watch.done()
 

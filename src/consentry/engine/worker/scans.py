@@ -14,6 +14,7 @@ from consentry.engine.interface import Scan
 from consentry.engine.worker.segments import EncodedSegment, encode_segment, split_batch
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.sql import quote_identifier, quote_literal
+from consentry.model.tables import OWNER_COLUMN_NAME
 
 _READ_BYTES = 2 << 20
 _IDLE_CURSOR_COUNT_MAX = 32
@@ -84,7 +85,7 @@ def count_scan_rows(scan: Scan, member: str) -> int:
 
 
 def _get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:
-    return database.get_parameter_values(scan.parameters) | {"_owner": member}
+    return database.get_parameter_values(scan.parameters) | {OWNER_COLUMN_NAME: member}
 
 
 @contextlib.contextmanager

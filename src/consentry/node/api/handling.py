@@ -25,7 +25,7 @@ from consentry.node.metrics import Metrics
 from consentry.node.rate_limit import RateLimiter
 from consentry.policy.document import Policy, parse_policy
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 USER_REQUESTS_PER_SECOND = 2000
 USER_OPEN_REQUESTS_MAX = 2048
@@ -170,6 +170,6 @@ def _create_error_response(request: web.Request, error: Exception) -> web.Respon
     elif isinstance(error, ConnectionError | web.RequestPayloadError):
         status, info = 400, errors.InvalidRequestError("the request is incomplete").to_info()
     else:
-        logger.error("%s %s failed", request.method, request.path, exc_info=error)
+        _logger.error("%s %s failed", request.method, request.path, exc_info=error)
         status, info = 500, errors.ErrorInfo("internal", "internal error; see the node's log")
     return _create_json_response(ErrorResponse(info), status)
