@@ -166,7 +166,8 @@ async def measure_scale(
             await warm_up(testbed, workload)
             rate = rate or await choose_rate(testbed, workload)
             reports[name] = await measure_steady_load(testbed, workload, rate, duration_seconds, 0)
-            reports[name]["idle_node"] = await _measure_idle_cost(testbed, idle_seconds)
+            if name == "larger":
+                reports["idle_node"] = await _measure_idle_cost(testbed, idle_seconds)
     return {
         **reports,
         "p99_ratio": _get_p99_ratios(settings, reports["larger"], reports["reference"]),
