@@ -143,7 +143,7 @@ _add_measurement(
     _rate,
     _duration,
     click.option("--larger-banks", "large_bank_count", default=200),
-    click.option("--idle-seconds", default=90.0, help="Rest before idle cost is measured."),
+    click.option("--idle-seconds", default=128.0, help="Must exceed the idle timeout of workers."),
 )
 _add_measurement("t9", single.measure_released_bytes)
 

@@ -178,7 +178,7 @@ async def _measure_idle_cost(testbed: Testbed, idle_seconds: float) -> Report:
     """Return the cost per node, workers and templates included, after `idle_seconds` of rest."""
     await asyncio.sleep(idle_seconds)
     cpu_seconds, started_at = testbed.get_cpu_seconds(), time.monotonic()
-    await asyncio.sleep(idle_seconds / 2)
+    await asyncio.sleep(idle_seconds / 4)
     core_share = (testbed.get_cpu_seconds() - cpu_seconds) / (time.monotonic() - started_at)
     pss_bytes = 0
     for process in find_processes(testbed.alliance.directory):
