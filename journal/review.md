@@ -60,6 +60,7 @@ These come from reading, and have no test.
   never delivered, and expires with its contract.
 - Two escrow nodes that have both lost an intermediate, and not yet recorded that, can forward one
   run to each other. It then waits for the execution timeout of six hours.
+  Fixed afterwards, without a test of its own: a forwarded request now joins no other job.
 
 ## Names and duplicates
 

@@ -62,7 +62,7 @@ class Executions:
         self._admission = admission
         self._intermediates = intermediates
         self._retention = retention
-        self._jobs: dict[tuple[str, str], asyncio.Task[ExecutionReply]] = {}
+        self._jobs: dict[tuple[str, str, bool], asyncio.Task[ExecutionReply]] = {}
 
     def start(self) -> None:
         self._resources.transport.register(ExecuteRun, self._handle_request)
@@ -72,7 +72,8 @@ class Executions:
         is_forwarded = request.is_forwarded and peer.member == self._resources.member
         sender = request.contract.member if is_forwarded else peer.member
         entry = self._contracts.verify_contract(request.contract, sender)
-        key = entry.contract_id, request.run_id
+        # A forwarded request never waits for a job that may itself be waiting for the caller.
+        key = entry.contract_id, request.run_id, request.is_forwarded
         job = self._jobs.get(key)
         if job is None:  # Otherwise this is a second driver, or a retry
             job = self._jobs[key] = self._resources.tasks.start(self._route_job(entry, request))
@@ -107,7 +108,7 @@ class Executions:
                 )
             find_reuse = partial(self._intermediates.find_reuse, contract, request.snapshots)
             reuse = await find_reuse(is_local=request.is_forwarded)
-            if reuse is None and earlier:
+            if reuse is None and earlier and not request.is_forwarded:
                 await self._intermediates.wait_for_shared_step(contract, request.snapshots, earlier)
                 reuse = await find_reuse(is_local=True)
             if reuse is None or reuse.node == resources.environment.node:

@@ -1,6 +1,8 @@
 """Pulls an attempt's fragments from their owners."""
 
+import asyncio
 from collections.abc import Sequence
+from contextlib import nullcontext
 
 from consentry.consent.attempts import Attempts, HeldAttempt, MemberUnavailableError
 from consentry.consent.messages import ReleaseRequest
@@ -15,6 +17,9 @@ from consentry.transport.hedging import hedge, rank_from_node
 
 _SLICE_BYTES = 64 << 20
 _SLICES_PER_FRAGMENT_MAX = 10
+# More streams overflow the queue of the node's link. Its pongs are then lost, so the driver repeats
+# the job on other nodes.
+LARGE_PULL_COUNT_MAX = 12
 
 
 def _list_flows(contract: Contract, plan: Plan) -> list[tuple[Fragment, str]]:
@@ -51,6 +56,7 @@ async def stage_inputs(
     """Return every slice of every fragment of `plan`, or raise: there is no partial input."""
     transport = resources.transport
     permit_set = encode(held.permit_set)
+    large_pulls = asyncio.Semaphore(LARGE_PULL_COUNT_MAX)
 
     async def pull_slice(fragment: Fragment, owner: str, index: int, count: int) -> StagedInput:
         request = encode(ReleaseRequest(permit_set, fragment.name, index, count))
@@ -58,11 +64,12 @@ async def stage_inputs(
         start = index % len(nodes)  # Slices are read from different replicas
         is_large = _get_size_class(held, fragment, owner) >= _SLICE_BYTES
         try:
-            part = await hedge(
-                transport,
-                nodes[start:] + nodes[:start],
-                lambda node: workspace.pull(node, request, is_large),
-            )
+            async with large_pulls if is_large else nullcontext():
+                part = await hedge(
+                    transport,
+                    nodes[start:] + nodes[:start],
+                    lambda node: workspace.pull(node, request, is_large),
+                )
         except UnavailableError as error:
             raise MemberUnavailableError(str(error), owner) from None
         return StagedInput(fragment.name, owner, part)
