@@ -4,7 +4,7 @@ INSTALLED := .venv/.installed
 # Each test process may run a whole alliance, so use a quarter of the cores.
 TEST_JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(8, max(1, len(os.sched_getaffinity(0)) // 4)))')
 
-.PHONY: install demo test lint lock
+.PHONY: install demo test test-installation lint lock
 
 install: $(INSTALLED)
 
@@ -13,6 +13,10 @@ demo: $(INSTALLED)
 
 test: $(INSTALLED)
 	$(BIN)/pytest -q --numprocesses $(TEST_JOBS) --dist loadfile
+
+# Installs a wheel and a git URL outside the checkout, and runs the demo from each.
+test-installation:
+	tests/installation/check.sh $(PYTHON)
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
