@@ -109,8 +109,9 @@ class Users:
     def submit(self, proposal):
         with self._record_analyst_call("submit", proposal, terms=proposal.terms) as entry:
             analyst = self._connect(proposal.bank)
-            proposal.run = analyst.submit(proposal.create_contract(), proposal.key)
-            entry.update(_describe_status(proposal.run.status))
+            run = analyst.submit(proposal.create_contract(), proposal.key)
+            proposal.run = proposal.run or run  # The first one has the latest status
+            entry.update(_describe_status(run.status))
         return entry
 
     def wait_for_run(self, proposal, timeout_seconds=TIMEOUT_SECONDS):

@@ -131,7 +131,9 @@ class Workload:
 
         def is_final(entry):
             is_awaited = not proposal.run.status.is_finished and time.monotonic() < deadline
-            return is_determinate(entry) and not (entry.get("code") == "not_found" and is_awaited)
+            # The contract may still be in transit, or in a scope that will be reinstated.
+            is_early = entry.get("code") == "not_found" or entry["outcome"] == "refused"
+            return is_determinate(entry) and not (is_early and is_awaited)
 
         repeat_call(decide, is_final)
 
