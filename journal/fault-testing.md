@@ -81,3 +81,26 @@ product, each for one 60-second run with seed 1:
 | 3% of jobs omit one input | P4 invalid | 3 |
 
 The other promises stayed valid in each run. P3 and P5 were shown to fail only on handwritten histories.
+
+## Long runs
+
+6 banks of 5 nodes, on a 32-core machine that other work kept at a load of 30 to 60.
+
+| | Seed 3, 30 minutes, 5 per second | Seed 4, 20 minutes, 4 per second |
+|---|---|---|
+| Commit | 0577152, before the fix of late revocations | 12292fd, after it |
+| Analyses | 8,951 | 4,795 |
+| Faults, of which outages of a bank | 652, 38 | 434, 23 |
+| Acknowledged revocations | 1,682 | 954 |
+| Transfers matched with records | 23,933 | 13,625 |
+| Results equal to pooled DuckDB | 6,833 | 3,791 |
+| Violations | None | None |
+| Approvable analyses delivered | 5,520 of 5,553 (99.41%) | 3,224 of 3,224 |
+| Median and p99 to delivery | 0.50 s, 7.6 s | 0.42 s, 6.3 s |
+
+Both runs failed, for different reasons. In the first, all 33 misses came from one late copy of a
+revocation, which a node ran when its partition ended: the fault described above. In the second, P4 was
+`unknown` because one run was still pending. Its officer had tried to approve while a scope was revoked,
+and the load never tried again. The load's officers now repeat such a decision.
+
+The second run printed no uvloop traceback, where the first printed 15.
