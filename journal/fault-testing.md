@@ -104,3 +104,13 @@ revocation, which a node ran when its partition ended: the fault described above
 and the load never tried again. The load's officers now repeat such a decision.
 
 The second run printed no uvloop traceback, where the first printed 15.
+
+## Changes to the tests after a failure
+
+Each was checked by someone other than its author.
+
+| Change | Why it is as strict |
+|---|---|
+| The 200-flow case spreads its 40 streaming runs over three escrows | A node now queues before it overflows, so one escrow opened fewer than the 10 streams that the set-up waits for. The counts and assertions are the same |
+| The relay cuts after a TLS record of up to 1,024 bytes, not 256 | It only chooses where to cut. The test still requires a cut below 90% of the stream, and a complete result |
+| P2 exempts an escrow that the revoking bank had removed from its roster | This one is weaker on purpose, and follows the changed rule in [review.md](review.md). It applies only to that escrow's own records, while the removal overlaps the revocation |
