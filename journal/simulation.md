@@ -62,6 +62,20 @@ Each was traced to its cause before the simulator was changed, and all mutations
 - **P2, once.** An owner approved a contract without trusting one of its escrows, revoked and
   reinstated that escrow, and then trusted it. The checker assumed that the revocation had withdrawn
   the approval, which never named that escrow. It now uses the escrows in the signed approval.
-- **Liveness, once.** The simulated client gave up after 2 s on a call that waits up to 2.9 s.
+- **Liveness, twice.** The simulated client gave up after 2 s on a call that waits up to 2.9 s.
 - A dishonest requester can stall its own run, or take the one result that an escrow delivers before
   its own analyst does. Neither counts as a violation.
+
+## Runs
+
+On 12 cores of a shared machine, an alliance schedule takes about 0.2 s of one core.
+
+| Level | Schedules | Time | Failures |
+|---|---|---|---|
+| Alliance, seeds from 100,000 | 100,000 | 1,577 s | 4: the failed assertion, and the last P2 and both liveness false alarms above |
+| Alliance, seeds from 200,000, after those fixes | 5,000 | 111 s | 0 |
+| Ledger, same code | 10,000 | 104 s | 0 |
+
+The long run had 522 million callbacks, 173,511 delivered results, 50,999 revocations, 29,009
+computations that reused a saved step and 66,149 dishonest actions. All 59 alliance mutations and all
+24 ledger mutations are detected, and `pytest tests/simulation` checks that each time.
