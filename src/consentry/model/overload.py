@@ -3,11 +3,14 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 _CPU_WINDOW_SECONDS = 0.25
 _BUSY_CPU_SHARE = 0.7
 _YOUNG_SECONDS = 0.5
 _CONFIRMATION_SECONDS_MAX = 3.0
+_RECHECK_INTERVAL_SECONDS = 0.1
+_TIMER_RESOLUTION_SECONDS = 0.001
 _HALF_LIFE_SECONDS = 4.0
 _FACTOR_MAX = 256.0
 
@@ -59,11 +62,22 @@ def get_confirmation_seconds(elapsed_seconds: float) -> float:
     return min(max(elapsed_seconds - _YOUNG_SECONDS, 0.0) / 4, _CONFIRMATION_SECONDS_MAX)
 
 
-async def confirm_silence(wait_until_silent: Callable[[], Awaitable[None]]) -> None:
-    """Wait for silence twice, so that a false alarm does not duplicate much work."""
+async def confirm_silence(
+    wait_until_silent: Callable[[], Awaitable[None]], recheck_timeout_seconds: float | None = None
+) -> None:
+    """Wait for a silence that lasts, so that a false alarm does not duplicate much work.
+
+    If a repeated `wait_until_silent` takes longer than `recheck_timeout_seconds`, the peer has
+    answered, and the confirmation starts again.
+    """
     loop = asyncio.get_running_loop()
     started_at = loop.time()
-    await wait_until_silent()
-    if delay_seconds := get_confirmation_seconds(loop.time() - started_at):
-        await asyncio.sleep(delay_seconds)
+    while True:
         await wait_until_silent()
+        deadline = loop.time() + get_confirmation_seconds(loop.time() - started_at)
+        with suppress(TimeoutError):
+            while (remaining_seconds := deadline - loop.time()) > _TIMER_RESOLUTION_SECONDS:
+                await asyncio.sleep(min(remaining_seconds, _RECHECK_INTERVAL_SECONDS))
+                async with asyncio.timeout(recheck_timeout_seconds):
+                    await wait_until_silent()
+            return

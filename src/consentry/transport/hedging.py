@@ -13,6 +13,8 @@ ResultT = TypeVar("ResultT")
 
 # An operation that finishes within this time costs one timer: no task and no probe.
 WATCH_DELAY_SECONDS = 0.01
+# The transport reports a node that is still silent well within this time.
+_RECHECK_TIMEOUT_SECONDS = 0.25
 
 
 class _Hedge(Generic[ResultT]):
@@ -56,7 +58,9 @@ class _Hedge(Generic[ResultT]):
         self._watch = self._loop.create_task(self._watch_node(node))
 
     async def _watch_node(self, node: NodeId) -> None:
-        await confirm_silence(lambda: self._transport.wait_until_silent(node))
+        await confirm_silence(
+            lambda: self._transport.wait_until_silent(node), _RECHECK_TIMEOUT_SECONDS
+        )
         self._watch = None
         self.start_next_node()
 

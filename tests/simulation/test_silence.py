@@ -1,0 +1,27 @@
+"""Old work is repeated only after a continuous silence."""
+
+import asyncio
+
+import pytest
+
+from consentry.model.overload import confirm_silence
+from tests.simulation.runner import run_simulation
+
+
+@pytest.mark.parametrize(("silent_seconds", "is_expected"), [(0.4, False), (4.0, True)])
+def test_only_a_lasting_silence_is_confirmed(silent_seconds, is_expected):
+    async def run_scenario():
+        loop = asyncio.get_running_loop()
+        first_silence_at = loop.time() + 10
+
+        async def wait_until_silent():
+            """The peer is silent for `silent_seconds` of every 5 seconds."""
+            while (elapsed := loop.time() - first_silence_at) < 0 or elapsed % 5 > silent_seconds:
+                await asyncio.sleep(0.01)
+
+        confirmation = asyncio.create_task(confirm_silence(wait_until_silent, 0.25))
+        await asyncio.wait([confirmation], timeout=60)
+        assert confirmation.done() == is_expected
+        confirmation.cancel()
+
+    run_simulation(run_scenario())
