@@ -101,6 +101,12 @@ class OverloadedError(UnavailableError):
     code = "overloaded"
 
 
+class DiskWriteError(UnavailableError):
+    """A job could not write to its node's disk. Another node may have more free space."""
+
+    code = "disk_write_failed"
+
+
 class RefusedError(ConsentryError):
     """A final refusal of a run or a fetch. `member` is the member that refused."""
 

@@ -14,6 +14,7 @@ from consentry.model.consent import Approval
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
+    DiskWriteError,
     OverloadedError,
     PermissionDeniedError,
     RefusalReason,
@@ -59,6 +60,7 @@ class Driver:
         self._node_indexes: dict[str, int] = {}
         self._reviewers: dict[str, None] = {}  # Approvers that were left to an officer
         self._declined_escrows: dict[str, RefusedError] = {}
+        self._full_nodes: set[NodeId] = set()  # Those whose disk could not hold this job
         self._changed = asyncio.Event()
 
     def get_status(self) -> RunStatus:
@@ -223,6 +225,9 @@ class Driver:
     async def _execute(self, entry: SignedContract, stall_count: int) -> ExecutionReply:
         transport = self._resources.transport
         nodes = self._rank_escrow_nodes(entry)
+        if self._full_nodes.issuperset(nodes):
+            message = "no escrow node has enough free disk space for the job; read fewer rows"
+            raise RefusedError(RefusalReason.EXECUTION_FAILED, nodes[0].member, message)
         # The first node may be the one that cannot reach an approver.
         start = stall_count // 2 % len(nodes)
         nodes = nodes[start:] + nodes[:start]
@@ -235,6 +240,8 @@ class Driver:
             escrow = node.member
             if escrow in self._declined_escrows:
                 raise UnavailableError(f"{escrow} has declined the run")
+            if node in self._full_nodes:  # Each attempt makes the owners release their rows again.
+                raise UnavailableError(f"the disk of {node} cannot hold the job")
             self._waiting_for = {escrow: None}
             request = ExecuteRun(
                 entry.signed,
@@ -248,6 +255,9 @@ class Driver:
                 return await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
             except OverloadedError:
                 busy_nodes.append(node)
+                raise
+            except DiskWriteError:
+                self._full_nodes.add(node)
                 raise
             except RefusedError as error:
                 if error.reason is not RefusalReason.NO_TRUSTED_ESCROW:

@@ -11,9 +11,10 @@ from consentry.ledger.messages import LedgerBatch
 from consentry.model.consent import Scope
 from consentry.model.contract import ReuseDraft
 from consentry.model.encoding import encode
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import DiskWriteError, RefusalReason, UnavailableError
 from consentry.model.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
 from consentry.model.runs import get_outcome_key
+from tests.simulation.alliance.engine import FakeWorkspace
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.users import ANALYST, Analyst
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
@@ -113,6 +114,25 @@ def test_result_is_delivered_when_the_driver_fails_before_it_appends_the_outcome
                 successor.process.create_task(fetch_result()), TIMEOUT_SECONDS, "the fetch"
             )
 
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_run_is_refused_when_no_escrow_disk_holds_the_job(seed, monkeypatch):
+    async def fill_disk(_workspace, _job):
+        raise DiskWriteError("no space left")
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW]) as workload:
+            [driver] = workload.world.list_machines(REQUESTER)
+            run_id = (await submit_at_node(workload, driver)).run_id
+            status = await workload.world.wait_for(
+                wait_until_finished(driver, run_id), TIMEOUT_SECONDS, "the run"
+            )
+            assert status.reason is RefusalReason.EXECUTION_FAILED
+            assert "disk space" in status.message
+
+    monkeypatch.setattr(FakeWorkspace, "compute", fill_disk)
     run_simulation(run_scenario())
 
 

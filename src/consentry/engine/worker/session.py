@@ -12,7 +12,7 @@ import pyarrow
 from consentry.engine import database
 from consentry.engine.messages import MemoryLimitError
 from consentry.engine.worker.relations import BatchSource, Prefetchers
-from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 
@@ -98,7 +98,7 @@ def _translate_error(error: BaseException, sources: list[BatchSource]) -> Except
     if database.is_memory_error(error):
         return MemoryLimitError("the job exceeded its memory limit")
     if database.is_storage_error(error):
-        return UnavailableError("the escrow's node cannot write to its disk")
+        return DiskWriteError("the escrow's node cannot write to its disk")
     return RefusedError(
         RefusalReason.EXECUTION_FAILED,
         None,
