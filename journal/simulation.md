@@ -66,6 +66,9 @@ Each was traced to its cause before the simulator was changed, and all mutations
 - A dishonest requester can stall its own run, or take the one result that an escrow delivers before
   its own analyst does. Neither counts as a violation.
 
+The two narrowed P2 checks were reviewed by someone other than their author. One excludes a response that
+TLS cannot produce, and the other follows the scopes that an approval records.
+
 ## Runs
 
 On 12 cores of a shared machine, an alliance schedule takes about 0.2 s of one core.
