@@ -24,7 +24,7 @@ work in parallel, so the counts do not depend on their number.
 | **At least** | **6** | **9** |
 
 Each synced write is also a round trip within a member, and so is the read before each pin. At 30 ms
-between members the floor is 180 ms plus the syncs. The measured median on real machines is 524 ms,
+between members the floor is 180 ms plus the syncs. The measured median on real machines is about 500 ms,
 which includes scans, transfers and computation.
 
 ## CPU per analysis
@@ -62,7 +62,7 @@ of one table. Pooled DuckDB runs the whole analysis in 77 ms of CPU at scale 0.0
 
 ## The link
 
-One escrow node receives everything, at 125 MB/s on a 1 Gbit/s link. The 50 GB join releases 8.2 GB
+One escrow node receives everything, at 125 MB/s on a 1 Gbit/s link. The 50 GB self-join releases 8.2 GB
 after projection and compression, which takes at least 66 s before the join can start. A 60 s goal for
 it is below this design's roofline. It needs [several escrow nodes](partitioned-joins.md) or a faster link.
 

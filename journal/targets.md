@@ -38,8 +38,8 @@ measured. The target allows 0.45 s on top of DuckDB, of which the fixed cost tak
 **Tried.** Reserving memory from the staged size stopped a needless spill ([overload.md](overload.md)).
 [Partitioning](partitioned-joins.md) gains nothing on equal cores.
 
-**50 GB** ran out of disk on real machines ([real-machines.md](real-machines.md)), and was not run on
-the 32-core machine.
+**50 GB.** On [real machines](real-machines.md), a join to accounts completed and the self-join ran out of
+disk. Neither was run on the 32-core machine.
 
 ## T5: revocation at peak
 
@@ -67,6 +67,9 @@ It was not profiled separately.
 **Tried.** A node handles four proposals of one member at a time ([overload.md](overload.md)). A flood
 raised the others' p99 9.3 times in an early run on a small alliance and a busy machine, and now 3.5
 times. The two runs are not comparable. The others' median rises only from 67 to 88 ms.
+
+**100,000 stored contracts** have no figure: the one attempt hit its 325 s limit while still storing them.
+[long-history.md](long-history.md) times other operations at that size.
 
 ## T7: reuse
 
@@ -104,4 +107,6 @@ are no evidence for the target.
 ## A benchmark mistake
 
 The first alternated comparison measured a commit in which no worker could start, and its output filter
-dropped the outcome of the first version's waves. Later comparisons ran a three-bank analysis first.
+dropped the outcome of the first version's waves. The comparison was repeated after a three-bank analysis
+had passed. The first version's wave was rerun once: it does not always collapse on an idle machine, but
+12 of 300 were not delivered, and it used 814 CPU-seconds against the current 254 to 273.
