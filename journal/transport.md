@@ -113,3 +113,11 @@ core. A node started by itself shares fewer pages: 39 MB PSS, 61 MB RSS.
   for simultaneous connects, and couples the two directions' backpressure.
 - Urgent frames go ahead of queued frames on the same connection, not of bytes already being
   written. A connection of their own would make the first revocation pay for a handshake.
+
+## A reset that was never seen
+
+`test_roster_change_applies_to_open_connections` hung in 13 of 64 runs under load. When bytes and a
+reset arrive together, uvloop calls the reader once and then closes its poll handle. The reader
+treated a short read as "nothing more for now", to save a system call, so the call waited for its
+timeout. It now reads until the socket would block: 0 failures in 60 runs of the unchanged test. The
+cost of the extra call was not measured.

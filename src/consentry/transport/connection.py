@@ -171,14 +171,22 @@ class Connection(ABC):
         return True
 
     def _read(self) -> None:
+        """Read until the socket would block.
+
+        uvloop calls a reader only once after a reset, so a short read must not end the loop: the
+        error that follows the last bytes would never be seen.
+        """
+        if self.is_closed:
+            return
         try:
             for _ in range(_CHUNKS_PER_READ_MAX):
                 data = self._socket.recv(_CHUNK_BYTES)
                 if not data:
                     raise ProtocolError("closed by the peer")
                 self._receive(data)
-                if self.is_closed or len(data) < _CHUNK_BYTES:
+                if self.is_closed:
                     return
+            self._loop.call_soon(self._read)
         except BlockingIOError:
             pass
         except (OSError, ProtocolError) as error:
