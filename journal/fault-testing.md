@@ -105,6 +105,28 @@ and the load never tried again. The load's officers now repeat such a decision.
 
 The second run printed no uvloop traceback, where the first printed 15.
 
+### Later runs
+
+| | Seed 20270108, 30 minutes | Seed 77, 15 minutes | Seed 78, 8 minutes |
+|---|---|---|---|
+| Commit | a189fa4 | d39d842 | c41cd03 |
+| Analyses | 8,926 | 4,336 | 2,369 |
+| Approvable analyses delivered | 5,913 of 5,913 | 2,883 of 2,883 | 1,460 of 1,460 |
+| Verdict | **P1 invalid**, P2 to P5 valid | Passed | Passed |
+
+The first run had two findings. **Neither is fixed yet.**
+
+1. **An approval took effect after its call had failed.** The officer of `bank_01` called `approve`
+   before the contract had arrived, and got `not_found`. 160 ms later the audit trail has that
+   officer's approval, and 30 ms after it the release. The officer's next call began later still. The
+   likely cause is a hedged copy of the first call, which was still waiting for the contract at another
+   node. The officer had asked for exactly this approval, but the error said that it had not happened.
+   An error from a hedged call must be reported as indeterminate, or the other copies must be voided.
+2. **Two transfers had no matching release record.** The relay named `bank_01/1` as their receiver,
+   and that node was down. The sender's trail has two releases to `bank_06/4`, 11 and 16 ms earlier and
+   of matching sizes, for which the relay saw no transfer. The relay probably took a process that had
+   reused the dead node's id for that node; it does not compare start times.
+
 ## Changes to the tests after a failure
 
 Each was checked by someone other than its author.

@@ -78,6 +78,8 @@ On 12 cores of a shared machine, an alliance schedule takes about 0.2 s of one c
 | Alliance, seeds from 100,000 | 100,000 | 1,577 s | 4: the failed assertion, and the last P2 and both liveness false alarms above |
 | Alliance, seeds from 200,000, after those fixes | 5,000 | 111 s | 0 |
 | Ledger, same code | 10,000 | 104 s | 0 |
+| Alliance, seeds from 1,000,000, at a189fa4 | 100,000 | 1,512 s | 0 |
+| Alliance, seeds from 2,000,000, at d39d842 | 10,000 | 524 s on 4 cores | 0 |
 
 The long run had 522 million callbacks, 173,511 delivered results, 50,999 revocations, 29,009
 computations that reused a saved step and 66,149 dishonest actions. All 59 alliance mutations and all
