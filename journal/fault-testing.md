@@ -127,6 +127,9 @@ The first run had two findings. **Neither is fixed yet.**
    of matching sizes, for which the relay saw no transfer. The relay probably took a process that had
    reused the dead node's id for that node; it does not compare start times.
 
+A further 30-minute run (seed 3, 5c2c53c) has no verdict: its driver process ended early, for an unknown
+reason.
+
 ## Changes to the tests after a failure
 
 Each was checked by someone other than its author.
