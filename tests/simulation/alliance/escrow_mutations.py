@@ -1,0 +1,162 @@
+"""Each entry removes one safety rule of escrows, owners or the release log.
+
+Where two checks enforce the same rule, the entry removes both.
+"""
+
+from tests.simulation.alliance import scenarios
+from tests.simulation.mutation import Edit, Mutation
+
+_RELEASES = "consent.releases:ReleaseLog"
+_RESULTS = "escrow.results:ResultSender"
+_USABLE = "escrow.intermediates:_Source.is_usable"
+
+
+def group_mutations(scenario, **edits_by_name):
+    return {name: Mutation(edits, scenario) for name, edits in edits_by_name.items()}
+
+
+MUTATIONS = {
+    **group_mutations(
+        scenarios.revoke_during_execution,
+        holder_answers_before_streams_are_reset=[
+            Edit(
+                "escrow.executions:Executions._run_attempt",
+                "await workspace.close()",
+                "resources.tasks.start(workspace.close())",
+            )
+        ],
+        fence_reads_local_releases=[
+            Edit(
+                f"{_RELEASES}._handle_fence",
+                "for record in records",
+                "for record in resources.ledger.list_open_local(_get_release_group(attempt_id))",
+            )
+        ],
+        sender_confirms_without_abort=[
+            Edit("owner.fragments:FragmentSender._handle_stream", "await stream.abort()", "pass")
+        ],
+        release_before_log=[
+            Edit(
+                f"{_RELEASES}.open_release",
+                "await resources.ledger.append(records,",
+                "resources.ledger.publish(records) and (",
+            )
+        ],
+    ),
+    **group_mutations(
+        scenarios.revoke_without_holder,
+        release_not_guarded_by_fence=[
+            Edit(f"{_RELEASES}.open_release", "get_fence_key(attempt_id), *guard", "*guard")
+        ],
+        release_not_guarded_by_revocation=[Edit(f"{_RELEASES}.open_release", ", *guard]", "]")],
+    ),
+    **group_mutations(
+        scenarios.revoke_with_buffered_chunk,
+        escrow_connection_not_reset=[
+            Edit(
+                "runs.delivery:Fetch._end_delivery",
+                "self._resources.transport.reset_deliveries(node)",
+                "pass",
+            ),
+            Edit(
+                f"{_RESULTS}._handle_open",
+                "resources.transport.reset_deliveries(peer.node)",
+                "pass",
+            ),
+        ],
+    ),
+    **group_mutations(
+        scenarios.withdraw_consent_before_fetch,
+        tightened_conditions_ignored=[
+            Edit("escrow.results:_check_conditions", "not met.implies(permit.conditions)", "False")
+        ],
+    ),
+    **group_mutations(
+        scenarios.duplicate_drivers_and_break_streams,
+        broken_stream_skipped=[
+            Edit(
+                "escrow.staging:stage_inputs",
+                "await gather_or_cancel(pulls)",
+                "[item for item in await __import__('asyncio').gather("
+                "*pulls, return_exceptions=True) "
+                "if isinstance(item, StagedInput)]",
+            )
+        ],
+    ),
+    **group_mutations(
+        scenarios.reuse_with_one_difference,
+        reuse_ignores_purpose=[
+            Edit("model.contract:ReuseTerms.admits", "contract.purpose in self.purposes and", "")
+        ],
+        reuse_ignores_recipients=[
+            Edit(
+                "model.contract:ReuseTerms.admits",
+                "is_recipient(recipient, self.recipients)",
+                "True",
+            )
+        ],
+        reuse_ignores_owners=[
+            Edit(_USABLE, "set(self.owners) != set(contract.owners)", "False"),
+            Edit(_USABLE, "in self.owners if", "in contract.owners if"),
+        ],
+        reuse_ignores_approvers=[
+            Edit(_USABLE, "set(origin.approvers) <= set(contract.approvers) and", ""),
+            Edit(
+                "escrow.intermediates:are_origins_permitted",
+                "approver in permits and",
+                "approver not in permits or",
+            ),
+        ],
+        reuse_ignores_retention=[
+            Edit(
+                "escrow.intermediates:Intermediates.find_reuse",
+                "and item.expires_at > environment.get_time()",
+                "",
+            )
+        ],
+        reuse_ignores_snapshots=[Edit(_USABLE, "!= saved_id", "is None")],
+    ),
+    **group_mutations(
+        scenarios.revoke_origin,
+        reuse_without_origin_permits=[
+            Edit(
+                "escrow.executions:Executions._execute",
+                "not are_origins_permitted(reuse.origins, permits)",
+                "False",
+            )
+        ],
+        lineage_not_transitive=[
+            Edit(
+                "escrow.intermediates:Intermediates.create_records",
+                "reuse.origins if reuse else ()",
+                "()",
+            )
+        ],
+    ),
+    **group_mutations(
+        scenarios.attack_as_requester,
+        permit_kind_not_checked=[
+            Edit(
+                "owner.fragments:FragmentSender._verify_permits",
+                'attempt.kind != "execution"',
+                "False",
+            )
+        ],
+        result_lineage_not_checked=[
+            Edit(
+                f"{_RESULTS}._verify_delivery",
+                "not are_origins_permitted(result.origins, permits)",
+                "False",
+            )
+        ],
+        result_contract_not_checked=[
+            Edit(
+                f"{_RESULTS}._verify_delivery", "(result.contract_id, result.run_id) !=", "None =="
+            )
+        ],
+        second_result_delivered=[
+            Edit(f"{_RESULTS}._prepare_chunk", "decode(chosen.value, str) != result_id", "False")
+        ],
+        later_chunks_ignore_fence=[Edit(f"{_RESULTS}._handle_read", "if fences:", "if False:")],
+    ),
+}
