@@ -1,5 +1,6 @@
 """The planner's input and output. A plan is independent of the owner list and parameter values."""
 
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
@@ -8,6 +9,11 @@ ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
+JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
+JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
+
+_HASH_COST_FACTOR = 1.5  # Hashing costs the owners CPU, and a hot key unbalances the partitions
+_PARTITION_SHARE_MAX = 0.7  # Of the whole input, per partition
 
 
 class Column(Struct, frozen=True):
@@ -39,6 +45,7 @@ class PlanRequest(Struct, frozen=True, omit_defaults=True):
     tables: tuple[TableSchema, ...]  # Exactly the tables that `queries` reference
     parameter_types: tuple[tuple[str, str], ...] = ()  # (name, DuckDB type)
     saved_steps: tuple[str, ...] = ()  # CTE names
+    shared_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
 
 
 class Fragment(Struct, frozen=True, omit_defaults=True):
@@ -94,16 +101,40 @@ class ColumnUsage(Struct, frozen=True):
     uses: tuple[ColumnUse, ...]
 
 
+class KeyFlow(Struct, frozen=True):
+    """Join keys that the escrow sends to the owners of `target_fragment`, to narrow that fragment.
+
+    The result is the same if owners release the whole fragment. A fragment is the target of at most
+    one flow, and a target is never a source.
+    """
+
+    source_fragment: str
+    source_column: Column  # Its distinct non-NULL values, from all its owners, are the keys
+    target_fragment: str
+    target_column: str
+    keys_sql: str  # At the escrow: SELECT over `source_fragment`, with the one column `key`
+    reduced_sql: str  # Replaces the target's `sql`; also reads `JOIN_KEYS_RELATION`
+
+
 class Plan(Struct, frozen=True, omit_defaults=True):
     fragments: tuple[Fragment, ...]
     queries: tuple[Query, ...]
     column_usage: tuple[ColumnUsage, ...]
     steps: tuple[Step, ...] = ()
     reused_steps: tuple[ReusedStep, ...] = ()  # Empty in a contract's plan
+    key_flows: tuple[KeyFlow, ...] = ()
+
+    def get_fragment(self, name: str) -> Fragment:
+        return next(fragment for fragment in self.fragments if fragment.name == name)
 
     def get_fragments(self, owner: str) -> list[Fragment]:
         """Return the fragments of `owner`, which must be one of the contract's owners."""
         return [fragment for fragment in self.fragments if fragment.owner in (None, owner)]
+
+    def create_key_plan(self, flow: KeyFlow) -> "Plan":
+        """Return the plan whose result is the keys of `flow`."""
+        query = Query(RESULT_QUERY, flow.keys_sql, (Column("key", flow.source_column.type),))
+        return Plan((self.get_fragment(flow.source_fragment),), (query,), ())
 
 
 class ReuseCandidate(Struct, frozen=True):
@@ -119,3 +150,50 @@ class ReuseRequest(Struct, frozen=True):
     request: PlanRequest
     parameters: tuple[Parameter, ...]
     candidates: tuple[ReuseCandidate, ...]
+
+
+class PartitionInput(Struct, frozen=True):
+    """How the rows of one of the contract's fragments are distributed over the partitions."""
+
+    name: str  # Of the fragment in `PartitionPlan.partial`
+    fragment_name: str  # Of the fragment in the contract's plan, which has the same `sql`
+    # hash: a row goes to partition `hash_sql % partition_count`. split: each row goes to any one
+    # partition. broadcast: every partition receives all rows.
+    distribution: Literal["hash", "split", "broadcast"]
+    # A non-NULL UBIGINT over the fragment's columns; may use contract parameters and `$_owner`
+    hash_sql: str | None = None
+
+
+class PartitionPlan(Struct, frozen=True):
+    """Runs a plan as any number of independent partial jobs, followed by one merge job."""
+
+    inputs: tuple[PartitionInput, ...]
+    partial: Plan  # One fragment per input, and the one query `RESULT_QUERY`
+    merge: Plan  # Its one fragment is the union of the outputs of `partial`
+    engine_version: str  # DuckDB's, on which `hash_sql` depends
+
+    def estimate_partition_bytes(self, fragment_bytes: Mapping[str, int], count: int) -> float:
+        """Return the input size of each of `count` partitions, given each fragment's size."""
+        return sum(
+            fragment_bytes[item.fragment_name] / (1 if item.distribution == "broadcast" else count)
+            for item in self.inputs
+        )
+
+
+def choose_partition_plan(
+    plans: Sequence[PartitionPlan], fragment_bytes: Mapping[str, int], partition_count: int
+) -> PartitionPlan | None:
+    """Return the cheapest of `plans`, or None if none shrinks the input of a node enough."""
+
+    def estimate_cost(plan: PartitionPlan) -> float:
+        is_hashed = any(item.distribution == "hash" for item in plan.inputs)
+        byte_count = plan.estimate_partition_bytes(fragment_bytes, partition_count)
+        return byte_count * (_HASH_COST_FACTOR if is_hashed else 1)
+
+    byte_count_max = sum(fragment_bytes.values()) * _PARTITION_SHARE_MAX
+    useful_plans = [
+        plan
+        for plan in plans
+        if plan.estimate_partition_bytes(fragment_bytes, partition_count) <= byte_count_max
+    ]
+    return min(useful_plans, key=estimate_cost, default=None)
