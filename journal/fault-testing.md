@@ -114,7 +114,7 @@ The second run printed no uvloop traceback, where the first printed 15.
 | Approvable analyses delivered | 5,913 of 5,913 | 2,883 of 2,883 | 1,460 of 1,460 |
 | Verdict | **P1 invalid**, P2 to P5 valid | Passed | Passed |
 
-The first run had two findings. **Neither is fixed yet.**
+The first run had two findings.
 
 1. **An approval took effect after its call had failed.** The officer of `bank_01` called `approve`
    before the contract had arrived, and got `not_found`. 160 ms later the audit trail has that
@@ -124,8 +124,18 @@ The first run had two findings. **Neither is fixed yet.**
    An error from a hedged call must be reported as indeterminate, or the other copies must be voided.
 2. **Two transfers had no matching release record.** The relay named `bank_01/1` as their receiver,
    and that node was down. The sender's trail has two releases to `bank_06/4`, 11 and 16 ms earlier and
-   of matching sizes, for which the relay saw no transfer. The relay probably took a process that had
-   reused the dead node's id for that node; it does not compare start times.
+   of matching sizes, for which the relay saw no transfer. The relay named a connection's source by
+   searching `/proc/<pid>/fd` of every node, dead ones too, and the machine has only 32,768 ids for
+   processes and threads.
+
+The second finding was a fault of the relay. The run's history no longer existed, so it was reproduced:
+in a private PID namespace, `bank_01/1` was killed, and the escrow node `bank_04/4` was restarted with
+the same pid by setting `ns_last_pid`. The checker reported four transfers to `bank_01/1` without a
+record, each 8 to 14 ms after a release record for `bank_04/4` of the same size. The product cannot
+cause that report: the relay names the process that holds the socket, and a dead node holds none, so
+bytes that went to a wrong node would be attributed to a running one. The relay now compares the
+process's start time with that in `cluster.json`, and the same script reports nothing.
+`test_socket_owners.py` fails without the change, for a reused process id and for a thread id.
 
 A further 30-minute run (seed 3, 5c2c53c) has no verdict: its driver process ended early, for an unknown
 reason.

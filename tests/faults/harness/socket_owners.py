@@ -6,6 +6,8 @@ import socket
 import struct
 from contextlib import suppress
 
+from consentry.devtools.processes import get_start_ticks
+
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
 _NLM_F_REQUEST = 1
@@ -47,9 +49,18 @@ class SocketOwners:
     def _scan_descriptors(self, expected_link):
         self._owners.clear()
         for node in json.loads(self._cluster_path.read_bytes())["nodes"]:
-            with suppress(OSError), os.scandir(f"/proc/{node['pid']}/fd") as entries:
-                for entry in entries:
-                    with suppress(OSError):
-                        self._owners[os.readlink(entry.path)] = f"{node['member']}/{node['index']}"
+            links = _list_links(node["pid"])
+            # Compared after the scan: another process or thread may have taken a dead node's pid.
+            if links and get_start_ticks(node["pid"]) == node["start_ticks"]:
+                self._owners.update(dict.fromkeys(links, f"{node['member']}/{node['index']}"))
             if expected_link in self._owners:
                 return
+
+
+def _list_links(pid):
+    links = []
+    with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as entries:
+        for entry in entries:
+            with suppress(OSError):
+                links.append(os.readlink(entry.path))
+    return links
