@@ -12,6 +12,8 @@ from consentry.model.storage import Blob
 
 ResultT = TypeVar("ResultT")
 
+JOIN_KEY_BYTES_MAX = 8 << 20
+
 
 class Scan(Struct, frozen=True):
     """Evaluates `fragment.sql` with the relation `source` bound to the given Parquet parts."""
@@ -43,6 +45,16 @@ class Job(Struct, frozen=True, kw_only=True):
     inputs: tuple[StagedInput, ...]
     intermediates: dict[str, Blob]  # `ReusedStep.name` -> stored intermediate
     memory_bytes: int
+    # The output is for the `partials` of another job, and `read_result` cannot decrypt it. Such a
+    # job has no function and checks no conditions.
+    is_partial: bool = False
+    # Outputs of partial jobs, in the node's blob directory. Their union is the plan's one fragment.
+    partials: tuple[Blob, ...] = ()
+
+
+class JoinKeys(Struct, frozen=True):
+    data: bytes  # An uncompressed Arrow IPC stream with the one column `key`, in ascending order
+    count: int
 
 
 class JobOutput(Struct, frozen=True):
@@ -88,6 +100,12 @@ class Workspace(Protocol):
 
         Raises `RefusedError` (`execution_failed` or `postcondition_failed`) with no row data, or
         `UnavailableError` if another node may succeed.
+        """
+
+    async def collect_keys(self, job: Job) -> JoinKeys | None:
+        """Run a plan from `Plan.create_key_plan` in the sandbox. Raises the errors of `compute`.
+
+        Returns None if the keys exceed `JOIN_KEY_COUNT_MAX` or `JOIN_KEY_BYTES_MAX`.
         """
 
     async def close(self) -> None:

@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import io
 import tempfile
+from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
-import msgspec
+from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig
 from consentry.engine.encryption import derive_object_key
-from consentry.engine.interface import Job, JobOutput
+from consentry.engine.interface import Job, JobOutput, JoinKeys
 from consentry.engine.messages import (
     ComputeRequest,
     FunctionOutcome,
@@ -27,6 +30,8 @@ from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.storage import Blob
 
+ResultT = TypeVar("ResultT")
+
 _LOAD_ERROR_LENGTH_MAX = 500
 
 
@@ -41,9 +46,26 @@ class JobRunner:
         self._oversized_job_lock = asyncio.Lock()
 
     async def run(self, job: Job, inputs: list[InputPart]) -> JobOutput:
+        return await self._run_with_limits(job, partial(self._compute, inputs))
+
+    async def collect_keys(self, job: Job, inputs: list[InputPart]) -> JoinKeys | None:
+        return await self._run_with_limits(job, partial(self._collect_keys, inputs))
+
+    def open_object(
+        self, directory: Path, blob_id: str, mode: str, *, is_partial: bool = False
+    ) -> ObjectFile:
+        # A partial output has not been checked against any condition. With a key of another domain
+        # it cannot be decrypted as a result, although it is in the same directory.
+        name = f"partial/{blob_id}" if is_partial else blob_id
+        key = derive_object_key(self._config.storage_key, name)
+        return ObjectFile(io.FileIO(directory / blob_id, mode), key)
+
+    async def _run_with_limits(
+        self, job: Job, run_job: Callable[[Job], Awaitable[ResultT]]
+    ) -> ResultT:
         try:
             async with asyncio.timeout(self._config.job_timeout_seconds):
-                return await self._run_with_retry(job, inputs)
+                return await self._run_with_retry(job, run_job)
         except TimeoutError:
             seconds = self._config.job_timeout_seconds
             raise self._create_refusal(f"the job exceeded its limit of {seconds:g} s") from None
@@ -54,51 +76,55 @@ class JobRunner:
         except OSError as error:
             raise UnavailableError(f"cannot open the job's files: {error.strerror}") from error
 
-    def open_object(self, directory: Path, blob_id: str, mode: str) -> ObjectFile:
-        key = derive_object_key(self._config.storage_key, blob_id)
-        return ObjectFile(io.FileIO(directory / blob_id, mode), key)
-
-    async def _run_with_retry(self, job: Job, inputs: list[InputPart]) -> JobOutput:
+    async def _run_with_retry(
+        self, job: Job, run_job: Callable[[Job], Awaitable[ResultT]]
+    ) -> ResultT:
         try:
-            return await self._run_once(job, inputs)
+            return await run_job(job)
         except MemoryLimitError:
             if job.memory_bytes >= self._config.memory_bytes:
                 raise
         # `memory_bytes` is an estimate from the input size, and not every operator can spill.
         async with self._oversized_job_lock:
-            job = msgspec.structs.replace(job, memory_bytes=self._config.memory_bytes)
-            return await self._run_once(job, inputs)
+            return await run_job(replace(job, memory_bytes=self._config.memory_bytes))
 
-    async def _run_once(self, job: Job, inputs: list[InputPart]) -> JobOutput:
-        directory = self._config.intermediate_directory
+    async def _collect_keys(self, inputs: list[InputPart], job: Job) -> JoinKeys | None:
+        request = _create_request(job, inputs)
+        async with self.pool.acquire() as worker:
+            return await worker.call("compute:collect_keys", (request,), JoinKeys | None)  # type: ignore[arg-type]
+
+    async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
+        directory, blob_directory = self._config.intermediate_directory, self._config.blob_directory
         result_id = self._environment.create_id()
         step_ids = {step.name: self._environment.create_id() for step in job.plan.steps}
         with contextlib.ExitStack() as files, contextlib.ExitStack() as rollback:
 
-            def open_object(directory: Path, blob_id: str, mode: str) -> ObjectFile:
-                opened = self.open_object(directory, blob_id, mode)
+            def open_object(
+                directory: Path, blob_id: str, mode: str, is_partial: bool = False
+            ) -> ObjectFile:
+                opened = self.open_object(directory, blob_id, mode, is_partial=is_partial)
                 files.enter_context(opened.file)
                 if mode == "x+":
                     rollback.callback((directory / blob_id).unlink, missing_ok=True)
                 return opened
 
-            request = ComputeRequest(
-                plan=job.plan,
-                parameters=job.parameters,
-                conditions=job.conditions,
-                inputs=inputs,
+            request = replace(
+                _create_request(job, inputs),
                 intermediates={
                     name: open_object(directory, blob.blob_id, "r")
                     for name, blob in job.intermediates.items()
                 },
                 steps={name: open_object(directory, id_, "x+") for name, id_ in step_ids.items()},
-                memory_bytes=job.memory_bytes,
+                partials=tuple(
+                    open_object(blob_directory, blob.blob_id, "r", is_partial=True)
+                    for blob in job.partials
+                ),
             )
-            target = open_object(self._config.blob_directory, result_id, "x+")
+            target = open_object(blob_directory, result_id, "x+", job.is_partial)
             async with self.pool.acquire() as worker:
                 if job.function is None:
                     result, steps = await worker.call(
-                        "compute:compute_result",
+                        "compute:compute_partial" if job.is_partial else "compute:compute_result",
                         (request, target),
                         tuple[ObjectSummary, dict[str, ObjectSummary]],
                     )
@@ -191,6 +217,18 @@ async def _call_untrusted(
         raise RefusedError(
             RefusalReason.EXECUTION_FAILED, None, "the function's process ended abnormally"
         ) from None
+
+
+def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
+    return ComputeRequest(
+        plan=job.plan,
+        parameters=job.parameters,
+        conditions=job.conditions,
+        inputs=inputs,
+        intermediates={},
+        steps={},
+        memory_bytes=job.memory_bytes,
+    )
 
 
 def _create_blob(blob_id: str, summary: ObjectSummary) -> Blob:

@@ -76,6 +76,7 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     intermediates: dict[str, ObjectFile]  # By `ReusedStep.name`
     steps: dict[str, ObjectFile]  # By `Step.name`; empty files
     memory_bytes: int
+    partials: tuple[ObjectFile, ...] = ()
 
 
 class FunctionOutcome(StrEnum):

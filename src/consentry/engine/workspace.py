@@ -5,7 +5,7 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 from consentry.engine.incoming import StreamClient
-from consentry.engine.interface import Job, JobOutput, StagedPart
+from consentry.engine.interface import Job, JobOutput, JoinKeys, StagedPart
 from consentry.engine.jobs import JobRunner
 from consentry.engine.messages import InputPart, SegmentFile
 from consentry.model.errors import UnavailableError
@@ -26,7 +26,10 @@ class AttemptWorkspace:
         return await self._run_operation(self._stage_part(node, request, is_large))
 
     async def compute(self, job: Job) -> JobOutput:
-        return await self._run_operation(self._run_job(job))
+        return await self._run_operation(self._runner.run(job, self._get_inputs(job)))
+
+    async def collect_keys(self, job: Job) -> JoinKeys | None:
+        return await self._run_operation(self._runner.collect_keys(job, self._get_inputs(job)))
 
     async def close(self) -> None:
         self._is_closed = True
@@ -45,12 +48,13 @@ class AttemptWorkspace:
         self._parts[part_id] = data
         return StagedPart(part_id, sum(segment.arrow_byte_count for segment in data.segments))
 
-    async def _run_job(self, job: Job) -> JobOutput:
-        inputs = [
+    def _get_inputs(self, job: Job) -> list[InputPart]:
+        if self._is_closed:
+            raise UnavailableError("the workspace is closed")
+        return [
             InputPart(staged.fragment_name, staged.owner, self._parts[staged.part.part_id])
             for staged in job.inputs
         ]
-        return await self._runner.run(job, inputs)
 
     async def _run_operation(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
         """Run `coroutine` as a task that `close` can cancel, and whose cleanup it waits for."""

@@ -11,6 +11,7 @@ from pathlib import Path
 import pyarrow
 
 from consentry.engine import database
+from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys
 from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
@@ -21,7 +22,7 @@ from consentry.engine.worker.session import Session, open_session
 from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.plan import RESULT_QUERY
+from consentry.model.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Query
 from consentry.model.sql import quote_identifier
 
 _ROWS_PER_THREAD = 250_000
@@ -45,7 +46,7 @@ def compute_result(
     request: ComputeRequest, target: ObjectFile
 ) -> tuple[ObjectSummary, dict[str, ObjectSummary]]:
     """Return the summaries of the result and of the saved steps."""
-    query = next(query for query in request.plan.queries if query.name == RESULT_QUERY)
+    query = _get_result_query(request)
     with _open_job(request) as (session, steps):
         check_group_size(session, query, request.conditions)
         sql = query.sql
@@ -56,6 +57,35 @@ def compute_result(
             sql = "FROM result"
         names = [column.name for column in query.columns]
         return write_result(session.open_reader(sql), names, request.conditions, target), steps
+
+
+def compute_partial(
+    request: ComputeRequest, target: ObjectFile
+) -> tuple[ObjectSummary, dict[str, ObjectSummary]]:
+    """Store the output of one partition. The job that merges them checks the conditions."""
+    with _open_job(request) as (session, steps):
+        reader = session.open_reader(_get_result_query(request).sql, is_lossless=True)
+        return write_intermediate(reader, target), steps
+
+
+def collect_keys(request: ComputeRequest) -> JoinKeys | None:
+    sink = pyarrow.BufferOutputStream()
+    key_count = 0
+    with _open_job(request) as (session, _):
+        # Sorted, because the order of the keys would disclose which owner each one came from.
+        sql = f"FROM (\n{_get_result_query(request).sql}\n) ORDER BY ALL"
+        with (
+            session.open_reader(sql, is_lossless=True) as reader,
+            pyarrow.ipc.new_stream(sink, reader.schema) as writer,
+        ):
+            for batch in reader:
+                key_count += batch.num_rows
+                writer.write_batch(batch)
+                if sink.tell() > JOIN_KEY_BYTES_MAX:
+                    break
+    if key_count > JOIN_KEY_COUNT_MAX or sink.tell() > JOIN_KEY_BYTES_MAX:
+        return None
+    return JoinKeys(sink.getvalue().to_pybytes(), key_count)
 
 
 def export_queries(
@@ -102,6 +132,10 @@ def store_function_output(
         return write_result(output, schema.names, conditions, target)
 
 
+def _get_result_query(request: ComputeRequest) -> Query:
+    return next(query for query in request.plan.queries if query.name == RESULT_QUERY)
+
+
 def _select_columns(batch: pyarrow.RecordBatch, indexes: list[int]) -> list[pyarrow.Array]:
     return [batch.column(index) for index in indexes]
 
@@ -117,7 +151,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
     with open_session(parameters, thread_count, request.memory_bytes) as session:
         for reused_step in request.plan.reused_steps:
             source = open_intermediate(
-                request.intermediates[reused_step.name], session.prefetchers.light
+                [request.intermediates[reused_step.name]], session.prefetchers.light
             )
             session.add_source(f"{reused_step.name}_saved", source)
             session.add_view(
@@ -126,12 +160,15 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
                 f"SELECT * FROM (\n{reused_step.sql}\n)",
             )
         for fragment in request.plan.fragments:
-            source = create_fragment_source(
-                database.get_arrow_schema(fragment.columns),
-                [part for part in request.inputs if part.fragment_name == fragment.name],
-                fragment.owner is None,
-                session.prefetchers,
-            )
+            if request.partials:
+                source = open_intermediate(request.partials, session.prefetchers.light)
+            else:
+                source = create_fragment_source(
+                    database.get_arrow_schema(fragment.columns),
+                    [part for part in request.inputs if part.fragment_name == fragment.name],
+                    fragment.owner is None,
+                    session.prefetchers,
+                )
             session.add_source(fragment.name, source, fragment.columns)
         steps = {}
         for step in request.plan.steps:
@@ -143,7 +180,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
                 file,
             )
             session.add_source(
-                step.name, open_intermediate(file, session.prefetchers.light), step.columns
+                step.name, open_intermediate([file], session.prefetchers.light), step.columns
             )
         yield session, steps
     # After a failure the node kills this worker and deletes the directory.
@@ -153,7 +190,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
 
 def _estimate_row_count(request: ComputeRequest) -> int:
     row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
-    for intermediate in request.intermediates.values():
+    for intermediate in (*request.intermediates.values(), *request.partials):
         row_count += os.fstat(intermediate.file.fileno()).st_size // _INTERMEDIATE_BYTES_PER_ROW
     return row_count
 

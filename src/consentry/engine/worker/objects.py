@@ -67,15 +67,20 @@ def write_intermediate(reader: pyarrow.RecordBatchReader, target: ObjectFile) ->
     return writer.get_summary(_count_rows(batches))
 
 
-def open_intermediate(source: ObjectFile, executor: Executor) -> BatchSource:
-    reader = ObjectReader(source)
-    offset = reader.byte_count - _INDEX_SIZE.size - TAG_BYTES
-    (index_size,) = _INDEX_SIZE.unpack(reader.read_record(offset, _INDEX_SIZE.size))
-    index = reader.read_record(offset - index_size - TAG_BYTES, index_size)
-    schema, batches = msgspec.msgpack.decode(index, type=_Index)
-    loaders: list[BatchLoader] = [partial(_load_columns, reader, batch) for batch in batches]
+def open_intermediate(files: Sequence[ObjectFile], executor: Executor) -> BatchSource:
+    """Return the concatenation of `files`, which must have the same schema."""
+    loaders: list[BatchLoader] = []
+    row_count = 0
+    for file in files:
+        reader = ObjectReader(file)
+        offset = reader.byte_count - _INDEX_SIZE.size - TAG_BYTES
+        (index_size,) = _INDEX_SIZE.unpack(reader.read_record(offset, _INDEX_SIZE.size))
+        index = reader.read_record(offset - index_size - TAG_BYTES, index_size)
+        schema, batches = msgspec.msgpack.decode(index, type=_Index)
+        loaders += [partial(_load_columns, reader, batch) for batch in batches]
+        row_count += _count_rows(batches)
     return BatchSource(
-        pyarrow.ipc.read_schema(pyarrow.py_buffer(schema)), _count_rows(batches), loaders, executor
+        pyarrow.ipc.read_schema(pyarrow.py_buffer(schema)), row_count, loaders, executor
     )
 
 
