@@ -12,7 +12,7 @@ from consentry.model.storage import Blob
 
 ResultT = TypeVar("ResultT")
 
-JOIN_KEY_BYTES_MAX = 8 << 20
+JOIN_KEY_BYTES_MAX = 12 << 20
 
 
 class Scan(Struct, frozen=True):
@@ -53,7 +53,7 @@ class Job(Struct, frozen=True, kw_only=True):
 
 
 class JoinKeys(Struct, frozen=True):
-    data: bytes  # An uncompressed Arrow IPC stream with the one column `key`, in ascending order
+    data: bytes  # A JSON array of the keys, each cast to VARCHAR, in ascending order
     count: int
 
 

@@ -1,6 +1,7 @@
 """Jobs whose output is not a result: partitions and join keys."""
 
-import pyarrow
+import json
+
 import pytest
 from msgspec.structs import replace
 
@@ -71,4 +72,4 @@ def test_join_keys_are_sorted_and_bounded(run_scenario, sql, expected):
             assert keys is None
         else:
             assert keys.count == len(expected)
-            assert pyarrow.ipc.open_stream(keys.data).read_all()["key"].to_pylist() == expected
+            assert json.loads(keys.data) == list(map(str, expected))

@@ -29,6 +29,11 @@ _ROWS_PER_THREAD = 250_000
 _LARGE_ROW_COUNT = 4_000_000
 _INTERMEDIATE_BYTES_PER_ROW = 32
 _MEMORY_BYTES_PER_THREAD = 64 << 20
+_KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
+# Sorted, because the order of the keys would disclose the owner of each.
+_KEY_LIST_SQL = (
+    "SELECT encode(to_json(coalesce(list(key::VARCHAR ORDER BY key), []))::VARCHAR) FROM keys"
+)
 
 _thread_count_max: int
 _spill_directory: Path
@@ -69,23 +74,13 @@ def compute_partial(
 
 
 def collect_keys(request: ComputeRequest) -> JoinKeys | None:
-    sink = pyarrow.BufferOutputStream()
-    key_count = 0
     with _open_job(request) as (session, _):
-        # Sorted, because the order of the keys would disclose which owner each one came from.
-        sql = f"FROM (\n{_get_result_query(request).sql}\n) ORDER BY ALL"
-        with (
-            session.open_reader(sql, is_lossless=True) as reader,
-            pyarrow.ipc.new_stream(sink, reader.schema) as writer,
-        ):
-            for batch in reader:
-                key_count += batch.num_rows
-                writer.write_batch(batch)
-                if sink.tell() > JOIN_KEY_BYTES_MAX:
-                    break
-    if key_count > JOIN_KEY_COUNT_MAX or sink.tell() > JOIN_KEY_BYTES_MAX:
-        return None
-    return JoinKeys(sink.getvalue().to_pybytes(), key_count)
+        session.create_table("keys", _get_result_query(request).sql)
+        key_count, byte_count = session.fetch_row(_KEY_SIZE_SQL)
+        if key_count > JOIN_KEY_COUNT_MAX or byte_count > JOIN_KEY_BYTES_MAX:
+            return None
+        (data,) = session.fetch_row(_KEY_LIST_SQL)
+    return JoinKeys(data, key_count) if len(data) <= JOIN_KEY_BYTES_MAX else None
 
 
 def export_queries(

@@ -55,6 +55,10 @@ class Session:
             database.select_parameters(sql, self._parameters),
         ).fetchall()
 
+    def fetch_row(self, sql: str) -> tuple[Any, ...]:
+        """Return the row of an aggregate query that has no parameters."""
+        return self._cursor.execute(sql).fetchall()[0]
+
     def open_reader(
         self,
         sql: str,
