@@ -7,12 +7,42 @@ from msgspec import Struct
 
 from consentry.model.contract import Conditions, Function
 from consentry.model.identity import NodeId
-from consentry.model.plan import Column, Fragment, Parameter, Plan, PlanRequest, ReuseRequest
+from consentry.model.plan import (
+    Column,
+    Fragment,
+    Parameter,
+    PartitionPlan,
+    Plan,
+    PlanRequest,
+    ReuseRequest,
+)
 from consentry.model.storage import Blob
 
 ResultT = TypeVar("ResultT")
 
 JOIN_KEY_BYTES_MAX = 12 << 20
+
+
+class RowPartition(Struct, frozen=True):
+    """Selects the rows of a fragment for which `hash_sql % count` equals `index`."""
+
+    hash_sql: str  # From the owner's own `PartitionPlan`, never from a message
+    index: int
+    count: int
+
+
+class JoinKeys(Struct, frozen=True):
+    """Distinct non-NULL values of one column. An owner checks `data` and `count` before use."""
+
+    data: bytes  # A JSON array of the values as text; sorted, since their order is data too
+    count: int
+
+
+class KeyFilter(Struct, frozen=True):
+    """The content of the relation `JOIN_KEYS_RELATION`."""
+
+    key_type: str  # From the owner's own `KeyFlow`, never from a message
+    keys: JoinKeys
 
 
 class Scan(Struct, frozen=True):
@@ -22,6 +52,8 @@ class Scan(Struct, frozen=True):
     parameters: tuple[Parameter, ...]
     table_columns: tuple[Column, ...]
     part_paths: tuple[str, ...]  # May be empty
+    partition: RowPartition | None = None
+    key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
 
 
 class StagedPart(Struct, frozen=True):
@@ -52,11 +84,6 @@ class Job(Struct, frozen=True, kw_only=True):
     partials: tuple[Blob, ...] = ()
 
 
-class JoinKeys(Struct, frozen=True):
-    data: bytes  # A JSON array of the keys, each cast to VARCHAR, in ascending order
-    count: int
-
-
 class JobOutput(Struct, frozen=True):
     result: Blob  # Encrypted Arrow IPC stream, in the node's blob directory, not yet replicated
     row_count: int
@@ -77,7 +104,8 @@ class OutgoingStream(Protocol):
         """Stream the scan, and return once the receiver has confirmed the trailer.
 
         When this raises, no byte of the stream can leave this node any more. A failed query raises
-        `RefusedError(execution_failed)` without engine text. Other failures are `UnavailableError`.
+        `RefusedError(execution_failed)` without engine text, and malformed join keys raise
+        `InvalidRequestError`. Other failures are `UnavailableError`.
         """
 
     async def abort(self) -> None:
@@ -91,8 +119,9 @@ class Workspace(Protocol):
         """Send `request` on a data connection to `node`, and stage the stream that it returns.
 
         `is_large` says that the stream may be long enough to merit a worker of its own.
-        Raises the `ConsentryError` of the owner's handler, or `UnavailableError` for a broken
-        stream. Cancellation resets the connection and discards the partial data.
+        Raises the `ConsentryError` of the owner's handler, `DiskWriteError` if this node cannot
+        store the stream, or `UnavailableError` for a broken stream. Cancellation resets the
+        connection and discards the partial data.
         """
 
     async def compute(self, job: Job) -> JobOutput:
@@ -126,6 +155,11 @@ class Engine(Protocol):
 
     async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
         """Return None if no candidate is usable."""
+
+    async def create_partition_plans(
+        self, request: PlanRequest, measures_groups: bool
+    ) -> tuple[PartitionPlan, ...]:
+        """Return the ways in which the plan of `request` can be partitioned. Memoized."""
 
     async def check_postconditions(
         self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None

@@ -15,7 +15,13 @@ from consentry.engine.interface import OutgoingStream, Scan
 from consentry.engine.pools import SharedPool
 from consentry.engine.sockets import STALL_TIMEOUT_SECONDS, configure_socket, reset_connection
 from consentry.engine.workers import Worker
-from consentry.model.errors import ConsentryError, OverloadedError, RefusedError, UnavailableError
+from consentry.model.errors import (
+    ConsentryError,
+    InvalidRequestError,
+    OverloadedError,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 
 StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
@@ -73,7 +79,7 @@ class _Stream:
             await asyncio.wait((reply, self.finished), return_when=asyncio.FIRST_COMPLETED)
             if self.finished.done():
                 raise UnavailableError("the stream was aborted")
-            if isinstance(reply.exception(), RefusedError | None):
+            if isinstance(reply.exception(), RefusedError | InvalidRequestError | None):
                 self._finish(is_confirmed=True)
             reply.result()
         finally:

@@ -22,7 +22,7 @@ from consentry.engine.workspace import AttemptWorkspace
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import InvalidContractError, InvalidRequestError, UnavailableError
-from consentry.model.plan import Column, Plan, PlanRequest, ReuseRequest
+from consentry.model.plan import Column, PartitionPlan, Plan, PlanRequest, ReuseRequest
 from consentry.model.storage import Blob
 
 ResultT = TypeVar("ResultT")
@@ -83,6 +83,12 @@ class WorkerEngine:
 
     async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
         return cast("Plan | None", await self._plan("create_reuse_plan", (request,), Plan | None))
+
+    async def create_partition_plans(
+        self, request: PlanRequest, measures_groups: bool
+    ) -> tuple[PartitionPlan, ...]:
+        arguments = (request, measures_groups)
+        return tuple(await self._plan("create_partition_plans", arguments, list[PartitionPlan]))
 
     async def check_postconditions(
         self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None

@@ -47,7 +47,7 @@ class BlobDirectory:
             fingerprint = _create_fingerprint(path.stat())
             if _compute_checksum(path) != blob.checksum:
                 return None
-        except OSError:
+        except FileNotFoundError:
             return None
         self._sync_entries()
         return fingerprint

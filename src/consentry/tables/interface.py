@@ -36,5 +36,6 @@ class Tables(Protocol):
         """Return the columns, and verified local paths of one slice of the snapshot's parts.
 
         Slices are contiguous, disjoint, possibly empty, cover the snapshot and are the same on
-        every node. Raises `RefusedError(input_unavailable)` if retention removed the snapshot.
+        every node. Raises `RefusedError(input_unavailable)` if retention removed the snapshot, or
+        if every node has answered that it has no good copy of a part.
         """

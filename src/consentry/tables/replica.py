@@ -31,6 +31,18 @@ ResultT = TypeVar("ResultT")
 _logger = logging.getLogger(__name__)
 
 
+class MissingBlobError(UnavailableError):
+    """One node has no copy of a blob with the right checksum."""
+
+    code = "missing_blob"
+
+
+class LostBlobError(UnavailableError):
+    """Every node of the member has answered that it has no good copy of a blob."""
+
+    code = "lost_blob"
+
+
 class StoreBlob(Request[None], frozen=True):
     """Asks for a synced copy. Without `data`, the callee reads the blob from the caller."""
 
@@ -81,7 +93,10 @@ class BlobReplica:
             await asyncio.shield(self._start_once("verify", blob, partial(self._hash_file, blob)))
 
     async def acquire(self, blob: Blob, source: NodeId | None = None) -> None:
-        """Verify the local copy, or replace it with a peer's. `source` is tried first."""
+        """Verify the local copy, or replace it with a peer's. `source` is tried first.
+
+        Raises `LostBlobError` if no node has a good copy.
+        """
         if not self.is_verified(blob, VERIFICATION_LIFETIME_SECONDS):
             repair = partial(self._repair, blob, source)
             await asyncio.shield(self._start_once("repair", blob, repair))
@@ -143,7 +158,7 @@ class BlobReplica:
     def _record_verification(self, blob: Blob, fingerprint: Fingerprint | None) -> None:
         if fingerprint is None:
             self._verified.pop(blob.blob_id, None)
-            raise UnavailableError(
+            raise MissingBlobError(
                 f"blob {blob.blob_id} is missing or corrupt on node {self._environment.node}"
             )
         self._verified[blob.blob_id] = (blob, fingerprint, asyncio.get_running_loop().time())
@@ -153,17 +168,30 @@ class BlobReplica:
         peers = [
             node for node in self._transport.rank_nodes(local_node.member) if node != local_node
         ]
+        peers.sort(key=lambda node: node != source)
         is_present = self.files.get_fingerprint(blob.blob_id) is not None
+        unchecked_nodes = {local_node, *peers}
+
+        async def obtain_copy(node: NodeId) -> None:
+            try:
+                await (self.verify(blob) if node == local_node else self._download(blob, node))
+            except MissingBlobError:
+                unchecked_nodes.remove(node)
+                if unchecked_nodes:
+                    raise
+                raise LostBlobError(
+                    f"blob {blob.blob_id} is missing or corrupt on every node"
+                ) from None
+
         try:
-            return await self.verify(blob)
+            return await obtain_copy(local_node)
         except UnavailableError:
             if not peers:
                 raise
         if is_present:
             _logger.warning("replacing the corrupt copy of blob %s from a peer", blob.blob_id)
-        peers.sort(key=lambda node: node != source)
         async with _limit_if_large(blob, self._download_slots):
-            await hedge(self._transport, peers, partial(self._download, blob))
+            await hedge(self._transport, peers, obtain_copy)
 
     async def _download(self, blob: Blob, node: NodeId) -> None:
         temporary_path = self.files.create_temporary_path()

@@ -31,6 +31,7 @@ from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.layout import find_merge_start, select_slice
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, Snapshot, Upload
+from consentry.tables.replica import LostBlobError
 from consentry.tables.retention import UPLOAD_LIFETIME_SECONDS, delete_expired_parts
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
@@ -71,7 +72,7 @@ class TableStore:
             snapshot = await self._catalog.read_snapshot(snapshot_id)
             parts = select_slice(snapshot.parts, slice_index, slice_count)
             return snapshot.table.columns, await self._parts.ensure_local(parts)
-        except NotFoundError:
+        except (NotFoundError, LostBlobError):
             member = self._environment.member
             raise RefusedError(
                 RefusalReason.INPUT_UNAVAILABLE,

@@ -11,6 +11,7 @@ from consentry.engine.messages import Segment
 from consentry.engine.worker import wire
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
+    DiskWriteError,
     PermissionDeniedError,
     RefusalReason,
     RefusedError,
@@ -122,6 +123,15 @@ def test_missing_part_is_retryable(run_scenario):
         async with open_workspace(escrow) as workspace:
             with pytest.raises(UnavailableError):
                 await workspace.pull(owner.node, encode(scan))
+
+
+def test_stream_that_the_escrow_cannot_store_raises_disk_write_error(run_scenario):
+    @run_scenario()
+    async def _(escrow, owner):
+        escrow.config.spill_directory.rmdir()
+        async with open_workspace(escrow) as workspace:
+            with pytest.raises(DiskWriteError):
+                await workspace.pull(owner.node, encode(ENDLESS_SCAN))
 
 
 def test_fragment_cannot_read_the_node_key(run_scenario):

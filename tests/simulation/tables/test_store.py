@@ -10,6 +10,7 @@ from consentry.model.errors import (
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
+    RefusalReason,
     RefusedError,
     UnavailableError,
 )
@@ -195,3 +196,22 @@ def test_upload_that_misses_a_majority_leaves_no_file(simulate):
         assert machines[0].list_files() == []
 
     simulate(run_scenario, node_count=3)
+
+
+def test_part_is_reported_lost_only_once_every_node_has_answered(simulate):
+    async def run_scenario(machines):
+        table = await machines[0].load({"id": [1, 2]})
+        await asyncio.sleep(2)
+        for machine in machines:
+            for name in machine.list_files():
+                (machine.directory / name).write_bytes(b"corrupt")
+        machines[-1].crash()
+        with pytest.raises(UnavailableError):
+            await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
+        await machines[-1].restart()
+        await asyncio.sleep(10)
+        with pytest.raises(RefusedError) as caught:
+            await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
+        assert caught.value.reason is RefusalReason.INPUT_UNAVAILABLE
+
+    simulate(run_scenario)

@@ -1,6 +1,7 @@
 """Stages incoming streams in unlinked files. It does not parse Arrow: the sandbox does."""
 
 import asyncio
+import errno
 import io
 import os
 import shutil
@@ -43,7 +44,7 @@ class _Staging:
             raise ValueError(f"the stream has more than {_SEGMENT_COUNT_MAX} segments")
         if self._byte_count + segment.byte_count > _MEMORY_BYTES_MAX:
             if shutil.disk_usage(self._directory).free < _FREE_DISK_BYTES_MIN + segment.byte_count:
-                raise ValueError("the stream does not fit on the escrow's disk")
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             if self._is_in_memory:
                 self._move_to_disk()
         self.file.seek(self._byte_count)

@@ -10,9 +10,15 @@ import pyarrow
 from blake3 import blake3
 
 from consentry.engine import database
-from consentry.engine.interface import Scan
+from consentry.engine.interface import JOIN_KEY_BYTES_MAX, KeyFilter, Scan
 from consentry.engine.worker.segments import EncodedSegment, encode_segment, split_batch
-from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import (
+    InvalidRequestError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.plan import JOIN_KEY_COUNT_MAX, JOIN_KEYS_RELATION
 from consentry.model.sql import quote_identifier, quote_literal
 from consentry.model.tables import OWNER_COLUMN_NAME
 
@@ -61,8 +67,9 @@ class ScanReader:
         with (
             _hide_error_text(member),
             _open_source(scan) as self._cursor,
+            _bind_join_keys(self._cursor, scan.key_filter),
             database.open_reader(
-                self._cursor, scan.fragment.sql, _get_parameter_values(scan, member)
+                self._cursor, _format_query(scan), _get_parameter_values(scan, member)
             ) as reader,
         ):
             for batch in reader:
@@ -82,6 +89,43 @@ def count_scan_rows(scan: Scan, member: str) -> int:
         values = _get_parameter_values(scan, member)
         table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
         return int(table[0][0].as_py())
+
+
+def _format_query(scan: Scan) -> str:
+    if (partition := scan.partition) is None:
+        return scan.fragment.sql
+    return (
+        f"SELECT * FROM (\n{scan.fragment.sql}\n) "
+        f"WHERE ({partition.hash_sql}) % {partition.count}::UBIGINT = {partition.index}"
+    )
+
+
+@contextlib.contextmanager
+def _bind_join_keys(cursor: database.Cursor, key_filter: KeyFilter | None) -> Iterator[None]:
+    """If the body fails, the table ends with `cursor`."""
+    if key_filter is None:
+        yield
+        return
+    keys = key_filter.keys
+    if keys.count > JOIN_KEY_COUNT_MAX or len(keys.data) > JOIN_KEY_BYTES_MAX:
+        raise InvalidRequestError(
+            f"the join keys exceed {JOIN_KEY_COUNT_MAX} values or {JOIN_KEY_BYTES_MAX} bytes"
+        )
+    texts = """unnest(from_json_strict($keys, '["VARCHAR"]'))"""
+    try:
+        [(row_count,)] = cursor.execute(
+            f"CREATE TEMP TABLE {JOIN_KEYS_RELATION} AS "
+            f"SELECT CAST({texts} AS {key_filter.key_type}) AS key",
+            {"keys": keys.data.decode()},
+        ).fetchall()
+    except (UnicodeDecodeError, duckdb.InvalidInputException, duckdb.DataError):
+        row_count = None
+    if row_count != keys.count:
+        raise InvalidRequestError(
+            f"the join keys are not a JSON array of {keys.count} {key_filter.key_type} values"
+        )
+    yield
+    cursor.execute(f"DROP TABLE {JOIN_KEYS_RELATION}")
 
 
 def _get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:

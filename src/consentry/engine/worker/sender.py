@@ -77,7 +77,7 @@ async def send_error(index: int, error: ErrorInfo) -> None:
 
 
 async def send_scan(index: int, scan: Scan) -> None:
-    """Return, or raise `RefusedError`, only after the receiver has confirmed the last message."""
+    """Return, or raise a non-retryable error, only once the receiver has confirmed the stream."""
     connection = _connections.get(index)
     reader = ScanReader(scan, wire.get_settings().member, _is_remote(connection))
     try:

@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct, field
 
 from consentry.engine.messages import Segment, StreamSettings
-from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
+from consentry.model.errors import ConsentryError, DiskWriteError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport.tls import TlsIdentity
 
@@ -111,10 +111,12 @@ class DataConnection(asyncio.BufferedProtocol):
         except ConsentryError as error:
             raise self.abort(str(error)) from None
 
-    def abort(self, cause: str) -> ConsentryError:
+    def abort(
+        self, cause: str, error_type: type[ConsentryError] = UnavailableError
+    ) -> ConsentryError:
         """Close the connection. Return the error that its pending and later operations raise."""
         if not self.closed.done():
-            self.closed.set_result(UnavailableError(f"the data connection failed: {cause}"))
+            self.closed.set_result(error_type(f"the data connection failed: {cause}"))
             self.transport.abort()
             self._changed.set()
         return self.closed.result()
@@ -170,8 +172,10 @@ class DataConnection(asyncio.BufferedProtocol):
         try:
             while data and not self.closed.done():
                 data = data[self._consume(data) :]
-        except (ValueError, RecursionError, OSError) as error:
+        except (ValueError, RecursionError) as error:
             self.abort(str(error)[:200])
+        except OSError as error:
+            self.abort(f"the escrow's node cannot stage it: {error.strerror}", DiskWriteError)
 
     def _consume(self, data: memoryview) -> int:
         """Process a prefix of `data` and return its size."""

@@ -1,0 +1,80 @@
+import json
+
+import duckdb
+import pytest
+from msgspec.structs import replace
+
+from consentry.engine.interface import JoinKeys, KeyFilter, RowPartition
+from consentry.engine.worker.scans import ScanReader
+from consentry.engine.worker.segments import decode_segment
+from consentry.model.errors import InvalidRequestError
+from consentry.model.plan import JOIN_KEY_COUNT_MAX
+from tests.integration.engine.harness import create_scan
+
+REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM join_keys)")
+
+
+def read_values(scan):
+    reader, values = ScanReader(scan, "bank_01", is_compressed=False), []
+    while not reader.is_finished:
+        for segment, buffers in reader.read_segments():
+            values += decode_segment(segment, b"".join(buffers))[0].to_pylist()
+    return values
+
+
+def test_partitions_are_disjoint_and_cover_the_fragment():
+    scan = create_scan("SELECT range AS n FROM range(1000)")
+    partitions = [
+        read_values(replace(scan, partition=RowPartition("hash(n // 10)", index, 3)))
+        for index in range(3)
+    ]
+    assert sorted(value for values in partitions for value in values) == list(range(1000))
+    assert all(partitions)
+    assert sum(len({value // 10 for value in values}) for values in partitions) == 100
+
+
+def test_join_keys_of_one_scan_do_not_reach_the_next():
+    for expected in ([3, 7], [], [5]):
+        keys = JoinKeys(json.dumps(list(map(str, expected))).encode(), len(expected))
+        scan = replace(REDUCED_SCAN, key_filter=KeyFilter("BIGINT", keys))
+        assert sorted(read_values(scan)) == expected
+
+
+@pytest.mark.parametrize(
+    ("key_type", "value"),
+    [
+        ("UBIGINT", "18446744073709551615"),
+        ("VARCHAR", """e' "null", \\\\ \\n é'"""),
+        ("BLOB", r"'\x00\xFFa\x5C'"),
+        ("DATE", "'infinity'"),
+        ("TIMESTAMP_NS", "'2026-10-01 01:02:03.123456789'"),
+        ("TIMESTAMPTZ", "'2026-10-01 01:02:03+02'"),
+        ("DECIMAL(38,10)", "'-1234567890123456789012345678.0123456789'"),
+    ],
+)
+def test_join_key_keeps_its_value_as_text(key_type, value):
+    key = f"CAST({value} AS {key_type})"
+    [(data,)] = duckdb.sql(f"SELECT to_json([{key}::VARCHAR])").fetchall()
+    scan = create_scan(f"SELECT 1 AS n WHERE {key} IN (FROM join_keys)")
+    key_filter = KeyFilter(key_type, JoinKeys(data.encode(), 1))
+    assert read_values(replace(scan, key_filter=key_filter)) == [1]
+
+
+@pytest.mark.parametrize(
+    ("data", "count"),
+    [
+        (b"", 0),
+        (b"\xff", 1),
+        (b'{"a": 1}', 1),
+        (b'["1", "2"]', 1),
+        (b'["one"]', 1),
+        (b'["99999999999999999999"]', 1),
+        (b"[" * 1_000_000 + b"]" * 1_000_000, 1),
+        (b"[]", JOIN_KEY_COUNT_MAX + 1),
+    ],
+    ids=["empty", "encoding", "object", "count", "type", "range", "nesting", "limit"],
+)
+def test_malformed_join_keys_are_refused(data, count):
+    scan = replace(REDUCED_SCAN, key_filter=KeyFilter("BIGINT", JoinKeys(data, count)))
+    with pytest.raises(InvalidRequestError, match="join keys"):
+        read_values(scan)
