@@ -16,7 +16,7 @@ from typing import Any
 import click
 import uvloop
 
-from bench import consent, reference, single
+from bench import alliance_size, consent, large_join, overload, reference, single
 from bench.disturbances import pause_nodes
 from bench.report import Report, format_report
 from bench.testbed import CORE_COUNT, Settings
@@ -110,16 +110,31 @@ def _describe_commit() -> str:
 _add_measurement(
     "run", reference.measure_reference, _rate, _duration, _create_pause_option(0.0), _wave
 )
-_add_measurement("t1", reference.measure_faults, _rate, _duration, _create_pause_option(0.01))
+_add_measurement(
+    "t1",
+    reference.measure_faults,
+    _rate,
+    _duration,
+    _create_pause_option(0.01),
+    _create_repeats_option(2),
+)
 _add_measurement("t2", single.measure_fixed_cost, _create_repeats_option(30), _trino)
-_add_measurement("t3", reference.measure_wave, _wave, _trino)
+_add_measurement("t3", reference.measure_waves, _wave, _create_repeats_option(3), _trino)
 _add_measurement(
     "t4",
-    single.measure_large_join,
+    large_join.measure_large_join,
     click.option(
         "--gigabytes",
         type=float,
         help="Arrow size of the input. Default: the alliance's own data, else 50 times the scale.",
+    ),
+    click.option("--join", "join_name", type=click.Choice(large_join.JOINS), default="self"),
+    click.option("--escrow", help="The member that computes. Default: the gateway's choice."),
+    click.option(
+        "--check-windows",
+        "window_count",
+        type=click.IntRange(min=1),
+        help="Time no baseline, and compute the reference in this many parts, in less memory.",
     ),
     _create_repeats_option(3),
     _trino,
@@ -139,13 +154,19 @@ _add_measurement(
 _add_measurement("t7", single.measure_reuse, _create_repeats_option(5))
 _add_measurement(
     "t8",
-    reference.measure_scale,
+    alliance_size.measure_alliance_size,
     _rate,
     _duration,
     click.option("--larger-banks", "large_bank_count", default=200),
-    click.option("--idle-seconds", default=128.0, help="Must exceed the idle timeout of workers."),
+    click.option("--idle-seconds", default=128.0, help="Above the workers' timeout, or 0."),
 )
 _add_measurement("t9", single.measure_released_bytes)
+_add_measurement(
+    "overload",
+    overload.measure_overload,
+    click.option("--factor", default=3.0, help="Arrival rate over capacity."),
+    _duration,
+)
 
 
 @main.command("pause")
@@ -156,7 +177,7 @@ def pause_local_nodes(directory: Path, pause_fraction: float, duration_seconds: 
     """Pause this host's nodes at random. Run it on every host of an alliance that spans several."""
     nodes = [node for node in LocalAlliance(directory).nodes if node.is_running]
     with suppress(TimeoutError):
-        pauses = pause_nodes(nodes, pause_fraction, random.Random())
+        pauses = pause_nodes(nodes, pause_fraction, random.Random(), [])
         asyncio.run(asyncio.wait_for(pauses, duration_seconds))
 
 

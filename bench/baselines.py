@@ -11,7 +11,8 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from bench.driver import CheckFailedError, Outcome
+from bench.clients import Outcome
+from bench.driver import CheckFailedError
 from bench.testbed import CORE_COUNT, Testbed, log_progress
 from bench.trino import TrinoServer, start_trino
 from bench.workload import Analysis, Contract, TableSet

@@ -8,6 +8,7 @@ import statistics
 import time
 from collections.abc import AsyncIterator, Coroutine, Iterator
 from contextlib import asynccontextmanager, contextmanager
+from dataclasses import dataclass
 from itertools import count
 from typing import Any
 
@@ -28,6 +29,13 @@ PAUSE_SECONDS_RANGE = (1.0, 10.0)
 REVOCATION_TIMEOUT_SECONDS = 120.0
 
 
+@dataclass(frozen=True)
+class Pause:
+    node: NodeEntry
+    started_at: float
+    seconds: float
+
+
 @asynccontextmanager
 async def run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
     """Run `coroutines` until the block ends. A failure of one of them fails the block."""
@@ -38,8 +46,10 @@ async def run_in_background(*coroutines: Coroutine[Any, Any, None]) -> AsyncIter
             task.cancel()
 
 
-async def pause_nodes(nodes: list[NodeEntry], fraction: float, generator: random.Random) -> None:
-    """Keep `fraction` of `nodes` paused on average, each for 1 to 10 s, until cancelled."""
+async def pause_nodes(
+    nodes: list[NodeEntry], fraction: float, generator: random.Random, pauses: list[Pause]
+) -> None:
+    """Keep `fraction` of `nodes` paused on average until cancelled, and append to `pauses`."""
     mean_paused_count = fraction * len(nodes)
     slot_count = math.ceil(mean_paused_count)
     running_nodes = list(nodes)
@@ -52,6 +62,7 @@ async def pause_nodes(nodes: list[NodeEntry], fraction: float, generator: random
             node = running_nodes.pop(generator.randrange(len(running_nodes)))
             pause_seconds = generator.uniform(*PAUSE_SECONDS_RANGE)
             signal_node(node, signal.SIGSTOP)
+            pauses.append(Pause(node, time.monotonic(), pause_seconds))
             try:
                 await asyncio.sleep(pause_seconds)
             finally:
@@ -91,6 +102,7 @@ class Disturbances:
         self._testbed = testbed
         self._workload = workload
         self._pause_fraction = pause_fraction
+        self.pauses: list[Pause] = []
         self._random = random.Random(testbed.settings.seed)
         self._append_seconds: list[float] = []
         self._revocation_seconds: list[float] = []
@@ -101,7 +113,7 @@ class Disturbances:
         async with run_in_background(
             self._append_rows(),
             self._revoke_contracts(),
-            pause_nodes(nodes, self._pause_fraction, self._random),
+            pause_nodes(nodes, self._pause_fraction, self._random, self.pauses),
         ):
             yield
 

@@ -2,62 +2,40 @@
 
 import asyncio
 import json
-import math
 import time
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 
-import pyarrow as pa
-
+from bench.clients import ANALYSIS_TIMEOUT_SECONDS as ANALYSIS_TIMEOUT_SECONDS
+from bench.clients import Outcome
 from bench.testbed import CORE_COUNT, Testbed, log_progress
-from bench.workload import Analysis
+from bench.workload import Analysis, Arrivals
 from consentry.devtools.pooled import PooledDatabase, find_difference
-from consentry.model.errors import ConsentryError
 
-ANALYSIS_TIMEOUT_SECONDS = 600.0
+# The client processes receive all arrivals before the first one is due.
+_LEAD_SECONDS_PER_ARRIVAL = 0.0005
 
 
 class CheckFailedError(Exception):
     """A result was wrong or a guarantee was violated, so no figure of the run counts."""
 
 
-@dataclass
-class Outcome:
-    analysis: Analysis
-    seconds: float = math.inf  # From the scheduled start to the delivered result
-    result: pa.Table | None = None
-    run_id: str | None = None
-    contract_id: str | None = None
-    error: Exception | None = None
-
-
-async def run_analysis(
-    testbed: Testbed, analysis: Analysis, scheduled_at: float | None = None
-) -> Outcome:
-    """Propose `analysis` at the monotonic time `scheduled_at`, and fetch its result."""
-    client = testbed.get_client(analysis.requester)
-    scheduled_at = scheduled_at or time.monotonic()
-    await asyncio.sleep(scheduled_at - time.monotonic())
-    outcome = Outcome(analysis)
-    try:
-        run = await client.submit(analysis.contract)
-        outcome.run_id, outcome.contract_id = run.run_id, run.contract_id
-        outcome.result = await run.fetch_result(timeout_seconds=ANALYSIS_TIMEOUT_SECONDS)
-        outcome.seconds = time.monotonic() - scheduled_at
-    except (ConsentryError, TimeoutError) as error:
-        outcome.error = error
-    return outcome
+async def run_analysis(testbed: Testbed, analysis: Analysis) -> Outcome:
+    """Propose `analysis` now, and fetch its result."""
+    return await testbed.client_pool.run_analysis(analysis, time.monotonic(), None)
 
 
 async def run_open_loop(
-    testbed: Testbed, arrivals: Sequence[tuple[float, Analysis]]
+    testbed: Testbed, arrivals: Arrivals, submit_timeout_seconds: float | None = None
 ) -> list[Outcome]:
     """Start each analysis at its offset in seconds, however many others are still running."""
-    started_at = time.monotonic()
+    started_at = time.monotonic() + _LEAD_SECONDS_PER_ARRIVAL * len(arrivals)
     return await asyncio.gather(
-        *(run_analysis(testbed, analysis, started_at + offset) for offset, analysis in arrivals)
+        *(
+            testbed.client_pool.run_analysis(analysis, started_at + offset, submit_timeout_seconds)
+            for offset, analysis in arrivals
+        )
     )
 
 
@@ -93,7 +71,7 @@ def check_results(testbed: Testbed, outcomes: Sequence[Outcome]) -> None:
 
     with (
         PooledDatabase(testbed.data_directory, CORE_COUNT) as database,
-        ThreadPoolExecutor(min(CORE_COUNT, 8)) as executor,
+        ThreadPoolExecutor(CORE_COUNT) as executor,
     ):
         list(executor.map(check_group, groups.values()))
 

@@ -1,10 +1,12 @@
 """Summarizes and prints figures."""
 
 import math
+import statistics
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from bench.driver import Outcome
+from bench.clients import Outcome
+from bench.workload import SIZE_CLASSES
 
 Report = dict[str, Any]
 
@@ -33,7 +35,7 @@ def summarize_outcomes(outcomes: Sequence[Outcome]) -> Report:
         name: {
             **summarize_seconds([outcome.seconds for outcome in group]),
             "delivered": count_delivered(group),
-            "mean_input_mb": sum(map(_get_input_bytes, group)) / len(group) / 1e6,
+            "mean_input_mb": statistics.mean(o.analysis.input_bytes for o in group) / 1e6,
         }
         for name, group in sorted(classes.items(), reverse=True)
     }
@@ -47,7 +49,17 @@ def summarize_cost(analysis_count: int, cpu_seconds: float, wall_seconds: float)
     return {
         "wall_seconds": wall_seconds,
         "cpu_seconds": cpu_seconds,
+        "busy_cores": cpu_seconds / wall_seconds,
         "analyses_per_core_hour": analysis_count * 3600 / cpu_seconds,
+    }
+
+
+def compute_p99_ratios(numerator: Report, denominator: Report) -> Report:
+    """Divide the p99 of each size class that both results of `summarize_outcomes` contain."""
+    return {
+        f"{name}_p99_ratio": numerator[name]["p99_seconds"] / denominator[name]["p99_seconds"]
+        for name in (size_class.name for size_class in SIZE_CLASSES)
+        if name in numerator and name in denominator
     }
 
 
@@ -65,10 +77,8 @@ def format_report(report: Report, indent: str = "") -> str:
 def _format_value(value: object) -> str:
     if isinstance(value, dict):
         return " ".join(f"{name}={_format_value(item)}" for name, item in value.items())
+    if isinstance(value, list):
+        return ",".join(map(_format_value, value))
     if isinstance(value, float):
         return f"{value:.0f}" if value >= 1000 else f"{value:.3g}"
     return str(value)
-
-
-def _get_input_bytes(outcome: Outcome) -> int:
-    return outcome.analysis.table_set.get_input_bytes(outcome.analysis.contract["owners"])

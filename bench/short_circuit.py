@@ -8,8 +8,8 @@ from collections.abc import Awaitable, Callable
 import click
 import uvloop
 
+from bench.large_join import LARGE_JOIN
 from bench.report import Report, format_report
-from bench.single import LARGE_JOIN
 from bench.testbed import APPROVAL_RULE, Settings, Testbed, open_testbed
 from bench.workload import Contract, create_analysis, create_dataset
 from consentry.client.runs import AsyncRun

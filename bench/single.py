@@ -1,4 +1,4 @@
-"""Measurements of one analysis at a time: fixed cost, a large join, reuse and released bytes."""
+"""Measurements of one analysis at a time: fixed cost, reuse and released bytes."""
 
 import asyncio
 import time
@@ -11,29 +11,11 @@ from bench.testbed import Settings, Testbed, open_testbed
 from bench.workload import (
     Analysis,
     create_analysis,
-    create_dataset,
     get_largest_banks,
     load_examples,
 )
 from consentry.devtools.pooled import PooledDatabase
 from consentry.devtools.synthetic.dataset import PERIOD_END, Dataset
-
-# Every row is released and joined: no filter or partial aggregate applies. The date filter only
-# excludes rows that an earlier run on the same alliance has appended.
-LARGE_JOIN = {
-    "title": "Payments that are followed by a payment of the payee within the same hour",
-    "sql": f"""
-        WITH payments AS (
-          SELECT account_id, counterparty_account_id, amount, booked_at, channel
-          FROM alliance.transactions WHERE booked_at < TIMESTAMP '{PERIOD_END}')
-        SELECT incoming.channel, count(*) AS pair_count,
-          sum(least(incoming.amount, outgoing.amount)) AS forwarded_amount
-        FROM payments incoming
-        JOIN payments outgoing ON outgoing.account_id = incoming.counterparty_account_id
-          AND date_trunc('hour', outgoing.booked_at) = date_trunc('hour', incoming.booked_at)
-        WHERE outgoing.booked_at > incoming.booked_at
-        GROUP BY incoming.channel ORDER BY incoming.channel""",
-}
 
 _LARGE_PAYMENT = f"amount >= 2000 AND booked_at < TIMESTAMP '{PERIOD_END}'"
 SELECTIVE_JOIN = {
@@ -61,24 +43,7 @@ async def measure_fixed_cost(
         table_set = await testbed.load_dataset("equal_banks", dataset)
         template = load_examples()["mule_fan_in"]
         analysis = create_analysis(template, table_set, get_largest_banks(table_set))
-        return await _compare_alternately(testbed, analysis, 30, repeat_count, trino_home)
-
-
-async def measure_large_join(
-    settings: Settings, gigabytes: float | None, repeat_count: int, trino_home: Path | None
-) -> Report:
-    """T4: one large join that no filter reduces, beside pooled DuckDB and Trino."""
-    async with open_testbed(settings) as testbed:
-        dataset = testbed.alliance.dataset
-        if gigabytes is not None or not dataset.mean_row_count:
-            input_bytes = 1e9 * (gigabytes or 50 * settings.scale)
-            dataset = create_dataset(len(testbed.banks), input_bytes, dataset.seed)
-        table_set = await testbed.load_dataset("large_join", dataset)
-        analysis = create_analysis(LARGE_JOIN, table_set, get_largest_banks(table_set))
-        return {
-            "input_gb": table_set.get_input_bytes(analysis.contract["owners"]) / 1e9,
-            **await _compare_alternately(testbed, analysis, 1, repeat_count, trino_home),
-        }
+        return await compare_alternately(testbed, analysis, 30, repeat_count, trino_home)
 
 
 async def measure_reuse(settings: Settings, repeat_count: int) -> Report:
@@ -137,7 +102,7 @@ async def _measure_repeats(testbed: Testbed, analysis: Analysis, repeat_count: i
     }
 
 
-async def _compare_alternately(
+async def compare_alternately(
     testbed: Testbed,
     analysis: Analysis,
     warm_up_count: int,

@@ -5,12 +5,14 @@ import os
 import shutil
 import sys
 import tempfile
+import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
 import consentry
+from bench.clients import ClientPool, open_client_pool
 from bench.workload import SIZE_CLASSES, TableSet, Workload, create_dataset
 from consentry.client.asynchronous import AsyncClient
 from consentry.devtools import processes
@@ -27,7 +29,8 @@ APPROVAL_RULE = {
     "when": 'contract.purpose.startsWith("fraud_")',
     "action": "approve",
 }
-_LOAD_CONCURRENCY = 8
+_LOAD_CONCURRENCY = 16
+_CLIENT_PROCESS_COUNT = min(CORE_COUNT, 6)
 
 
 @dataclass(frozen=True)
@@ -42,12 +45,19 @@ class Settings:
 
 
 def log_progress(message: str) -> None:
-    print(message, file=sys.stderr, flush=True)
+    print(time.strftime("%H:%M:%S"), message, file=sys.stderr, flush=True)
 
 
 class Testbed:
-    def __init__(self, alliance: LocalAlliance, settings: Settings, stack: AsyncExitStack) -> None:
+    def __init__(
+        self,
+        alliance: LocalAlliance,
+        settings: Settings,
+        client_pool: ClientPool,
+        stack: AsyncExitStack,
+    ) -> None:
         self.alliance = alliance
+        self.client_pool = client_pool
         self.settings = settings
         self.banks = alliance.banks
         self.data_directory = alliance.directory / "bench-data"
@@ -75,6 +85,7 @@ class Testbed:
             log_progress(f"Generating {sum(dataset.row_counts):,} transactions ({name})")
             await asyncio.to_thread(write_dataset, dataset, self.data_directory, None, suffix)
             if not is_preloaded:
+                log_progress("Loading them")
                 await self._load_tables(suffix)
             marker_path.touch()
         return TableSet(name, dataset, suffix)
@@ -137,6 +148,9 @@ async def open_testbed(settings: Settings) -> AsyncIterator[Testbed]:
                 seed=settings.seed,
             )
             stack.enter_context(alliance)
-        testbed = Testbed(alliance, settings, stack)
+        client_pool = await stack.enter_async_context(
+            open_client_pool(alliance.directory, _CLIENT_PROCESS_COUNT)
+        )
+        testbed = Testbed(alliance, settings, client_pool, stack)
         await asyncio.gather(*(testbed.apply_rules(b, [APPROVAL_RULE]) for b in testbed.banks))
         yield testbed

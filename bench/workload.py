@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import timedelta
 from functools import cache
 from pathlib import Path
@@ -55,6 +55,13 @@ class Analysis:
     contract: Contract
     table_set: TableSet
 
+    @property
+    def input_bytes(self) -> int:
+        return self.table_set.get_input_bytes(self.contract["owners"])
+
+
+Arrivals = list[tuple[float, Analysis]]  # With seconds from the start
+
 
 def create_dataset(bank_count: int, input_bytes: float, seed: int) -> Dataset:
     """Return a data set in which the 25 largest banks hold `input_bytes` of Arrow together."""
@@ -86,6 +93,14 @@ def create_analysis(
     return Analysis(owners[0], contract, table_set)
 
 
+def create_variant(analysis: Analysis) -> Analysis:
+    """Return an analysis of nearly the same cost, with another amount threshold if it has one."""
+    parameters = dict(analysis.contract["parameters"])
+    if "min_amount" in parameters:
+        parameters["min_amount"] += 1
+    return replace(analysis, contract={**analysis.contract, "parameters": parameters})
+
+
 class Workload:
     """An endless, seeded sequence of analyses."""
 
@@ -108,8 +123,8 @@ class Workload:
     def draw_analyses(self, count: int, class_name: str | None = None) -> list[Analysis]:
         return [self.draw_analysis(class_name) for _ in range(count)]
 
-    def draw_arrivals(self, rate: float, duration_seconds: float) -> list[tuple[float, Analysis]]:
-        """Return (seconds from the start, analysis) pairs of a Poisson process."""
+    def draw_arrivals(self, rate: float, duration_seconds: float) -> Arrivals:
+        """Return the arrivals of a Poisson process."""
         arrivals = []
         offset_seconds = 0.0
         while (

@@ -22,8 +22,8 @@ import uvloop
 from bench.alternatives import data_plane
 from bench.alternatives.data_plane import Limits, Query
 from bench.alternatives.partitioning_sender import PartitionRequest
+from bench.large_join import LARGE_JOIN
 from bench.report import Report
-from bench.single import LARGE_JOIN
 from consentry.devtools.synthetic.dataset import PERIOD_START, Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset
 from consentry.engine.interface import Scan, StagedInput

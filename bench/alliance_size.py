@@ -1,0 +1,76 @@
+"""T8: the same load on a larger alliance, and the cost of an idle node."""
+
+import asyncio
+import statistics
+import time
+from contextlib import suppress
+from dataclasses import replace
+
+import psutil
+
+from bench.disturbances import Disturbances
+from bench.phases import measure_arrivals, measure_capacity, warm_up
+from bench.report import Report, compute_p99_ratios
+from bench.testbed import Settings, Testbed, open_testbed
+from bench.workload import TableSet, Workload, create_dataset
+from consentry.devtools.processes import find_processes
+
+# An idle worker or data connection lasts this long. So after this many seconds' worth of arrivals,
+# an alliance is as warm as the load will ever keep it.
+_IDLE_TIMEOUT_SECONDS = 120
+_SAMPLE_COUNT = 2000
+
+
+async def measure_alliance_size(
+    settings: Settings,
+    rate: float | None,
+    duration_seconds: float,
+    large_bank_count: int,
+    idle_seconds: float,
+) -> Report:
+    """T8: p99 of a larger alliance under the same load, and the cost of an idle node."""
+    reports = {}
+    for name, bank_count in (("reference", settings.bank_count), ("larger", large_bank_count)):
+        # With more banks, an analysis's owners are smaller on average. Keep its input the same.
+        factor = _estimate_mean_input(settings.bank_count) / _estimate_mean_input(bank_count)
+        own_settings = replace(
+            settings, alliance_directory=None, bank_count=bank_count, scale=settings.scale * factor
+        )
+        async with open_testbed(own_settings) as testbed:
+            workload = await testbed.create_workload(is_reuse_allowed=False)
+            if rate is None:
+                await warm_up(testbed, workload)
+                rate = await measure_capacity(testbed, workload) / 2
+            await warm_up(testbed, workload, round(rate * _IDLE_TIMEOUT_SECONDS))
+            arrivals = workload.draw_arrivals(rate, duration_seconds)
+            disturbances = Disturbances(testbed, workload, 0)
+            _, reports[name] = await measure_arrivals(testbed, arrivals, disturbances)
+            if name == "larger" and idle_seconds:
+                reports["idle_node"] = await _measure_idle_cost(testbed, idle_seconds)
+    ratios = compute_p99_ratios(reports["larger"], reports["reference"])
+    return {"analyses_per_second": rate, **reports, **ratios}
+
+
+def _estimate_mean_input(bank_count: int) -> float:
+    """Return the mean input bytes of an analysis, if the class limit is 1 GB."""
+    table_set = TableSet("small", create_dataset(bank_count, 1e9, seed=0), suffix="")
+    workload = Workload({table_set.name: table_set}, seed=0, is_reuse_allowed=False)
+    return statistics.mean(item.input_bytes for item in workload.draw_analyses(_SAMPLE_COUNT))
+
+
+async def _measure_idle_cost(testbed: Testbed, idle_seconds: float) -> Report:
+    """Return the cost per node, workers and templates included, after `idle_seconds` of rest."""
+    await asyncio.sleep(idle_seconds)
+    cpu_seconds, started_at = testbed.get_cpu_seconds(), time.monotonic()
+    await asyncio.sleep(idle_seconds / 4)
+    core_share = (testbed.get_cpu_seconds() - cpu_seconds) / (time.monotonic() - started_at)
+    pss_bytes = 0
+    for process in find_processes(testbed.alliance.directory):
+        with suppress(psutil.NoSuchProcess):
+            pss_bytes += process.memory_full_info().pss
+    node_count = len(testbed.alliance.nodes)
+    return {
+        "node_count": node_count,
+        "pss_mb": pss_bytes / node_count / 1e6,
+        "core_percent": 100 * core_share / node_count,
+    }

@@ -1,0 +1,115 @@
+"""T4: large joins that no filter or partial aggregate reduces."""
+
+import asyncio
+import time
+from datetime import timedelta
+from itertools import pairwise
+from pathlib import Path
+
+import pyarrow as pa
+
+from bench import driver
+from bench.report import Report
+from bench.single import compare_alternately
+from bench.testbed import CORE_COUNT, Settings, Testbed, log_progress, open_testbed
+from bench.workload import Analysis, create_analysis, create_dataset, get_largest_banks
+from consentry.devtools.pooled import PooledDatabase, find_difference
+from consentry.devtools.synthetic.dataset import PERIOD_DAYS, PERIOD_END, PERIOD_START
+
+# Excludes only the rows that an earlier run on the same alliance has appended.
+_PERIOD_FILTER = f"booked_at < TIMESTAMP '{PERIOD_END}'"
+
+# In both joins, a result row is a text key with sums, and no joined pair spans two days.
+LARGE_JOIN = {
+    "title": "Payments that are followed by a payment of the payee within the same hour",
+    "sql": f"""
+        WITH payments AS (
+          SELECT account_id, counterparty_account_id, amount, booked_at, channel
+          FROM alliance.transactions WHERE {_PERIOD_FILTER})
+        SELECT incoming.channel, count(*) AS pair_count,
+          sum(least(incoming.amount, outgoing.amount)) AS forwarded_amount
+        FROM payments incoming
+        JOIN payments outgoing ON outgoing.account_id = incoming.counterparty_account_id
+          AND date_trunc('hour', outgoing.booked_at) = date_trunc('hour', incoming.booked_at)
+        WHERE outgoing.booked_at > incoming.booked_at
+        GROUP BY incoming.channel ORDER BY incoming.channel""",
+}
+ACCOUNT_JOIN = {
+    "title": "Payments by channel and the payee's country, weighted by the payee's risk",
+    "sql": f"""
+        SELECT t.channel, a.country, count(*) AS payment_count,
+          sum(t.amount * a.risk_score) AS weighted_amount,
+          count(*) FILTER (t.booked_at < a.opened_on + 90) AS new_payee_count
+        FROM alliance.transactions t
+        JOIN alliance.accounts a ON a.account_id = t.counterparty_account_id
+        WHERE {_PERIOD_FILTER}
+        GROUP BY t.channel, a.country ORDER BY t.channel, a.country""",
+}
+JOINS = {"self": LARGE_JOIN, "accounts": ACCOUNT_JOIN}
+
+
+async def measure_large_join(
+    settings: Settings,
+    gigabytes: float | None,
+    join_name: str,
+    escrow: str | None,
+    window_count: int | None,
+    repeat_count: int,
+    trino_home: Path | None,
+) -> Report:
+    """T4: one large join that no filter reduces, beside pooled DuckDB and Trino."""
+    async with open_testbed(settings) as testbed:
+        dataset = testbed.alliance.dataset
+        if gigabytes is not None or not dataset.mean_row_count:
+            input_bytes = 1e9 * (gigabytes or 50 * settings.scale)
+            dataset = create_dataset(len(testbed.banks), input_bytes, dataset.seed)
+        table_set = await testbed.load_dataset("large_join", dataset)
+        template = {**JOINS[join_name], **({"escrows": [escrow]} if escrow else {})}
+        analysis = create_analysis(template, table_set, get_largest_banks(table_set))
+        if window_count is None:
+            report = await compare_alternately(testbed, analysis, 1, repeat_count, trino_home)
+        else:
+            report = await _measure_alone(testbed, analysis, window_count, repeat_count)
+        return {"input_gb": analysis.input_bytes / 1e9, **report}
+
+
+async def _measure_alone(
+    testbed: Testbed, analysis: Analysis, window_count: int, repeat_count: int
+) -> Report:
+    """Time every run, the cold first one too, on a host that cannot hold the pooled join."""
+    outcomes, released_bytes = [], []
+    for _ in range(repeat_count):
+        since = time.time()
+        outcome = await driver.run_analysis(testbed, analysis)
+        if outcome.error:
+            raise outcome.error
+        outcomes.append(outcome)
+        released_bytes.append(await testbed.count_released_bytes({outcome.contract_id}, since))
+        log_progress(f"Delivered in {outcome.seconds:.1f} s; {released_bytes[-1]:,} bytes released")
+    expected = await asyncio.to_thread(_compute_in_windows, testbed, analysis, window_count)
+    for outcome in outcomes:
+        if difference := find_difference(outcome.result, expected):
+            raise driver.CheckFailedError(f"wrong result: {difference}")
+    return {
+        "seconds": [outcome.seconds for outcome in outcomes],
+        "released_gb": [byte_count / 1e9 for byte_count in released_bytes],
+    }
+
+
+def _compute_in_windows(testbed: Testbed, analysis: Analysis, window_count: int) -> pa.Table:
+    """Return the sum of pooled DuckDB's results over `window_count` ranges of whole days."""
+    bounds = [
+        f"TIMESTAMP '{PERIOD_START + timedelta(days=PERIOD_DAYS * index // window_count)}'"
+        for index in range(window_count + 1)
+    ]
+    bounds[0] = "TIMESTAMP '-infinity'"
+    parts = []
+    with PooledDatabase(testbed.data_directory, CORE_COUNT) as database:
+        for start, end in pairwise(bounds):
+            window_filter = f"booked_at >= {start} AND booked_at < {end}"
+            sql = analysis.contract["sql"].replace(_PERIOD_FILTER, window_filter)
+            parts.append(database.run_contract({**analysis.contract, "sql": sql}))
+    table = pa.concat_tables(parts)
+    keys = [field.name for field in table.schema if pa.types.is_string(field.type)]
+    sums = table.group_by(keys).aggregate([(n, "sum") for n in table.column_names if n not in keys])
+    return sums.rename_columns(table.column_names).sort_by([(key, "ascending") for key in keys])
