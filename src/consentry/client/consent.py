@@ -83,12 +83,14 @@ class ConsentMethods(ClientBase):
             conditions = parse_conditions(conditions or {})
         path = f"/v1/contracts/{quote(contract_id)}/approve"
         return await self._session.request(
-            "POST", path, ContractInfo, body=ApproveRequest(conditions)
+            "POST", path, ContractInfo, body=ApproveRequest(conditions, secrets.token_hex(16))
         )
 
     async def reject(self, contract_id: str, reason: str = "") -> ContractInfo:
         path = f"/v1/contracts/{quote(contract_id)}/reject"
-        return await self._session.request("POST", path, ContractInfo, body=RejectRequest(reason))
+        return await self._session.request(
+            "POST", path, ContractInfo, body=RejectRequest(reason, secrets.token_hex(16))
+        )
 
     async def revoke(
         self,

@@ -1,8 +1,8 @@
 """Officers' review of contracts."""
 
 import asyncio
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from consentry.consent.decisions import (
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry, create_revoked_error
 from consentry.consent.resources import Resources
+from consentry.consent.review_requests import Admission, admit_once
 from consentry.consent.scopes import get_generation
 from consentry.ledger.interface import Record
 from consentry.model.consent import Scope
@@ -29,6 +30,7 @@ from consentry.model.errors import (
     NotFoundError,
     PermissionDeniedError,
     RefusalReason,
+    UnavailableError,
 )
 from consentry.model.hashes import get_function_hash, get_template_hash
 from consentry.model.identity import User
@@ -56,6 +58,15 @@ async def check_conditions(resources: Resources, contract: Contract, added: Cond
     if added.post:
         columns = None if contract.function else contract.plan.queries[0].columns
         await resources.engine.check_postconditions(added.post, columns)
+
+
+@contextmanager
+def _retry_if_not_found() -> Iterator[None]:
+    """The node that admitted a request may hold the only copy of its contract so far."""
+    try:
+        yield
+    except NotFoundError as error:
+        raise UnavailableError(str(error)) from None
 
 
 class Reviews:
@@ -117,63 +128,98 @@ class Reviews:
         return info
 
     async def approve(
-        self, user: User, contract_id: str, conditions: Conditions | None = None
+        self,
+        user: User,
+        contract_id: str,
+        conditions: Conditions | None = None,
+        idempotency_key: str | None = None,
     ) -> ContractInfo:
+        """If one request with `idempotency_key` is refused, none of them takes effect."""
         user.require_role("officer")
         resources, member = self._resources, self._resources.member
         conditions = conditions or Conditions()
+        admission = await admit_once(
+            resources,
+            idempotency_key and (idempotency_key, user.name, contract_id, conditions),
+            self._admit_approval(user, contract_id, conditions),
+        )
+        with _retry_if_not_found():
+            entry = await self._contracts.get_contract(contract_id)
+            decision = admission.decision
+            if not admission.is_recorded:
+                endorsements = await self._endorse(contract_id, user, conditions)
+                if len(endorsements) < admission.required_officers:
+                    return await self._describe(contract_id)
+                for endorsement in endorsements:
+                    merged = decision.conditions.merge(endorsement.conditions)
+                    decision = replace(decision, conditions=merged)
+                officers = tuple(dict.fromkeys(item.user for item in endorsements))
+                proposal = replace(decision, officers=officers, message="")
+                decision = await self._decide(entry, proposal)
+
+            if not decision.is_approved:
+                raise ConflictError(
+                    f"contract {contract_id} is already rejected: {decision.message}"
+                )
+            check_unrevoked(
+                member, decision, list(await resources.ledger.read(get_guard_keys(decision)))
+            )
+            if decision.conditions.merge(conditions) != decision.conditions:
+                raise ConflictError(
+                    f"contract {contract_id} is already approved without these conditions; "
+                    "revoke it to withdraw that approval"
+                )
+            return await self._describe(contract_id)
+
+    async def reject(
+        self, user: User, contract_id: str, reason: str, idempotency_key: str | None = None
+    ) -> ContractInfo:
+        """If one request with `idempotency_key` is refused, none of them takes effect."""
+        user.require_role("officer")
+        admission = await admit_once(
+            self._resources,
+            idempotency_key and (idempotency_key, user.name, contract_id, reason),
+            self._admit_rejection(user, contract_id, reason),
+        )
+        with _retry_if_not_found():
+            entry = await self._contracts.get_contract(contract_id)
+            if (await self._decide(entry, admission.decision)).is_approved:
+                raise ConflictError(
+                    f"contract {contract_id} is already approved; "
+                    "revoke it to withdraw the approval"
+                )
+            return await self._describe(contract_id)
+
+    async def _admit_approval(
+        self, user: User, contract_id: str, conditions: Conditions
+    ) -> Admission:
+        resources, member = self._resources, self._resources.member
         entry = await self._get_reviewable_contract(contract_id)
         contract = entry.contract
         if (contract.requester, contract.requester_user) == (member, user.name):
             raise PermissionDeniedError("nobody approves their own proposal; ask another officer")
         check_expiry(resources.environment, contract.expires_at)
         await check_conditions(resources, contract, conditions)
-
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
-        decision = assessment.decision
-        if decision is None:
-            if assessment.revoked_scope is not None:
-                raise create_revoked_error(member, assessment.revoked_scope)
-            proposal = assessment.proposal
-            check_approved(member, proposal)
-            endorsements = await self._endorse(contract_id, user, conditions)
-            if len(endorsements) < assessment.policy.required_officers:
-                return await self._describe(contract_id)
-            for endorsement in endorsements:
-                proposal = replace(
-                    proposal, conditions=proposal.conditions.merge(endorsement.conditions)
-                )
-            officers = tuple(dict.fromkeys(item.user for item in endorsements))
-            decision = await self._decide(entry, replace(proposal, officers=officers, message=""))
+        if assessment.decision is not None:
+            return Admission(assessment.decision, is_recorded=True)
+        if assessment.revoked_scope is not None:
+            raise create_revoked_error(member, assessment.revoked_scope)
+        check_approved(member, assessment.proposal)
+        return Admission(assessment.proposal, required_officers=assessment.policy.required_officers)
 
-        if not decision.is_approved:
-            raise ConflictError(f"contract {contract_id} is already rejected: {decision.message}")
-        check_unrevoked(
-            member, decision, list(await resources.ledger.read(get_guard_keys(decision)))
-        )
-        if decision.conditions.merge(conditions) != decision.conditions:
-            raise ConflictError(
-                f"contract {contract_id} is already approved without these conditions; "
-                "revoke it to withdraw that approval"
-            )
-        return await self._describe(contract_id)
-
-    async def reject(self, user: User, contract_id: str, reason: str) -> ContractInfo:
-        user.require_role("officer")
+    async def _admit_rejection(self, user: User, contract_id: str, reason: str) -> Admission:
         entry = await self._get_reviewable_contract(contract_id)
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
-        rejection = DecisionRecord(
-            is_approved=False,
-            policy_version=assessment.proposal.policy_version,
-            officers=(user.name,),
-            message=reason or "an officer rejected it",
-            reason=RefusalReason.REJECTED,
-        )
-        if (await self._decide(entry, rejection)).is_approved:
-            raise ConflictError(
-                f"contract {contract_id} is already approved; revoke it to withdraw the approval"
+        return Admission(
+            DecisionRecord(
+                is_approved=False,
+                policy_version=assessment.proposal.policy_version,
+                officers=(user.name,),
+                message=reason or "an officer rejected it",
+                reason=RefusalReason.REJECTED,
             )
-        return await self._describe(contract_id)
+        )
 
     async def _get_reviewable_contract(self, contract_id: str) -> SignedContract:
         entry = await self._wait_for_contract(contract_id)

@@ -35,10 +35,12 @@ class Page(Struct, Generic[ItemT], frozen=True):
 
 class ApproveRequest(Struct, frozen=True, forbid_unknown_fields=True):
     conditions: Conditions = Conditions()
+    idempotency_key: Name | None = None  # Keeps a delayed copy of a refused request from applying
 
 
 class RejectRequest(Struct, frozen=True, forbid_unknown_fields=True):
     reason: Reason = ""
+    idempotency_key: Name | None = None  # Keeps a delayed copy of a refused request from applying
 
 
 class RevokeRequest(Struct, frozen=True, forbid_unknown_fields=True):

@@ -38,13 +38,17 @@ async def get_contract(call: Call, contract_id: str) -> ContractInfo:
 async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -> ContractInfo:
     """Approve a contract, optionally with additional conditions."""
     check_conditions("conditions", body.conditions)
-    return await call.context.services.reviews.approve(call.user, contract_id, body.conditions)
+    return await call.context.services.reviews.approve(
+        call.user, contract_id, body.conditions, body.idempotency_key
+    )
 
 
 @router.route("POST", "/v1/contracts/{contract_id}/reject")
 async def reject_contract(call: Call, contract_id: str, body: RejectRequest) -> ContractInfo:
     """Reject a contract. The requester sees `reason`."""
-    return await call.context.services.reviews.reject(call.user, contract_id, body.reason)
+    return await call.context.services.reviews.reject(
+        call.user, contract_id, body.reason, body.idempotency_key
+    )
 
 
 def _get_position(contract: ContractInfo) -> tuple[float, str]:

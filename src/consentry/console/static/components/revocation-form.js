@@ -2,6 +2,7 @@
 
 import { setChildren, tags } from "../core/dom.js";
 import { formatNumber } from "../core/format.js";
+import { createRandomId } from "../core/http.js";
 import { callApi, hasRole, session } from "../core/session.js";
 import { createField, createForm, createSelect } from "./forms.js";
 import { createNotice } from "./notices.js";
@@ -72,9 +73,10 @@ export async function createRevocationCard(initialScope, signal, onChange) {
   });
 
   async function revokeScope(scope, reason) {
+    const body = { ...scope, reason, wait_seconds: 1, idempotency_key: createRandomId() };
     while (!signal.aborted) {
       try {
-        await callApi("POST", "revocations", { body: { ...scope, reason, wait_seconds: 1 } });
+        await callApi("POST", "revocations", { body });
         setChildren(
           outcome,
           createNotice(

@@ -1,0 +1,38 @@
+# Late copies of an officer's decision
+
+## Problem
+
+A 30-minute [fault run](fault-testing.md) found an approval that took effect 160 ms after its call had
+failed with `not_found`. The client had sent the call to a second node because the first was silent.
+Both waited for the contract to arrive. One gave up and answered; the other saw the contract.
+
+Two attempts to reproduce it differed in one detail. A node that is paused *before* the request
+arrives does nothing, because the client has closed the connection and the body can no longer be
+read. A node that is paused *while it waits* records the decision when it resumes. The same holds for
+every check that depends on time: a copy that is refused in a revoked scope, or by a policy limit,
+would succeed after a reinstatement or a policy change.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Cancel the handler when its client disconnects | A paused node sees the disconnect and its timer in the same iteration, and a partitioned one never sees it |
+| Wait for the contract with a read, and only then send the decision | Fixes `not_found` alone |
+| Wait for every copy before reporting an error | One paused node blocks the officer |
+| Report the error as indeterminate | True, but the officer has no way to make it definite |
+| **The copies agree on the outcome of the checks** | Chosen |
+
+The client sends a random key. Each copy runs the read-only checks, and proposes their outcome to the
+ledger under that key: the error, or the decision record with its policy version and scope
+generations. Every copy continues with the chosen outcome. What follows can fail only on facts that
+never change, such as an earlier rejection.
+
+It costs one Paxos round for each decision of an officer, and nothing for a rule's.
+All three cases of `tests/faults/test_late_decisions.py` fail without the agreement.
+
+## Left as it is
+
+A submission that one node refuses, for example because its catalog lacks a table that has just been
+loaded, can still be accepted by a node that was silent. The run is the one that the analyst asked for,
+appears in their list, and needs every approval. Agreeing on that error would use up the analyst's own
+idempotency key on a typing mistake.

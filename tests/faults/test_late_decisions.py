@@ -1,0 +1,82 @@
+"""P1: a paused node holds a copy of an officer's request that another node has refused."""
+
+import json
+import ssl
+import time
+import urllib.request
+from urllib.error import HTTPError
+
+import pytest
+
+from consentry import connect
+from consentry.client.profile import load_profile
+from consentry.model.errors import NotFoundError
+from tests.faults.harness.users import REVIEW_PURPOSE, repeat_call
+from tests.faults.scenarios import (
+    OWNERS,
+    REQUESTER,
+    STALL_SECONDS,
+    approve_contract,
+    revoke_scope,
+    submit_analysis,
+    wait_until,
+)
+
+OWNER = OWNERS[0]
+
+
+def post_approval(profile, node_index, contract_id, idempotency_key):
+    request = urllib.request.Request(
+        f"{profile.urls[node_index]}/v1/contracts/{contract_id}/approve",
+        json.dumps({"idempotency_key": idempotency_key}).encode(),
+        {"Authorization": f"Bearer {profile.token}"},
+    )
+    context = ssl.create_default_context(cadata=profile.ca_certificate)
+    urllib.request.urlopen(request, context=context).close()
+
+
+def wait_for_review(testbed, proposal):
+    officer = testbed.alliance.connect(OWNER, "officer")
+    wait_until(
+        lambda: proposal.run.contract_id in [info.contract_id for info in officer.list_pending()],
+        f"the review of {proposal.key}",
+    )
+
+
+def assert_undecided(testbed, users, proposal):
+    time.sleep(STALL_SECONDS)
+    officer = testbed.alliance.connect(OWNER, "officer")
+    assert officer.get_contract(proposal.run.contract_id).state == "pending"
+    repeat_call(lambda: users.decide("reject", OWNER, proposal))
+    users.wait_for_run(proposal)
+
+
+@pytest.mark.parametrize("operation", ["approve", "reject"])
+def test_decision_refused_before_the_contract_arrives_never_takes_effect(
+    testbed, users, executor, operation
+):
+    proposal = submit_analysis(users, purpose=REVIEW_PURPOSE)
+    with connect(testbed.alliance.get_profile_path(OWNER, "officer")) as officer:
+        call = executor.submit(getattr(officer, operation), proposal.run.contract_id)
+        time.sleep(STALL_SECONDS / 2)  # The first node now waits for the contract
+        with testbed.pause_nodes([f"{OWNER}/0"]):
+            with pytest.raises(NotFoundError):
+                call.result()
+            approve_contract(users, proposal, [REQUESTER])
+            wait_for_review(testbed, proposal)
+    assert_undecided(testbed, users, proposal)
+
+
+def test_approval_refused_in_a_revoked_scope_does_not_follow_the_reinstatement(testbed, users):
+    proposal = submit_analysis(users, purpose=REVIEW_PURPOSE)
+    approve_contract(users, proposal, [REQUESTER])
+    wait_for_review(testbed, proposal)
+    profile = load_profile(testbed.alliance.get_profile_path(OWNER, "officer"))
+    scope = OWNER, "counterparty", REQUESTER
+    revoke_scope(users, *scope)
+    with pytest.raises(HTTPError, match="403"):
+        post_approval(profile, 0, proposal.run.contract_id, "key")
+    repeat_call(lambda: users.call_scope("reinstate", *scope))
+    with pytest.raises(HTTPError, match="403"):
+        post_approval(profile, 1, proposal.run.contract_id, "key")
+    assert_undecided(testbed, users, proposal)
