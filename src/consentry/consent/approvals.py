@@ -2,35 +2,43 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.decisions import (
     Decisions,
     check_approved,
     check_unrevoked,
+    get_decision_prefix,
     get_guard_keys,
 )
 from consentry.consent.messages import (
     ApprovalReply,
     DecisionPreview,
+    PermitGrant,
     PreviewDecision,
+    ProposeAttempt,
     RequestApproval,
     WithdrawReview,
 )
+from consentry.consent.permits import Permits, PermitWrite
 from consentry.consent.refusals import check_expiry, create_revoked_error
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
-from consentry.model.consent import Approval
+from consentry.model.consent import Approval, Attempt
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
+    ConflictError,
     InvalidContractError,
     PermissionDeniedError,
     RefusalReason,
     RefusedError,
 )
 from consentry.model.overload import CpuMeter
-from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_sequence_key
+from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_slot_key
 from consentry.model.signing import Signed
 from consentry.model.storage import TableInfo
 from consentry.model.version import VERSION
@@ -47,15 +55,14 @@ def get_review_prefix(contract_id: str) -> str:
     return f"review/{contract_id}/"
 
 
-def get_slot_key(contract_id: str, slot: int) -> str:
-    return get_sequence_key(f"slot/{contract_id}/", slot)
-
-
 class Approvals:
-    def __init__(self, resources: Resources, contracts: Contracts, decisions: Decisions) -> None:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, decisions: Decisions, permits: Permits
+    ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._decisions = decisions
+        self._permits = permits
         self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_PROPOSALS_PER_MEMBER_MAX)
         )
@@ -63,21 +70,85 @@ class Approvals:
 
     def start(self) -> None:
         self._resources.transport.register(RequestApproval, self._handle_proposal)
+        self._resources.transport.register(ProposeAttempt, self._handle_attempt)
         self._resources.transport.register(PreviewDecision, self._handle_preview)
         self._resources.transport.register(WithdrawReview, self._handle_withdrawal)
 
     async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> ApprovalReply:
         # A flood from one member waits here, before any work is done for it.
         async with self._member_slots[peer.member]:
-            approval = await self._approve_run(peer, request)
-        is_busy = self._cpu_meter.is_busy(asyncio.get_running_loop().time())
-        return ApprovalReply(approval, self._resources.environment.node.index, is_busy)
+            entry = await self._accept_contract(request.contract, peer.member)
+            if request.slot is None and peer.member != self._resources.member:
+                raise PermissionDeniedError("only the requester's member allocates a run's slot")
+            approval = await self._approve_run(entry, request)
+        return self._create_reply(approval)
 
-    async def _approve_run(self, peer: Peer, request: RequestApproval) -> Signed | None:
+    async def _handle_attempt(self, peer: Peer, request: ProposeAttempt) -> PermitGrant:
+        attempt, signed = request.attempt, request.contract
+        self._check_delegation(request)
+        writes: list[PermitWrite] = []
+
+        def start_permit_write(proposal: DecisionRecord) -> None:
+            # The record authorizes nothing, and `grant_permit` checks the chosen decision and pin.
+            preconditions = entry.contract.conditions.pre + proposal.conditions.pre
+            if attempt.escrow in proposal.escrows and not preconditions:
+                version = proposal.policy_version
+                writes.append(self._permits.start_write(attempt, [proposal], version))
+
+        async with self._member_slots[signed.member]:
+            entry = await self._accept_contract(signed, signed.member)
+            self._permits.check_attempt(peer, attempt, entry.contract)
+            proposal = RequestApproval(signed, attempt.run_id, attempt.slot)
+            approval = self._find_approval(entry, attempt) or await self._approve_run(
+                entry, proposal, start_permit_write
+            )
+        grant = await self._permits.grant_permit(peer, request, *writes)
+        return replace(grant, approval=self._create_reply(approval))
+
+    def _check_delegation(self, request: ProposeAttempt) -> None:
+        """Require the requester's approval of this run, without which an escrow could use slots."""
+        attempt, signed = request.attempt, request.requester_approval
+        approval = self._resources.signer.verify(signed, Approval)
+        if not (
+            signed.member == request.contract.member
+            and approval.contract_id == attempt.contract_id == request.contract.digest
+            and (approval.run_id, approval.slot) == (attempt.run_id, attempt.slot)
+            and attempt.escrow in approval.escrows
+            and attempt.kind == "execution"
+        ):
+            raise PermissionDeniedError("the requester has not approved the run of this attempt")
+
+    def _find_approval(self, entry: SignedContract, attempt: Attempt) -> Approval | None:
+        """Return an approval that the local replica holds. Only a permit shows that it is valid."""
+        ledger = self._resources.ledger
+        pin_record = ledger.get_local(get_slot_key(entry.contract_id, attempt.slot))
+        record = pin_record and ledger.get_last_local(get_decision_prefix(entry.contract_id))
+        if pin_record is None or record is None:
+            return None
+        pin, escrows = (
+            decode(pin_record.value, SlotRecord),
+            decode(record.value, DecisionRecord).escrows,
+        )
+        return Approval(entry.contract_id, pin.run_id, attempt.slot, pin.snapshots, escrows)
+
+    def _create_reply(self, approval: Approval | None) -> ApprovalReply:
+        return ApprovalReply(
+            None if approval is None else self._resources.signer.sign(approval),
+            self._resources.environment.node.index,
+            self._cpu_meter.is_busy(asyncio.get_running_loop().time()),
+        )
+
+    async def _approve_run(
+        self,
+        entry: SignedContract,
+        request: RequestApproval,
+        start_permit_write: Callable[[DecisionRecord], None] | None = None,
+    ) -> Approval | None:
+        """Return None while an officer has to decide.
+
+        `start_permit_write` is called in time to share a sync with a rule's approval.
+        """
         resources, member = self._resources, self._resources.member
-        entry = await self._accept_contract(peer, request.contract)
-        if request.slot is None and peer.member != member:
-            raise PermissionDeniedError("only the requester's member allocates a run's slot")
         tables_future = resources.tasks.start(self._list_tables(entry.contract))
         assessment = await self._decisions.assess_contract(entry)
         tables = await tables_future
@@ -87,24 +158,28 @@ class Approvals:
             check_approved(member, decision)
             stored = await resources.ledger.read(get_guard_keys(decision))
             check_unrevoked(member, decision, list(stored))
-            slot, pin = await self._pin_run(entry, request, tables)
         elif assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         elif assessment.evaluation.action == "review":
+            if start_permit_write is not None:  # Only the driver can withdraw a review again.
+                raise ConflictError(f"an officer of {member} has to decide the contract")
             self._check_schemas(entry.contract, tables)
             await self._request_review(entry, request.run_id, assessment.evaluation.message)
             return None
         else:
-            decision = await self._decide_by_rule(entry, request, assessment.proposal, tables)
+            records, appends = self._propose_decision(entry, request, assessment.proposal, tables)
+            if start_permit_write is not None and assessment.proposal.is_approved:
+                start_permit_write(assessment.proposal)
+            chosen = await resources.ledger.decide(records, appends)
+            decision = decode(chosen[0].value, DecisionRecord)
             check_approved(member, decision)
-            slot, pin = await self._pin_run(entry, request, tables)
-        return resources.signer.sign(
-            Approval(entry.contract_id, request.run_id, slot, pin.snapshots, decision.escrows)
-        )
+            self._contracts.cache_contract(entry)
+        slot, pin = await self._pin_run(entry, request, tables)
+        return Approval(entry.contract_id, request.run_id, slot, pin.snapshots, decision.escrows)
 
     async def _handle_preview(self, peer: Peer, request: PreviewDecision) -> DecisionPreview:
         member = self._resources.member
-        entry = await self._accept_contract(peer, request.contract)
+        entry = await self._accept_contract(request.contract, peer.member)
         assessment = await self._decisions.assess_contract(entry)
         if assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
@@ -115,9 +190,9 @@ class Approvals:
         pin = self._create_pin(entry.contract, "", await self._list_tables(entry.contract))
         return DecisionPreview(decision, pin.snapshots)
 
-    async def _accept_contract(self, peer: Peer, signed: Signed) -> SignedContract:
+    async def _accept_contract(self, signed: Signed, sender: str) -> SignedContract:
         resources = self._resources
-        entry = self._contracts.verify_contract(signed, peer.member)
+        entry = self._contracts.verify_contract(signed, sender)
         contract = entry.contract
         if resources.member not in contract.approvers:
             raise PermissionDeniedError(f"{resources.member} is not an approver of the contract")
@@ -200,13 +275,14 @@ class Approvals:
         if await resources.find_record(key) is not None:
             await resources.ledger.append([resources.create_closure(key)], is_urgent=False)
 
-    async def _decide_by_rule(
+    def _propose_decision(
         self,
         entry: SignedContract,
         request: RequestApproval,
         proposal: DecisionRecord,
         tables: dict[str, TableInfo],
-    ) -> DecisionRecord:
+    ) -> tuple[list[Record], list[Record]]:
+        """Return the arguments of the `decide` that records a rule's decision."""
         resources = self._resources
         record, appends = self._decisions.create_records(entry, proposal)
         appends.append(self._contracts.create_record(entry))
@@ -215,8 +291,7 @@ class Approvals:
             # Sharing the round with the decision lets `_pin_run` find slot 0 already chosen.
             pin = self._create_pin(entry.contract, request.run_id, tables)
             proposals.append(resources.create_record(get_slot_key(entry.contract_id, 0), pin))
-        chosen = await resources.ledger.decide(proposals, appends)
-        return decode(chosen[0].value, DecisionRecord)
+        return proposals, appends
 
     async def _pin_run(
         self, entry: SignedContract, request: RequestApproval, tables: dict[str, TableInfo]

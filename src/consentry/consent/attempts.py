@@ -3,30 +3,34 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NoReturn
 
 from consentry.consent.messages import (
+    ApprovalReply,
+    Delegation,
     FinishedAttempt,
     PermitGrant,
     Ping,
+    ProposeAttempt,
+    ReportApprovals,
     RequestPermit,
     ReturnPermits,
     StopAttempt,
 )
-from consentry.consent.permits import verify_permit_set
 from consentry.consent.resources import Resources
-from consentry.model.consent import Attempt, Permit
-from consentry.model.encoding import decode
-from consentry.model.errors import PermissionDeniedError, UnavailableError
+from consentry.model.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
+from consentry.model.errors import ConsentryError, PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
-from consentry.model.signing import Signed
+from consentry.model.signing import Signed, decode_document
 from consentry.model.tasks import gather_or_cancel
 from consentry.transport.hedging import call_from_node
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
 
 # A permit request may include counting rows for a precondition.
 _PERMIT_TIMEOUT_SECONDS = 120.0
+_PROPOSAL_TIMEOUT_SECONDS = 3.0
 _RETURN_DELAY_SECONDS = 1.0
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
 
@@ -46,10 +50,21 @@ class HeldAttempt:
     approvers: dict[str, NodeId]  # The node to ask first, for each approver
     stop: Callable[[], Awaitable[None]]  # Returns once the attempt can move no more bytes
     grants: dict[str, PermitGrant] = field(default_factory=dict)
+    permits: dict[str, Permit] = field(default_factory=dict)  # Of `grants`
 
     @property
     def permit_set(self) -> PermitSet:
         return PermitSet(self.attempt, tuple(self.grants[name].permit for name in self.approvers))
+
+    def get_snapshots(self, owners: Sequence[str]) -> Snapshots:
+        return {
+            owner: get_permitted_snapshots(self.attempt, owner, self.permits[owner])
+            for owner in owners
+        }
+
+    def get_tags(self, owner: str) -> dict[str, bytes]:
+        """Return `ReleaseRequest.tags` for `owner`."""
+        return {issuer: grant.tags.get(owner, b"") for issuer, grant in self.grants.items()}
 
 
 class Attempts:
@@ -83,15 +98,61 @@ class Attempts:
 
     async def acquire_permits(self, held: HeldAttempt) -> dict[str, Permit]:
         """Ask every approver. The first refusal or unreachable approver ends the wait."""
+        await gather_or_cancel(self._acquire_permit(held, node) for node in held.approvers.values())
+        return {member: held.permits[member] for member in held.approvers}
 
-        async def acquire_permit(approver: NodeId) -> None:
-            request = RequestPermit(held.attempt, tuple(self._unreturned.pop(approver, ())))
-            held.grants[approver.member] = await self._call_approver(
-                approver, request, _PERMIT_TIMEOUT_SECONDS
-            )
+    async def propose_attempt(
+        self, held: HeldAttempt, contract: Signed, delegation: Delegation
+    ) -> dict[str, Permit]:
+        """Like `acquire_permits`, for a run that only the requester's member has approved.
 
-        await gather_or_cancel(map(acquire_permit, held.approvers.values()))
-        return verify_permit_set(self._resources.signer, held.permit_set, list(held.approvers))
+        Every failure is a `MemberUnavailableError`, after which the driver asks the approvers.
+        """
+        resources, requester = self._resources, contract.member
+        create_proposal = partial(
+            ProposeAttempt, contract=contract, requester_approval=delegation.requester_approval
+        )
+        replies: dict[str, ApprovalReply] = {}
+
+        async def propose_to_approver(approver: NodeId) -> None:
+            member = approver.member
+            try:
+                # The job occupies a slot meanwhile, and the member may have been silent for long.
+                async with asyncio.timeout(_PROPOSAL_TIMEOUT_SECONDS):
+                    create_request = RequestPermit if member == requester else create_proposal
+                    grant = await self._acquire_permit(held, approver, create_request)
+            except (ConsentryError, TimeoutError) as error:
+                raise MemberUnavailableError(f"no permit of {member}: {error!r}", member) from None
+            if grant.approval is not None:
+                replies[member] = grant.approval
+                held.approvers[member] = NodeId(member, grant.approval.node_index)
+
+        await gather_or_cancel(map(propose_to_approver, list(held.approvers.values())))
+
+        async def report_approvals() -> None:
+            driver = NodeId(requester, delegation.driver_index)
+            await resources.transport.call(driver, ReportApprovals(held.attempt.run_id, replies))
+
+        resources.tasks.start(report_approvals())
+        return {member: held.permits[member] for member in held.approvers}
+
+    async def _acquire_permit(
+        self,
+        held: HeldAttempt,
+        approver: NodeId,
+        create_request: Callable[..., RequestPermit] = RequestPermit,
+    ) -> PermitGrant:
+        member = approver.member
+        request = create_request(held.attempt, tuple(self._unreturned.pop(approver, ())))
+        grant = await self._call_approver(approver, request, _PERMIT_TIMEOUT_SECONDS)
+        if held.attempt.kind == "execution":  # The owners rely on this check for their evidence.
+            permit = self._resources.signer.verify(grant.permit, Permit)
+        else:  # The connection authenticates the issuer, and the escrow verifies the signature.
+            permit = decode_document(grant.permit, Permit)
+        if (grant.permit.member, permit.attempt_id) != (member, held.attempt_id):
+            raise PermissionDeniedError(f"the permit of {member} names another issuer or attempt")
+        held.grants[member], held.permits[member] = grant, permit
+        return grant
 
     async def watch_approvers(self, held: HeldAttempt) -> NoReturn:
         """Raise once an approver is unreachable, since it may be trying to revoke."""
@@ -127,11 +188,9 @@ class Attempts:
     def return_permits(self, held: HeldAttempt, fence_receipt: Signed | None = None) -> None:
         """Tell the issuers that a removed attempt has ended. They sweep what this misses."""
         assert held.attempt_id not in self._attempts
-        for member, grant in held.grants.items():
-            issuer = held.approvers[member]
-            variant = decode(grant.permit.payload, Permit).variant
-            self._unreturned.setdefault(issuer, []).append(
-                FinishedAttempt(held.attempt_id, variant, fence_receipt)
+        for member, permit in held.permits.items():
+            self._unreturned.setdefault(held.approvers[member], []).append(
+                FinishedAttempt(held.attempt_id, permit.variant, fence_receipt)
             )
         if not self._is_return_scheduled:
             self._is_return_scheduled = True

@@ -53,6 +53,10 @@ class Contracts:
             get_contract_key(entry.contract_id), entry.signed, topic=CONTRACT_TOPIC
         )
 
+    def cache_contract(self, entry: SignedContract) -> None:
+        """Spare `get_contract` the decoding of a contract that this member has stored."""
+        self._cache.put(entry.contract_id, entry)
+
     def decode_record(self, record: Record) -> SignedContract:
         signed = decode(record.value, Signed)
         return SignedContract(signed.digest, decode(signed.payload, Contract), signed)

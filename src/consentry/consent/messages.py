@@ -69,6 +69,8 @@ class NotifyChange(Request[None], frozen=True):
 class PermitGrant(Struct, frozen=True):
     permit: Signed
     size_classes: dict[str, int] = {}  # For the escrow's admission control; execution only
+    tags: dict[str, bytes] = {}  # A MAC of `permit` for each owner; execution only
+    approval: ApprovalReply | None = None  # Only in the reply to `ProposeAttempt`
 
 
 class FinishedAttempt(Struct, frozen=True):
@@ -84,6 +86,30 @@ class RequestPermit(Request[PermitGrant], frozen=True):
     returns: tuple[FinishedAttempt, ...] = ()  # Saves a `ReturnPermits`
 
 
+class ProposeAttempt(RequestPermit, frozen=True, kw_only=True):
+    """Escrow to approver, on the requester's behalf: `RequestApproval` and `RequestPermit` in one.
+
+    Fails, and leaves the contract unrecorded, if an officer has yet to decide.
+    """
+
+    contract: Signed
+    requester_approval: Signed  # Authorizes the attempt's run id, slot and escrow
+
+
+class Delegation(Struct, frozen=True):
+    """Lets an escrow obtain the other approvals of a run together with the first permits."""
+
+    requester_approval: Signed
+    driver_index: int  # The requester's node that receives `ReportApprovals`
+
+
+class ReportApprovals(Request[None], frozen=True):
+    """Escrow to driver. The driver asks each approver itself if this is lost."""
+
+    run_id: str
+    replies: dict[str, ApprovalReply]  # By approver
+
+
 class ReleaseRequest(Struct, frozen=True):
     """Holder to owner, on a data connection."""
 
@@ -91,6 +117,7 @@ class ReleaseRequest(Struct, frozen=True):
     fragment_name: str
     slice_index: int
     slice_count: int
+    tags: dict[str, bytes] = {}  # By issuer: its `PermitGrant.tags` entry for this owner
 
 
 class ReturnPermits(Request[None], frozen=True):

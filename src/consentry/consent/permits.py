@@ -1,9 +1,9 @@
 """Issues permits under the revocation guard, and verifies complete permit sets."""
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from consentry.consent.approvals import get_slot_key
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.decisions import (
     Decisions,
@@ -31,11 +31,14 @@ from consentry.model.errors import (
 from consentry.model.identity import NodeId
 from consentry.model.records import (
     AUDIT_TOPIC,
+    POLICY_PREFIX,
     DecisionRecord,
     PermitClosure,
     PermitRecord,
     PermitSet,
     SlotRecord,
+    get_sequence_key,
+    get_slot_key,
 )
 from consentry.model.runs import Outcome, get_outcome_key
 from consentry.model.signing import Signed, Signer
@@ -55,15 +58,26 @@ def check_holder(node: NodeId, attempt: Attempt) -> None:
 
 
 def verify_permit_set(
-    signer: Signer, permit_set: PermitSet, approvers: Sequence[str]
+    signer: Signer,
+    permit_set: PermitSet,
+    approvers: Sequence[str],
+    tags: Mapping[str, bytes] | None = None,
 ) -> dict[str, Permit]:
-    """Return each approver's permit. Raises `PermissionDeniedError` unless the set is complete."""
+    """Return each approver's permit. Raises `PermissionDeniedError` unless the set is complete.
+
+    `tags` replace signature checks that the holder has made: see journal/control-plane.md.
+    """
     signed_permits = {signed.member: signed for signed in permit_set.permits}
     missing = [approver for approver in approvers if approver not in signed_permits]
     if missing:
         raise PermissionDeniedError(f"the permit set lacks a permit of {', '.join(missing)}")
     attempt_id = permit_set.attempt.attempt_id
-    permits = {member: signer.verify(signed_permits[member], Permit) for member in approvers}
+    # No other member has verified the holder's own signature.
+    tags = {**(tags or {}), permit_set.attempt.holder.member: b""}
+    permits = {
+        member: signer.verify(signed_permits[member], Permit, tags.get(member))
+        for member in approvers
+    }
     for member, permit in permits.items():
         if permit.attempt_id != attempt_id:
             raise PermissionDeniedError(f"the permit of {member} names another attempt")
@@ -85,6 +99,15 @@ class _Origin:
     decision: DecisionRecord
 
 
+@dataclass(frozen=True, slots=True)
+class PermitWrite:
+    """A guarded append of a permit record."""
+
+    variant: str
+    guard: list[str]
+    refusals: asyncio.Task[list[str]]  # The guard keys that replicas hold; empty on success
+
+
 class Permits:
     def __init__(
         self, resources: Resources, contracts: Contracts, policies: Policies, decisions: Decisions
@@ -95,7 +118,7 @@ class Permits:
         self._decisions = decisions
 
     def start(self) -> None:
-        self._resources.transport.register(RequestPermit, self._handle_request)
+        self._resources.transport.register(RequestPermit, self.grant_permit)
         self._resources.transport.register(
             ReturnPermits, lambda peer, request: self._accept_returns(peer, request.attempts)
         )
@@ -120,20 +143,60 @@ class Permits:
         # A lost closure only makes the sweep or a revocation ask the holder again.
         resources.ledger.publish(closures)
 
-    async def _handle_request(self, peer: Peer, request: RequestPermit) -> PermitGrant:
+    async def grant_permit(
+        self, peer: Peer, request: RequestPermit, write: PermitWrite | None = None
+    ) -> PermitGrant:
+        """`write` is an append for this request that was started before the approval was final."""
+        signer = self._resources.signer
         if request.returns:
             self._resources.tasks.start(self._accept_returns(peer, request.returns))
         attempt = request.attempt
         entry = await self._contracts.get_contract(attempt.contract_id)
-        self._check_attempt(peer, attempt, entry.contract)
+        self.check_attempt(peer, attempt, entry.contract)
         pin = await self._get_pin(attempt)
         if entry.contract.requester == self._resources.member:
             await self._check_outcome(attempt)
-        permit = await self._issue_permit(entry, attempt, pin)
-        size_classes = pin.size_classes if attempt.kind == "execution" else {}
-        return PermitGrant(self._resources.signer.sign(permit), size_classes)
+        permit = signer.sign(await self._issue_permit(entry, attempt, pin, write))
+        if attempt.kind == "delivery":
+            return PermitGrant(permit)
+        tags = signer.create_tags(permit, Permit, entry.contract.owners)
+        return PermitGrant(permit, pin.size_classes, tags)
 
-    def _check_attempt(self, peer: Peer, attempt: Attempt, contract: Contract) -> None:
+    def start_write(
+        self,
+        attempt: Attempt,
+        decisions: Sequence[DecisionRecord],
+        policy_version: int,
+        started: PermitWrite | None = None,
+    ) -> PermitWrite:
+        """Append the permit under the guards of `decisions`, unless `started` does exactly that."""
+        resources = self._resources
+        scopes = tuple(dict.fromkeys(scope for item in decisions for scope in item.scopes))
+        variant = compute_digest(scopes)[:16]
+        key = get_permit_key(attempt.attempt_id, variant)
+        guard = [name for item in decisions for name in get_guard_keys(item)]
+        guard += [get_sequence_key(POLICY_PREFIX, policy_version + 1), CLOSED_PREFIX + key]
+        if started is not None and started.guard == guard:
+            return started
+        record = resources.create_record(
+            key,
+            PermitRecord(attempt, scopes),
+            group=PERMIT_GROUP,
+            topic=AUDIT_TOPIC,
+            subject=attempt.contract_id,
+        )
+
+        async def append_record() -> list[str]:
+            try:
+                # Either this append sees a revocation, or that revocation sees this permit.
+                await resources.ledger.append([record], guard)
+            except GuardError as error:
+                return error.keys
+            return []
+
+        return PermitWrite(variant, guard, resources.tasks.start(append_record()))
+
+    def check_attempt(self, peer: Peer, attempt: Attempt, contract: Contract) -> None:
         check_holder(peer.node, attempt)
         if attempt.escrow not in contract.escrows:
             raise PermissionDeniedError(f"{attempt.escrow} is not an escrow of the contract")
@@ -161,7 +224,7 @@ class Permits:
         pin = decode(record.value, SlotRecord)
         if pin.run_id != attempt.run_id:
             raise PermissionDeniedError(f"slot {attempt.slot} belongs to another run at {member}")
-        if attempt.kind == "execution" and attempt.snapshots.get(member, {}) != pin.snapshots:
+        if attempt.snapshots and attempt.snapshots.get(member, {}) != pin.snapshots:
             raise PermissionDeniedError(f"the attempt names snapshots that {member} did not pin")
         return pin
 
@@ -183,7 +246,7 @@ class Permits:
             raise PermissionDeniedError(f"the attempt does not name the result of {attempt.run_id}")
 
     async def _issue_permit(
-        self, entry: SignedContract, attempt: Attempt, pin: SlotRecord
+        self, entry: SignedContract, attempt: Attempt, pin: SlotRecord, write: PermitWrite | None
     ) -> Permit:
         resources, member, contract = self._resources, self._resources.member, entry.contract
         attempt_id = attempt.attempt_id
@@ -204,31 +267,17 @@ class Permits:
                 await enforce_preconditions(resources, contract, conditions.pre, pin.snapshots)
 
             decisions = [decision, *(origin.decision for origin in origins)]
-            scopes = tuple(dict.fromkeys(scope for item in decisions for scope in item.scopes))
-            guard = [key for item in decisions for key in get_guard_keys(item)]
-            variant = compute_digest(scopes)[:16]
-            key = get_permit_key(attempt_id, variant)
-            record = resources.create_record(
-                key,
-                PermitRecord(attempt, scopes),
-                group=PERMIT_GROUP,
-                topic=AUDIT_TOPIC,
-                subject=entry.contract_id,
-            )
-            try:
-                # Either this append sees a revocation, or that revocation sees this permit.
-                await resources.ledger.append(
-                    [record], [*guard, policy.successor_key, CLOSED_PREFIX + key]
-                )
-            except GuardError as error:
-                if CLOSED_PREFIX + key in error.keys:
-                    raise UnavailableError(f"the permit for {attempt_id} is closed") from None
-                stored_keys += error.keys
-                if policy.successor_key in error.keys:
-                    policy = await self._policies.get_policy()
-            else:
+            write = self.start_write(attempt, decisions, policy.version, write)
+            if not (refusals := await write.refusals):
                 origin_ids = tuple(origin.origin_id for origin in origins)
-                return Permit(attempt_id, variant, conditions, origin_ids)
+                is_pin_stated = attempt.kind == "execution" and not attempt.snapshots
+                snapshots = pin.snapshots if is_pin_stated else {}
+                return Permit(attempt_id, write.variant, conditions, origin_ids, snapshots)
+            if CLOSED_PREFIX + get_permit_key(attempt_id, write.variant) in refusals:
+                raise UnavailableError(f"the permit for {attempt_id} is closed")
+            stored_keys += refusals
+            if policy.successor_key in refusals:
+                policy = await self._policies.get_policy()
 
     def _check_escrow(self, attempt: Attempt, decision: DecisionRecord) -> None:
         if attempt.escrow not in decision.escrows:

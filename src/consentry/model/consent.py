@@ -64,6 +64,7 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     variant: str  # Distinguishes the issuer's records of one attempt that guard different scopes
     conditions: Conditions = Conditions()
     origin_ids: tuple[str, ...] = ()  # The attempt's origins that the issuer resolved and guarded
+    snapshots: dict[str, str] = {}  # The issuer's pin, if an execution attempt names no snapshots
 
 
 class FenceReceipt(Struct, frozen=True):
@@ -80,6 +81,11 @@ class DeletionReceipt(Struct, frozen=True):
     contract_id: str
     object_ids: tuple[str, ...]
     time: float
+
+
+def get_permitted_snapshots(attempt: Attempt, owner: str, permit: Permit) -> dict[str, str]:
+    """Return the snapshot id, by table, that `owner` has signed for with `permit`."""
+    return attempt.snapshots.get(owner) or permit.snapshots
 
 
 def get_origin_id(contract_id: str) -> str:

@@ -63,6 +63,10 @@ def get_sequence_number(key: str) -> int:
     return int(key.rpartition("/")[2])
 
 
+def get_slot_key(contract_id: str, slot: int) -> str:
+    return get_sequence_key(f"slot/{contract_id}/", slot)
+
+
 def get_scope_prefix(scope: Scope) -> str:
     return f"scope/{scope.kind}/{quote(scope.name, safe='')}/"
 

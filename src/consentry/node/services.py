@@ -49,6 +49,7 @@ class Services:
         contracts = Contracts(resources)
         self.policies = Policies(resources)
         decisions = Decisions(resources, self.policies)
+        permits = Permits(resources, contracts, self.policies, decisions)
         attempts = Attempts(resources)
         releases = ReleaseLog(resources)
         issued_permits = IssuedPermits(resources, contracts)
@@ -67,8 +68,8 @@ class Services:
         self._start_functions = [
             self.catalog.start,
             catalogs.start,
-            Approvals(resources, contracts, decisions).start,
-            Permits(resources, contracts, self.policies, decisions).start,
+            Approvals(resources, contracts, decisions, permits).start,
+            permits.start,
             FragmentSender(resources, contracts, releases).start,
             Executions(
                 resources,

@@ -23,6 +23,9 @@ class _HashKey:
     def __init__(self, key):
         self._key = key
 
+    def share_key(self, other_key):
+        return b"/".join(sorted([self._key, other_key]))
+
     def sign(self, message):
         self.signature = hashlib.blake2b(message, key=self._key).digest()
         return self
@@ -34,7 +37,9 @@ class _HashKey:
 
 @contextlib.contextmanager
 def use_hash_signatures():
-    with mock.patch.multiple(signing, SigningKey=_HashKey, VerifyKey=_HashKey):
+    with mock.patch.multiple(
+        signing, SigningKey=_HashKey, VerifyKey=_HashKey, _derive_shared_key=_HashKey.share_key
+    ):
         yield
 
 

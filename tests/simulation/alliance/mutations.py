@@ -9,6 +9,7 @@ from tests.simulation.mutation import Edit
 
 _PERMITS = "consent.permits:Permits"
 _ISSUE = f"{_PERMITS}._issue_permit"
+_WRITE = f"{_PERMITS}.start_write"
 _ORIGINS = f"{_PERMITS}._resolve_origins"
 _CLOSER = "consent.closing:PermitCloser"
 
@@ -68,7 +69,7 @@ MUTATIONS = {
     ),
     **group_mutations(
         scenarios.withdraw_consent_before_fetch,
-        permit_not_guarded=[Edit(_ISSUE, "*guard,", "")],
+        permit_not_guarded=[Edit(_WRITE, "in get_guard_keys(item)]", "in ()]")],
         permit_ignores_policy_change=[
             Edit(
                 "consent.decisions:Decisions.get_approval",
@@ -76,7 +77,7 @@ MUTATIONS = {
                 "True",
             )
         ],
-        permit_not_guarded_by_newer_policy=[Edit(_ISSUE, "policy.successor_key, CLOSED", "CLOSED")],
+        permit_not_guarded_by_newer_policy=[Edit(_WRITE, "policy_version + 1", "-1")],
         reinstatement_revives_approval=[
             Edit(
                 "consent.decisions:Decisions._reevaluate",
@@ -160,10 +161,10 @@ MUTATIONS = {
     **group_mutations(
         scenarios.revoke_origin,
         permit_not_guarded_by_origins=[
-            Edit(_ISSUE, "for item in decisions for key", "for item in decisions[:1] for key")
+            Edit(_WRITE, "for item in decisions for name", "for item in decisions[:1] for name")
         ],
         permit_not_indexed_by_origins=[
-            Edit(_ISSUE, "for item in decisions for scope", "for item in decisions[:1] for scope")
+            Edit(_WRITE, "for item in decisions for scope", "for item in decisions[:1] for scope")
         ],
     ),
     **group_mutations(
@@ -183,11 +184,11 @@ MUTATIONS = {
             Edit("consent.permits:check_holder", "node != attempt.holder", "False")
         ],
         escrow_not_checked=[
-            Edit(f"{_PERMITS}._check_attempt", "peer.member != attempt.escrow", "False")
+            Edit(f"{_PERMITS}.check_attempt", "peer.member != attempt.escrow", "False")
         ],
         recipient_not_checked=[
             Edit(
-                f"{_PERMITS}._check_attempt",
+                f"{_PERMITS}.check_attempt",
                 "and is_recipient(attempt.recipient, contract.recipients)",
                 "",
             )
