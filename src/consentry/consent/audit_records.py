@@ -68,6 +68,8 @@ def _read_decision(record: Record) -> _Fields:
 def _read_permit(record: Record) -> _Fields:
     attempt = decode(record.value, PermitRecord).attempt
     details = {"attempt_kind": attempt.kind, "holder": str(attempt.holder)}
+    if attempt.partition is not None:
+        details["partition"] = str(attempt.partition)
     if attempt.recipient is not None:
         details["recipient"] = attempt.recipient
     return {
@@ -85,6 +87,7 @@ def _read_release(record: Record) -> _Fields:
         "receiver": str(release.destination),
         "row_filter": release.row_filter,
         "snapshot_id": release.snapshot_id,
+        "partition": release.partition,
         "recipient": release.recipient,
     }
     return {

@@ -114,7 +114,7 @@ class ReleaseRequest(Struct, frozen=True):
     """Holder to owner, on a data connection."""
 
     permit_set: bytes  # An encoded `PermitSet`
-    fragment_name: str
+    fragment_name: str  # Under a partition's permits, the name of a `PartitionInput`
     slice_index: int
     slice_count: int
     tags: dict[str, bytes] = {}  # By issuer: its `PermitGrant.tags` entry for this owner

@@ -20,6 +20,7 @@ class EscrowLimits:
     memory_bytes: int
     job_count: int
     intermediate_bytes: int
+    partition_bytes: int
 
 
 @dataclass(slots=True, eq=False)
@@ -97,6 +98,10 @@ class Reservation:
             self.release()
             await self._exchange(self._admission.large_transfers, 1, self._may_queue)
 
+    async def reserve_link(self) -> None:
+        """Wait until no other large job is being staged. A partition needs this, not a slot."""
+        await self._exchange(self._admission.large_transfers, _LARGE_TRANSFER_COUNT, True)
+
     async def reserve_memory(self, staged_bytes: int) -> int:
         """Return the memory limit of a job whose inputs have this Arrow size."""
         admission = self._admission
@@ -125,6 +130,8 @@ class Admission:
     def __init__(self, limits: EscrowLimits) -> None:
         self.slot_bytes = limits.memory_bytes // 4 // limits.job_count
         self.large_bytes = limits.memory_bytes * 3 // 4
+        # A larger input would spill.
+        self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.short_queue_size = 4 * limits.job_count
         self.slots = FairQueue(limits.job_count)
         self.large_transfers = FairQueue(_LARGE_TRANSFER_COUNT)

@@ -4,7 +4,8 @@ from typing import ClassVar
 
 from msgspec import Struct
 
-from consentry.model.consent import Snapshots
+from consentry.escrow.objects import PartialOutput
+from consentry.model.consent import Partition, Snapshots
 from consentry.model.records import PermitSet
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
@@ -31,6 +32,27 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     node_indexes: dict[str, int]  # For each approver, the node that approved
     may_queue: bool  # Otherwise a busy node answers `OverloadedError` at once
     is_forwarded: bool = False
+
+
+class AwaitJob(Request[ExecutionReply | None], frozen=True):
+    """To the node that started a large job. Returns its reply, or None if it is not running."""
+
+    is_internal: ClassVar[bool] = True
+    contract_id: str
+    run_id: str
+
+
+class PartitionReply(Struct, frozen=True):
+    output: PartialOutput | None = None
+    waiting_for: str = ""  # Without an output: the member that the node could not reach
+
+
+class ExecutePartition(Request[PartitionReply], frozen=True):
+    """From the node that coordinates a partitioned run to the one that computes a partition."""
+
+    is_internal: ClassVar[bool] = True
+    run: ExecuteRun
+    partition: Partition
 
 
 class PreviewReuse(Request[tuple[str, ...]], frozen=True):

@@ -1,9 +1,11 @@
 """Ledger records of what an escrow stores, with their lineage."""
 
+from typing import ClassVar
+
 from msgspec import Struct
 
 from consentry.ledger.interface import Record
-from consentry.model.consent import Snapshots, get_origin_id
+from consentry.model.consent import Partition, Snapshots, get_origin_id
 from consentry.model.contract import Conditions, ReuseTerms
 from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
@@ -14,6 +16,7 @@ RESULT_GROUP = "result"
 RESULT_TOPIC = "result"
 RESULT_ORIGIN_TOPIC = "result_origin"
 INTERMEDIATE_GROUP = "intermediate"
+PARTIAL_OUTPUT_GROUP = "partial_output"
 
 
 def get_result_key(result_id: str) -> str:
@@ -38,6 +41,7 @@ class Origin(Struct, frozen=True):
 
 
 class StoredObject(Struct, frozen=True, kw_only=True):
+    group: ClassVar[str]
     blob: Blob
     label: str
     contract_id: str
@@ -46,6 +50,10 @@ class StoredObject(Struct, frozen=True, kw_only=True):
     origins: tuple[Origin, ...]
     expires_at: float
 
+    @property
+    def key(self) -> str:
+        return f"{self.group}/{self.blob.blob_id}"
+
     def list_contracts(self, approver: str) -> list[str]:
         """Return the contracts behind the object that `approver` had to approve."""
         sources: list[StoredObject | Origin] = [self, *self.origins]
@@ -53,13 +61,14 @@ class StoredObject(Struct, frozen=True, kw_only=True):
 
 
 class StoredResult(StoredObject, frozen=True, kw_only=True):
+    group: ClassVar[str] = RESULT_GROUP
     run_id: str
     conditions: Conditions  # Those that the result was checked against
     row_count: int
 
     def create_records(self) -> list[Record]:
         """Return the result's record, and a copy for each origin, by which a deletion finds it."""
-        key, value, time = get_result_key(self.blob.blob_id), encode(self), self.expires_at
+        key, value, time = self.key, encode(self), self.expires_at
         return [
             Record(key, value, time, RESULT_GROUP, RESULT_TOPIC, self.contract_id),
             *(
@@ -78,8 +87,17 @@ class StoredResult(StoredObject, frozen=True, kw_only=True):
 class Intermediate(StoredObject, frozen=True, kw_only=True):
     """A saved step. `origins` includes its own contract."""
 
+    group: ClassVar[str] = INTERMEDIATE_GROUP
     node: NodeId
     boot_id: str
     owners: tuple[str, ...]
     step: Step
     parameters: tuple[Parameter, ...]
+
+
+class PartialOutput(StoredObject, frozen=True, kw_only=True):
+    """One partition's input to the merge. No condition was checked, so it is never delivered."""
+
+    group: ClassVar[str] = PARTIAL_OUTPUT_GROUP
+    run_id: str
+    partition: Partition

@@ -1,20 +1,22 @@
-"""Lists and deletes the results and intermediates that an escrow stores."""
+"""Lists and deletes the results, intermediates and partial outputs that an escrow stores."""
 
 from collections.abc import Iterable, Sequence
 from itertools import chain
 
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.resources import Resources
+from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.objects import (
     INTERMEDIATE_GROUP,
+    PARTIAL_OUTPUT_GROUP,
     RESULT_GROUP,
     RESULT_ORIGIN_TOPIC,
     RESULT_TOPIC,
     Intermediate,
+    PartialOutput,
     StoredObject,
     StoredResult,
-    get_intermediate_key,
     get_result_key,
 )
 from consentry.ledger.interface import CLOSED_PREFIX, Record
@@ -44,9 +46,32 @@ class Retention:
     async def evict_intermediates(self) -> None:
         await self._delete_objects(self._intermediates.select_evictions())
 
+    def list_partial_outputs(self) -> list[PartialOutput]:
+        """Return the member's partial outputs that the local replica knows."""
+        records = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
+        return [decode(record.value, PartialOutput) for record in records]
+
+    def discard_partial_outputs(self, contract_id: str, run_id: str) -> None:
+        """Delete those of a finished run in the background. The sweep deletes what this misses."""
+        outputs = [
+            item
+            for item in self.list_partial_outputs()
+            if (item.contract_id, item.run_id) == (contract_id, run_id)
+        ]
+        if outputs:
+            self._resources.tasks.start(self._delete_objects(outputs))
+
+    def _is_finished(self, output: PartialOutput) -> bool:
+        history = RunHistory(self._resources, output.contract_id, output.run_id)
+        return history.get_result() is not None or history.get_failure() is not None
+
     async def _delete_expired_objects(self) -> None:
         await self.evict_intermediates()
         now = self._resources.environment.get_time()
+        outputs = self.list_partial_outputs()
+        await self._delete_objects(
+            [item for item in outputs if item.expires_at <= now or self._is_finished(item)]
+        )
         # A result record's time is its expiry, and its blob expires by itself.
         closures = [
             self._resources.create_closure(record.key)
@@ -56,13 +81,18 @@ class Retention:
         if closures:
             await self._resources.ledger.append(closures, is_urgent=False)
 
-    async def _list_intermediates(self) -> list[Intermediate]:
-        records = await self._resources.ledger.list_open(INTERMEDIATE_GROUP)
-        return [decode(record.value, Intermediate) for record in records]
+    async def _list_intermediates(self) -> list[StoredObject]:
+        """Return the saved steps and the partial outputs."""
+        groups = map(self._resources.ledger.list_open, (INTERMEDIATE_GROUP, PARTIAL_OUTPUT_GROUP))
+        steps, outputs = await gather_or_cancel(groups)
+        return [
+            *(decode(record.value, Intermediate) for record in steps),
+            *(decode(record.value, PartialOutput) for record in outputs),
+        ]
 
     async def _select_stored(self, results: Iterable[StoredResult]) -> list[StoredResult]:
         """Return the `results` that have not been deleted."""
-        by_key = {CLOSED_PREFIX + get_result_key(item.blob.blob_id): item for item in results}
+        by_key = {CLOSED_PREFIX + item.key: item for item in results}
         closures = await self._resources.ledger.read(list(by_key))
         return [item for key, item in by_key.items() if key not in closures]
 
@@ -74,17 +104,11 @@ class Retention:
         if not objects:
             return
         resources = self._resources
-        closures = [
-            resources.create_closure(
-                get_result_key(item.blob.blob_id)
-                if isinstance(item, StoredResult)
-                else get_intermediate_key(item.blob.blob_id)
-            )
-            for item in objects
-        ]
-        await resources.ledger.append(closures)
+        await resources.ledger.append([resources.create_closure(item.key) for item in objects])
         await gather_or_cancel(
-            resources.blobs.delete(item.blob) for item in objects if isinstance(item, StoredResult)
+            resources.blobs.delete(item.blob)
+            for item in objects
+            if not isinstance(item, Intermediate)
         )
 
     def _remove_file(self, closure: Record) -> None:

@@ -1,85 +1,77 @@
 """Pulls an attempt's fragments from their owners."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext
 
-from consentry.consent.attempts import Attempts, HeldAttempt, MemberUnavailableError
+from consentry.consent.attempts import Attempts, MemberUnavailableError
 from consentry.consent.messages import ReleaseRequest
 from consentry.consent.resources import Resources
-from consentry.engine.interface import StagedInput, Workspace
-from consentry.model.contract import Contract
+from consentry.engine.interface import StagedInput, StagedPart
+from consentry.escrow.attempts import Execution
+from consentry.escrow.slices import Slice, shuffle_slices
 from consentry.model.encoding import encode
-from consentry.model.errors import UnavailableError
-from consentry.model.plan import Fragment, Plan
+from consentry.model.errors import DiskWriteError, UnavailableError
+from consentry.model.identity import NodeId
 from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import hedge, rank_from_node
 
-_SLICE_BYTES = 64 << 20
-_SLICES_PER_FRAGMENT_MAX = 10
-# More streams overflow the queue of the node's link. Its pongs are then lost, so the driver repeats
-# the job on other nodes.
+# More streams overflow the queue of the node's link, which then loses control messages.
 LARGE_PULL_COUNT_MAX = 12
 
-
-def _list_flows(contract: Contract, plan: Plan) -> list[tuple[Fragment, str]]:
-    return [
-        (fragment, owner) for owner in contract.owners for fragment in plan.get_fragments(owner)
-    ]
+SliceObserver = Callable[[Slice, StagedPart], Awaitable[None]]
 
 
-def _get_size_class(held: HeldAttempt, fragment: Fragment, owner: str) -> int:
-    return max(0, held.grants[owner].size_classes.get(fragment.table, 0))
+class Stager:
+    def __init__(self, resources: Resources, attempts: Attempts) -> None:
+        self._resources = resources
+        self._attempts = attempts
 
+    async def stage_slices(
+        self, execution: Execution, slices: Sequence[Slice], observer: SliceObserver | None = None
+    ) -> list[StagedInput]:
+        """Return every one of `slices`, in that order, or raise: there is no partial input.
 
-def estimate_stored_bytes(contract: Contract, plan: Plan, held: HeldAttempt) -> int:
-    """Return the stored size of the columns that the plan reads, before any row filter."""
-    column_counts = {
-        (schema.owner, schema.table): len(schema.columns) for schema in contract.computation.tables
-    }
-    return sum(
-        _get_size_class(held, fragment, owner)
-        * len(fragment.columns)
-        // column_counts[fragment.owner, fragment.table]
-        for fragment, owner in _list_flows(contract, plan)
-    )
+        `observer` is called with each complete slice. An error that it raises ends the staging.
+        """
+        permit_set = encode(execution.held.permit_set)
+        large_pulls = asyncio.Semaphore(LARGE_PULL_COUNT_MAX)
+        parts: dict[int, StagedPart] = {}  # By the identity of the slice
 
+        async def stage_slice(item: Slice) -> None:
+            request = ReleaseRequest(permit_set, item.fragment.name, item.index, item.count)
+            async with large_pulls if item.is_large else nullcontext():
+                parts[id(item)] = await self._pull_slice(execution, item, request)
+            if observer is not None:
+                await observer(item, parts[id(item)])
 
-async def stage_inputs(
-    resources: Resources,
-    attempts: Attempts,
-    workspace: Workspace,
-    contract: Contract,
-    plan: Plan,
-    held: HeldAttempt,
-) -> Sequence[StagedInput]:
-    """Return every slice of every fragment of `plan`, or raise: there is no partial input."""
-    transport = resources.transport
-    permit_set = encode(held.permit_set)
-    large_pulls = asyncio.Semaphore(LARGE_PULL_COUNT_MAX)
+        # The first large slices are the sample from which the input size is estimated.
+        is_large = any(item.is_large for item in slices)
+        order = shuffle_slices(slices, self._resources.environment.random) if is_large else slices
+        pulls = gather_or_cancel(map(stage_slice, order))
+        await wait_for_first([pulls, self._attempts.watch_approvers(execution.held)])
+        return [StagedInput(item.fragment.name, item.owner, parts[id(item)]) for item in slices]
 
-    async def pull_slice(fragment: Fragment, owner: str, index: int, count: int) -> StagedInput:
-        request = encode(ReleaseRequest(permit_set, fragment.name, index, count))
-        nodes = rank_from_node(transport, held.approvers[owner])
-        start = index % len(nodes)  # Slices are read from different replicas
-        is_large = _get_size_class(held, fragment, owner) >= _SLICE_BYTES
+    async def _pull_slice(
+        self, execution: Execution, item: Slice, request: ReleaseRequest
+    ) -> StagedPart:
+        transport, held = self._resources.transport, execution.held
+        payload = encode(request)
+
+        async def pull_from_node(node: NodeId) -> StagedPart | DiskWriteError:
+            try:
+                return await execution.workspace.pull(node, payload, item.is_large)
+            except DiskWriteError as error:  # Returned, so that no other replica is tried
+                return error
+
+        nodes = rank_from_node(transport, held.approvers[item.owner])
+        # Slices, and partitions, are read from different replicas.
+        partition = held.attempt.partition
+        start = (item.index + (partition.index if partition else 0)) % len(nodes)
         try:
-            async with large_pulls if is_large else nullcontext():
-                part = await hedge(
-                    transport,
-                    nodes[start:] + nodes[:start],
-                    lambda node: workspace.pull(node, request, is_large),
-                )
+            part = await hedge(transport, nodes[start:] + nodes[:start], pull_from_node)
         except UnavailableError as error:
-            raise MemberUnavailableError(str(error), owner) from None
-        return StagedInput(fragment.name, owner, part)
-
-    async def pull_slices() -> list[StagedInput]:
-        pulls = []
-        for fragment, owner in _list_flows(contract, plan):
-            count = _get_size_class(held, fragment, owner) // _SLICE_BYTES
-            count = min(max(count, 1), _SLICES_PER_FRAGMENT_MAX)
-            pulls += [pull_slice(fragment, owner, index, count) for index in range(count)]
-        return await gather_or_cancel(pulls)
-
-    return await wait_for_first([pull_slices(), attempts.watch_approvers(held)])
+            raise MemberUnavailableError(str(error), item.owner) from None
+        if isinstance(part, DiskWriteError):
+            raise part
+        return part

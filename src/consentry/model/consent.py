@@ -1,8 +1,8 @@
 """Signed consent documents: approvals, attempts, permits and receipts."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from consentry.model.contract import Conditions
 from consentry.model.encoding import compute_digest
@@ -10,6 +10,7 @@ from consentry.model.identity import NodeId
 
 ScopeKind = Literal["contract", "table", "purpose", "counterparty", "escrow", "rule"]
 MEMBER_SCOPE_KINDS: tuple[ScopeKind, ...] = ("counterparty", "escrow")
+PARTITION_COUNT_MAX = 64
 
 # owner -> table -> snapshot id
 Snapshots = dict[str, dict[str, str]]
@@ -35,6 +36,26 @@ class Approval(Struct, frozen=True):
     escrows: tuple[str, ...]  # The contract's escrows that this approver accepts
 
 
+class PartitionScheme(Struct, frozen=True):
+    """How one run is partitioned."""
+
+    plan_id: str  # Digest of the `PartitionPlan`, which covers the keys and the hash function
+    measures_groups: bool  # The planner's argument from which that plan derives
+    count: Annotated[int, Meta(ge=1, le=PARTITION_COUNT_MAX)]
+
+
+class Partition(Struct, frozen=True):
+    scheme: PartitionScheme
+    index: int
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.index < self.scheme.count:
+            raise ValueError(f"index={self.index} is not one of {self.scheme.count} partitions")
+
+    def __str__(self) -> str:
+        return f"{self.index + 1} of {self.scheme.count}"
+
+
 class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The fields that all permits of one attempt share. Permits name them by `attempt_id`."""
 
@@ -48,6 +69,7 @@ class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
     escrow: str
     origin_ids: tuple[str, ...] = ()  # See `get_origin_id`
     snapshots: Snapshots = {}  # Execution only
+    partition: Partition | None = None  # Execution only
     result_id: str | None = None  # Delivery only
     fetch_id: str | None = None  # Delivery only: names the client's connection
     recipient: str | None = None  # Delivery only: "<member>/<user>"

@@ -20,6 +20,9 @@ id, if any, as their subject.
 | `closed/release/<attempt>/<stream>`      | `ReleaseClosure`                             |
 | `fence/<attempt>`                        | Empty                                        |
 | `failure/<contract>/<run>`               | `ErrorInfo` of a failed computation          |
+| `computed/<contract>/<run>/<n>`          | `ResultReference` of a stored result         |
+| `placement/<contract>/<run>/<n>`         | `NodeId` that started the run as a large job |
+| `partition_scheme/<contract>/<run>`      | `PartitionScheme`                            |
 | `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
 | `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
@@ -171,6 +174,7 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     columns: tuple[str, ...] = ()
     row_filter: str | None = None
     snapshot_id: str | None = None
+    partition: str | None = None  # Such as "2 of 5"
     recipient: str | None = None  # Delivery only: "<member>/<user>"
 
     def list_index_terms(self) -> list[str]:

@@ -41,6 +41,7 @@ class NodeLimits(Struct, frozen=True, kw_only=True):
     thread_count: int = field(default_factory=_get_core_count)  # Per job
     job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
     intermediate_bytes: int = 20 * 1024**3
+    partition_bytes: int = 8 * 1024**3  # Arrow size of the inputs above which a run is partitioned
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():

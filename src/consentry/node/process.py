@@ -144,7 +144,9 @@ def _create_context(
     engine = WorkerEngine(environment, engine_config, template=template)
     blobs = ReplicatedBlobStore(environment, transport, ledger, blob_directory)
     tables = TableStore(environment, ledger, blobs, engine)
-    escrow_limits = EscrowLimits(limits.memory_bytes, limits.job_count, limits.intermediate_bytes)
+    escrow_limits = EscrowLimits(
+        limits.memory_bytes, limits.job_count, limits.intermediate_bytes, limits.partition_bytes
+    )
     return NodeContext(
         config=config,
         environment=environment,

@@ -1,5 +1,8 @@
 """Wires the protocol services of one node. Production and the simulator both start here."""
 
+from collections.abc import Callable
+from functools import partial
+
 from consentry.consent.approvals import Approvals
 from consentry.consent.attempts import Attempts
 from consentry.consent.catalog import CatalogPublisher
@@ -14,11 +17,8 @@ from consentry.consent.resources import Resources
 from consentry.consent.reviews import Reviews
 from consentry.consent.revocations import Revocations
 from consentry.engine.interface import Engine
-from consentry.escrow.admission import Admission, EscrowLimits
-from consentry.escrow.executions import Executions
-from consentry.escrow.intermediates import Intermediates
-from consentry.escrow.results import ResultSender
-from consentry.escrow.retention import Retention
+from consentry.escrow.admission import EscrowLimits
+from consentry.escrow.services import start_escrow
 from consentry.ledger.interface import Ledger
 from consentry.model.environment import Environment
 from consentry.model.signing import Signer
@@ -53,8 +53,6 @@ class Services:
         attempts = Attempts(resources)
         releases = ReleaseLog(resources)
         issued_permits = IssuedPermits(resources, contracts)
-        intermediates = Intermediates(resources, limits.intermediate_bytes)
-        retention = Retention(resources, intermediates)
         router = Router(resources)
         catalogs = Catalogs(resources, router)
         coordinator = Coordinator(resources, contracts, router, issued_permits)
@@ -65,26 +63,16 @@ class Services:
         self.revocations = Revocations(resources, contracts, self.holdings)
         self.gateway = Gateway(resources, contracts, catalogs, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
-        self._start_functions = [
+        self._start_functions: list[Callable[[], None]] = [
             self.catalog.start,
             catalogs.start,
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
             FragmentSender(resources, contracts, releases).start,
-            Executions(
-                resources,
-                contracts,
-                self.policies,
-                attempts,
-                Admission(limits),
-                intermediates,
-                retention,
-            ).start,
-            ResultSender(resources, releases).start,
+            partial(start_escrow, resources, contracts, self.policies, attempts, releases, limits),
             attempts.start,
             releases.start,
             issued_permits.start,
-            retention.start,
             coordinator.start,
             self.reviews.start,
             self.holdings.start,

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ReleaseRequest
 from consentry.consent.permits import check_holder, get_permit_key, verify_permit_set
-from consentry.consent.preconditions import create_scan
 from consentry.consent.refusals import check_expiry
 from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
@@ -16,9 +15,9 @@ from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from consentry.model.records import PermitRecord, PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.owner.scans import create_release_scan
 from consentry.transport.dispatch import DECODE_ERRORS
 
-SLICE_COUNT_MAX = 256
 _CACHE_SIZE = 256
 _BATCH_SECONDS = 0.001
 
@@ -58,21 +57,10 @@ class FragmentSender:
         check_holder(stream.peer, attempt)
         # 3. The contract is in force and has this flow.
         check_expiry(resources.environment, contract.expires_at)
-        fragments = {fragment.name: fragment for fragment in contract.get_fragments(member)}
-        fragment = fragments.get(request.fragment_name)
-        if fragment is None:
-            raise PermissionDeniedError(
-                f"the contract has no flow {request.fragment_name!r} from {member}"
-            )
-        if not 0 <= request.slice_index < request.slice_count <= SLICE_COUNT_MAX:
-            raise InvalidRequestError(
-                f"invalid slice {request.slice_index} of {request.slice_count}"
-            )
         # This member compared the attempt's snapshots with its pin before it signed.
-        snapshot_id = attempt.snapshots[member][fragment.table]
-        scan = await create_scan(
-            resources, contract, fragment, snapshot_id, request.slice_index, request.slice_count
-        )
+        snapshots = attempt.snapshots[member]
+        scan = await create_release_scan(resources, contract, snapshots, attempt.partition, request)
+        fragment = scan.fragment
         is_complete = False
 
         async def stop_stream(is_received: bool) -> ReleaseClosure:
@@ -90,7 +78,8 @@ class FragmentSender:
             table=fragment.table,
             columns=fragment.source_columns,
             row_filter=fragment.row_filter,
-            snapshot_id=snapshot_id,
+            snapshot_id=snapshots[fragment.table],
+            partition=str(attempt.partition) if attempt.partition else None,
         )
         await asyncio.shield(verified.batched)
         # 4. The release is on a majority that holds neither a revocation nor a fence.

@@ -106,7 +106,7 @@ class Alliance(World):
         self.storages = {
             name: MemberStorage(random.choice([1000, 1000, 100 << 20])) for name in node_counts
         }
-        self.limits = EscrowLimits(8 << 30, random.choice([1, 4]), 1 << 30)
+        self.limits = EscrowLimits(8 << 30, random.choice([1, 4]), 1 << 30, 8 << 30)
         self.slow_work_probability = random.choice([0.0, 0.1, 0.3])
         self.derived = {}  # By blob id
         self.counts = Counter()

@@ -19,6 +19,7 @@ from tests.simulation.alliance.streams import Stream
 class FakeWorkspace:
     def __init__(self, machine):
         self._machine = machine
+        self._member = machine.node.member
         self._engine = machine.engine
         self._world = machine.world
         self._start_step = self._world.loop.step_count
@@ -62,9 +63,9 @@ class FakeWorkspace:
         await world.sleep_in_worker()
         self._verify_open()
         if job.function == FAILING_FUNCTION:
-            raise RefusedError(RefusalReason.EXECUTION_FAILED, None, "the function failed")
+            raise RefusedError(RefusalReason.EXECUTION_FAILED, self._member, "the function failed")
         if row_count > (job.conditions.max_result_rows or row_count):
-            raise RefusedError(RefusalReason.POSTCONDITION_FAILED, None, "too many rows")
+            raise RefusedError(RefusalReason.POSTCONDITION_FAILED, self._member, "too many rows")
         steps = {step.name: self._store(derived) for step in job.plan.steps}
         engine.intermediate_ids.update(blob.blob_id for blob in steps.values())
         return JobOutput(self._store(derived), row_count, steps)

@@ -20,7 +20,7 @@ MUTATIONS = {
         scenarios.revoke_during_execution,
         holder_answers_before_streams_are_reset=[
             Edit(
-                "escrow.executions:Executions._run_attempt",
+                "escrow.attempts:AttemptRunner.run_attempt",
                 "await workspace.close()",
                 "resources.tasks.start(workspace.close())",
             )
@@ -75,12 +75,15 @@ MUTATIONS = {
         scenarios.duplicate_drivers_and_break_streams,
         broken_stream_skipped=[
             Edit(
-                "escrow.staging:stage_inputs",
-                "await gather_or_cancel(pulls)",
-                "[item for item in await __import__('asyncio').gather("
-                "*pulls, return_exceptions=True) "
-                "if isinstance(item, StagedInput)]",
-            )
+                "escrow.staging:Stager.stage_slices",
+                "gather_or_cancel(map(stage_slice, order))",
+                "asyncio.gather(*map(stage_slice, order), return_exceptions=True)",
+            ),
+            Edit(
+                "escrow.staging:Stager.stage_slices",
+                "]) for item in slices]",
+                "]) for item in slices if id(item) in parts]",
+            ),
         ],
     ),
     **group_mutations(
@@ -120,8 +123,8 @@ MUTATIONS = {
         scenarios.revoke_origin,
         reuse_without_origin_permits=[
             Edit(
-                "escrow.executions:Executions._execute",
-                "not are_origins_permitted(reuse.origins, permits)",
+                "escrow.jobs:Jobs._run_whole",
+                "not are_origins_permitted(reuse.origins, execution.permits)",
                 "False",
             )
         ],

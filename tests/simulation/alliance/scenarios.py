@@ -53,6 +53,14 @@ def _delay_requests(workload, *request_types, seconds=20.0):
     workload.world.network.get_extra_delay = get_extra_delay
 
 
+def _lose_result_records(world):
+    """A crash may lose what an escrow node publishes. A repeated request is then computed again."""
+    for ledger in (machine.ledger for machine in world.list_machines(ESCROW)):
+        ledger.publish = lambda records, publish=ledger.publish: publish(
+            [record for record in records if not record.key.startswith("computed/")]
+        )
+
+
 def _revoke_at(workload, events, scope=_SCOPE, count=1):
     """Revoke at one of `events`, while a node that takes part in it is disturbed."""
 
@@ -225,6 +233,8 @@ async def attack_as_requester(seed):
         random = workload.random
         DishonestRequester(workload, attack_count=24, attack_probability=0.7)
         _delay_requests(workload, StopRelease, DeleteDerivedData, seconds=5.0)
+        if seed % 4:
+            _lose_result_records(workload.world)
         terms = {
             "escrows": random.choice([(ESCROW,), (ESCROW, REQUESTER)]),
             "recipients": random.choice([(), (), (OWNERS[1],)]),

@@ -6,6 +6,7 @@ from consentry.escrow.admission import Admission, EscrowLimits, FairQueue
 from consentry.model.errors import OverloadedError
 
 GIB = 1 << 30
+LIMITS = EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0, partition_bytes=8 * GIB)
 
 
 def test_members_take_turns():
@@ -61,7 +62,7 @@ async def reserve(reservation, stored_bytes, staged_bytes):
 
 def test_small_job_does_not_wait_behind_large_ones():
     async def run():
-        admission = Admission(EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0))
+        admission = Admission(LIMITS)
         with (
             admission.create_reservation("a", may_queue=True) as running,
             admission.create_reservation("a", may_queue=True) as queued,
@@ -83,7 +84,7 @@ def test_small_job_does_not_wait_behind_large_ones():
 
 def test_selective_job_over_large_tables_does_not_wait_for_memory():
     async def run():
-        admission = Admission(EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0))
+        admission = Admission(LIMITS)
         with (
             admission.create_reservation("a", may_queue=True) as large,
             admission.create_reservation("a", may_queue=True) as selective,

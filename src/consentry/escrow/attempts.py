@@ -1,0 +1,94 @@
+"""The lifecycle of one execution attempt: its workspace, its permits and its end."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from functools import reduce
+from typing import TypeVar
+
+from consentry.consent.attempts import Attempts, HeldAttempt
+from consentry.consent.contracts import SignedContract
+from consentry.consent.resources import Resources
+from consentry.engine.interface import Workspace
+from consentry.escrow.messages import ExecuteRun
+from consentry.model.consent import Partition, Permit
+from consentry.model.contract import Conditions
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+
+ResultT = TypeVar("ResultT")
+
+
+class AttemptStoppedError(UnavailableError):
+    """An approver or a fence ended the attempt. The next attempt's permits give the reason."""
+
+
+@dataclass(frozen=True, slots=True)
+class Execution:
+    """An attempt that holds the permits of all approvers."""
+
+    entry: SignedContract
+    held: HeldAttempt
+    permits: dict[str, Permit]
+    workspace: Workspace
+
+    @property
+    def conditions(self) -> Conditions:
+        return reduce(
+            Conditions.merge,
+            (permit.conditions for permit in self.permits.values()),
+            self.entry.contract.conditions,
+        )
+
+
+class AttemptRunner:
+    def __init__(self, resources: Resources, attempts: Attempts) -> None:
+        self._resources = resources
+        self._attempts = attempts
+
+    async def run_attempt(
+        self,
+        entry: SignedContract,
+        request: ExecuteRun,
+        operation: Callable[[Execution], Awaitable[ResultT]],
+        *,
+        origin_ids: Sequence[str] = (),
+        partition: Partition | None = None,
+    ) -> ResultT:
+        """Run `operation` under fresh permits, then wipe its workspace and return the permits."""
+        resources = self._resources
+        workspace = resources.engine.create_workspace()
+
+        async def execute() -> ResultT:
+            permits = await self._attempts.acquire_permits(held)
+            return await operation(Execution(entry, held, permits, workspace))
+
+        async def stop_attempt() -> None:
+            task.cancel()
+            await workspace.close()
+
+        async def end_attempt() -> None:
+            await stop_attempt()
+            self._attempts.remove_attempt(held)
+            self._attempts.return_permits(held)
+
+        held = self._attempts.register_attempt(
+            [NodeId(name, request.node_indexes.get(name, 0)) for name in entry.contract.approvers],
+            stop_attempt,
+            kind="execution",
+            contract_id=entry.contract_id,
+            run_id=request.run_id,
+            slot=request.slot,
+            escrow=resources.member,
+            origin_ids=tuple(origin_ids),
+            snapshots=request.snapshots,
+            partition=partition,
+        )
+        task = resources.tasks.start(execute())
+        try:
+            await asyncio.wait([task])
+            if task.cancelled():
+                raise AttemptStoppedError(f"attempt {held.attempt_id} was stopped")
+            return task.result()
+        finally:
+            resources.tasks.start(end_attempt())

@@ -1,0 +1,70 @@
+"""What the escrow's nodes have already done for a run, so that none of them repeats it.
+
+The lookups read only the local replica. A missed record costs one repetition on that node.
+"""
+
+from consentry.consent.resources import Resources
+from consentry.escrow.objects import get_result_key
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.model.consent import PartitionScheme
+from consentry.model.encoding import decode
+from consentry.model.errors import ConsentryError, ErrorInfo, RefusedError
+from consentry.model.identity import NodeId
+from consentry.model.records import get_sequence_key, get_sequence_number
+from consentry.model.runs import ResultReference
+
+
+class RunHistory:
+    def __init__(self, resources: Resources, contract_id: str, run_id: str) -> None:
+        self._resources = resources
+        self._failure_key = f"failure/{contract_id}/{run_id}"
+        self._scheme_key = f"partition_scheme/{contract_id}/{run_id}"
+        self._result_prefix = f"computed/{contract_id}/{run_id}/"
+        self._placement_prefix = f"placement/{contract_id}/{run_id}/"
+
+    def get_failure(self) -> ConsentryError | None:
+        record = self._resources.ledger.get_local(self._failure_key)
+        return ConsentryError.from_info(decode(record.value, ErrorInfo)) if record else None
+
+    async def record_failure(self, error: RefusedError) -> None:
+        record = self._resources.create_record(self._failure_key, error.to_info())
+        await self._resources.ledger.append([record])
+
+    def get_result(self) -> ResultReference | None:
+        """Return the run's latest result, unless it was deleted."""
+        ledger = self._resources.ledger
+        if (record := ledger.get_last_local(self._result_prefix)) is None:
+            return None
+        result = decode(record.value, ResultReference)
+        closure = ledger.get_local(CLOSED_PREFIX + get_result_key(result.result_id))
+        return None if closure else result
+
+    def record_result(self, result: ResultReference) -> None:
+        """Call this only once the result is on a majority of nodes."""
+        self._resources.ledger.publish([self._create_next_record(self._result_prefix, result)])
+
+    def get_placement(self) -> NodeId | None:
+        """Return the node that last started the run as a large job."""
+        record = self._resources.ledger.get_last_local(self._placement_prefix)
+        return decode(record.value, NodeId) if record else None
+
+    async def record_placement(self) -> None:
+        node = self._resources.environment.node
+        if self.get_placement() != node:
+            record = self._create_next_record(self._placement_prefix, node)
+            await self._resources.ledger.append([record])
+
+    def get_scheme(self) -> PartitionScheme | None:
+        record = self._resources.ledger.get_local(self._scheme_key)
+        return decode(record.value, PartitionScheme) if record else None
+
+    async def pin_scheme(self, proposal: PartitionScheme) -> PartitionScheme:
+        """Return the run's one scheme, which is `proposal` unless another was decided first."""
+        record = self._resources.create_record(self._scheme_key, proposal)
+        (chosen,) = await self._resources.ledger.decide([record])
+        return decode(chosen.value, PartitionScheme)
+
+    def _create_next_record(self, prefix: str, value: object) -> Record:
+        last = self._resources.ledger.get_last_local(prefix)
+        number = 0 if last is None else get_sequence_number(last.key) + 1
+        return self._resources.create_record(get_sequence_key(prefix, number), value)

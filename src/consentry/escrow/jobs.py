@@ -1,0 +1,210 @@
+"""Computes and stores a run's result, in one attempt or as partitions and a merging attempt."""
+
+import logging
+from collections.abc import Sequence
+from functools import partial
+
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.partitions import resolve_scheme
+from consentry.consent.resources import Resources
+from consentry.engine.interface import Job, JobOutput, StagedInput
+from consentry.escrow.admission import Admission, Reservation
+from consentry.escrow.attempts import AttemptRunner, Execution
+from consentry.escrow.history import RunHistory
+from consentry.escrow.intermediates import Intermediates, Reuse, are_origins_permitted
+from consentry.escrow.messages import ExecuteRun
+from consentry.escrow.objects import StoredResult
+from consentry.escrow.partitioning import OversizedInputError, SizeMonitor
+from consentry.escrow.partitions import Partitions, verify_outputs
+from consentry.escrow.retention import Retention
+from consentry.escrow.slices import estimate_stored_bytes, list_slices
+from consentry.escrow.staging import Stager
+from consentry.model.consent import PartitionScheme
+from consentry.model.errors import ConflictError
+from consentry.model.plan import Plan
+from consentry.model.runs import ResultReference
+from consentry.model.storage import Blob
+from consentry.model.tasks import gather_or_cancel
+
+# Stored inputs of this size saturate a link for seconds.
+_PLACEMENT_BYTES_MIN = 1 << 30
+
+_logger = logging.getLogger(__name__)
+
+
+class Jobs:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        admission: Admission,
+        runner: AttemptRunner,
+        stager: Stager,
+        partitions: Partitions,
+        intermediates: Intermediates,
+        retention: Retention,
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._admission = admission
+        self._runner = runner
+        self._stager = stager
+        self._partitions = partitions
+        self._intermediates = intermediates
+        self._retention = retention
+
+    async def compute_result(
+        self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
+    ) -> ResultReference:
+        run_whole = partial(self._run_whole, entry, request, reuse, history)
+        scheme = None if reuse else history.get_scheme()
+        if scheme is None:
+            try:
+                return await run_whole(may_partition=True)
+            except OversizedInputError as error:
+                scheme = await history.pin_scheme(error.scheme)
+        try:
+            await history.record_placement()
+            return await self._run_partitioned(entry, request, scheme)
+        except ConflictError as error:  # Some node runs another version
+            _logger.warning("cannot partition the run: %s", error, extra={"run_id": request.run_id})
+            return await run_whole(may_partition=False)
+
+    async def _run_whole(
+        self,
+        entry: SignedContract,
+        request: ExecuteRun,
+        candidate: Reuse | None,
+        history: RunHistory,
+        *,
+        may_partition: bool,
+    ) -> ResultReference:
+        async def execute(execution: Execution) -> ResultReference:
+            reuse = candidate
+            if reuse is not None and not are_origins_permitted(reuse.origins, execution.permits):
+                reuse = None
+            plan = reuse.plan if reuse else entry.contract.plan
+            inputs = await self._stage_whole(
+                execution, plan, reservation, history, may_partition and reuse is None
+            )
+            return await self._finish_job(execution, reservation, plan, inputs=inputs, reuse=reuse)
+
+        # Queueing here costs less than recomputing the intermediate on an idle node.
+        may_queue = request.may_queue or candidate is not None
+        origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
+        with self._admission.create_reservation(entry.contract.requester, may_queue) as reservation:
+            await reservation.acquire_slot()
+            return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
+
+    async def _stage_whole(
+        self,
+        execution: Execution,
+        plan: Plan,
+        reservation: Reservation,
+        history: RunHistory,
+        may_partition: bool,
+    ) -> list[StagedInput]:
+        resources = self._resources
+        slices = list_slices(execution, plan)
+        stored_bytes = estimate_stored_bytes(execution, slices)
+        await reservation.reserve_transfer(stored_bytes)
+        if stored_bytes >= _PLACEMENT_BYTES_MIN:
+            await history.record_placement()
+        if not may_partition:
+            return await self._stager.stage_slices(execution, slices)
+        node_count = len(resources.environment.roster.get_member(resources.member).nodes)
+        monitor = SizeMonitor(
+            resources.engine, execution, slices, node_count, self._admission.partition_bytes
+        )
+        return await self._stager.stage_slices(execution, slices, monitor.observe_slice)
+
+    async def _run_partitioned(
+        self, entry: SignedContract, request: ExecuteRun, scheme: PartitionScheme
+    ) -> ResultReference:
+        plan = await resolve_scheme(self._resources.engine, entry.contract, scheme)
+        outputs = await self._partitions.compute_partitions(request, scheme)
+
+        async def merge_outputs(execution: Execution) -> ResultReference:
+            verify_outputs(execution.held.attempt, scheme, outputs)
+            partials = [output.blob for output in outputs]
+            return await self._finish_job(execution, reservation, plan.merge, partials=partials)
+
+        with self._admission.create_reservation(entry.contract.requester, True) as reservation:
+            await reservation.acquire_slot()
+            return await self._runner.run_attempt(entry, request, merge_outputs)
+
+    async def _finish_job(
+        self,
+        execution: Execution,
+        reservation: Reservation,
+        plan: Plan,
+        *,
+        inputs: Sequence[StagedInput] = (),
+        partials: Sequence[Blob] = (),
+        reuse: Reuse | None = None,
+    ) -> ResultReference:
+        """Run `plan` with the contract's function and conditions, and store the result."""
+        resources, contract = self._resources, execution.entry.contract
+        saved = {name: item.blob for name, item in reuse.intermediates.items()} if reuse else {}
+        memory_bytes = await reservation.reserve_memory(
+            sum(item.part.byte_count for item in inputs)
+            + sum(blob.byte_count for blob in (*saved.values(), *partials))
+        )
+        job = Job(
+            plan=plan,
+            parameters=contract.parameters,
+            function=contract.function,
+            conditions=execution.conditions,
+            inputs=tuple(inputs),
+            intermediates=saved,
+            memory_bytes=memory_bytes,
+            partials=tuple(partials),
+        )
+        output = await execution.workspace.compute(job)
+        reservation.release()
+        try:
+            return await self._store_output(execution, reuse, job, output)
+        except BaseException:
+            for blob in output.steps.values():
+                resources.tasks.start(resources.engine.delete_intermediate(blob))
+            raise
+
+    async def _store_output(
+        self, execution: Execution, reuse: Reuse | None, job: Job, output: JobOutput
+    ) -> ResultReference:
+        resources, entry, held = self._resources, execution.entry, execution.held
+        contract, attempt = entry.contract, held.attempt
+        result = StoredResult(
+            blob=output.result,
+            label=contract.title,
+            contract_id=entry.contract_id,
+            approvers=contract.approvers,
+            snapshots=attempt.snapshots,
+            origins=reuse.origins if reuse else (),
+            expires_at=contract.expires_at,
+            run_id=attempt.run_id,
+            conditions=job.conditions,
+            row_count=output.row_count,
+        )
+        records = [
+            *result.create_records(),
+            self._contracts.create_record(entry),
+            *self._intermediates.create_records(entry, attempt.snapshots, reuse, output.steps),
+        ]
+        await gather_or_cancel(
+            [
+                resources.blobs.commit(output.result, contract.expires_at),
+                resources.ledger.append(records),
+            ]
+        )
+        if output.steps:
+            resources.tasks.start(self._retention.evict_intermediates())
+        return ResultReference(
+            resources.member,
+            output.result.blob_id,
+            resources.environment.node.index,
+            attempt.slot,
+            tuple(held.approvers.values()),
+            tuple(origin.origin_id for origin in result.origins),
+            reuse.labels if reuse else (),
+        )

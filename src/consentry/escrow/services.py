@@ -1,0 +1,39 @@
+"""Wires the escrow role of one node."""
+
+from consentry.consent.attempts import Attempts
+from consentry.consent.contracts import Contracts
+from consentry.consent.policies import Policies
+from consentry.consent.releases import ReleaseLog
+from consentry.consent.resources import Resources
+from consentry.escrow.admission import Admission, EscrowLimits
+from consentry.escrow.attempts import AttemptRunner
+from consentry.escrow.executions import Executions
+from consentry.escrow.intermediates import Intermediates
+from consentry.escrow.jobs import Jobs
+from consentry.escrow.partitions import Partitions
+from consentry.escrow.results import ResultSender
+from consentry.escrow.retention import Retention
+from consentry.escrow.staging import Stager
+
+
+def start_escrow(
+    resources: Resources,
+    contracts: Contracts,
+    policies: Policies,
+    attempts: Attempts,
+    releases: ReleaseLog,
+    limits: EscrowLimits,
+) -> None:
+    admission = Admission(limits)
+    runner = AttemptRunner(resources, attempts)
+    stager = Stager(resources, attempts)
+    intermediates = Intermediates(resources, limits.intermediate_bytes)
+    retention = Retention(resources, intermediates)
+    partitions = Partitions(resources, contracts, admission, runner, stager, retention)
+    jobs = Jobs(
+        resources, contracts, admission, runner, stager, partitions, intermediates, retention
+    )
+    Executions(resources, contracts, policies, jobs, intermediates, retention).start()
+    partitions.start()
+    ResultSender(resources, releases).start()
+    retention.start()

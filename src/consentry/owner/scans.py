@@ -1,0 +1,73 @@
+"""Turns a release request into a scan of an approved fragment, which it can only narrow."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from consentry.consent.messages import ReleaseRequest
+from consentry.consent.partitions import resolve_scheme
+from consentry.consent.preconditions import create_scan
+from consentry.consent.resources import Resources
+from consentry.engine.interface import RowPartition, Scan
+from consentry.model.consent import Partition
+from consentry.model.contract import Contract
+from consentry.model.errors import InvalidRequestError, PermissionDeniedError
+from consentry.model.plan import Fragment
+
+SLICE_COUNT_MAX = 256
+
+
+async def create_release_scan(
+    resources: Resources,
+    contract: Contract,
+    snapshots: Mapping[str, str],
+    partition: Partition | None,
+    request: ReleaseRequest,
+) -> Scan:
+    """`snapshots` are this member's, by table. `partition` is the one that the permits name."""
+    if not 0 <= request.slice_index < request.slice_count <= SLICE_COUNT_MAX:
+        raise InvalidRequestError(f"invalid slice {request.slice_index} of {request.slice_count}")
+    if partition is not None:
+        return await _create_partition_scan(resources, contract, snapshots, partition, request)
+    fragment = _get_own_fragment(contract, resources.member, request.fragment_name)
+    snapshot_id = snapshots[fragment.table]
+    return await create_scan(
+        resources, contract, fragment, snapshot_id, request.slice_index, request.slice_count
+    )
+
+
+async def _create_partition_scan(
+    resources: Resources,
+    contract: Contract,
+    snapshots: Mapping[str, str],
+    partition: Partition,
+    request: ReleaseRequest,
+) -> Scan:
+    # The escrow names the plan only by its digest, so none of its SQL runs here.
+    plan = await resolve_scheme(resources.engine, contract, partition.scheme)
+    source = next((item for item in plan.inputs if item.name == request.fragment_name), None)
+    if source is None:
+        raise InvalidRequestError(f"the partition plan has no input {request.fragment_name!r}")
+    fragment = _get_own_fragment(contract, resources.member, source.fragment_name)
+    count, slice_index, slice_count = (
+        partition.scheme.count,
+        request.slice_index,
+        request.slice_count,
+    )
+    if source.distribution == "split":
+        # The offset spreads the tables that have fewer parts than there are partitions.
+        share_index = (partition.index + contract.owners.index(resources.member)) % count
+        slice_index, slice_count = share_index * slice_count + slice_index, count * slice_count
+    scan = await create_scan(
+        resources, contract, fragment, snapshots[fragment.table], slice_index, slice_count
+    )
+    if source.hash_sql is None:
+        return scan
+    return replace(scan, partition=RowPartition(source.hash_sql, partition.index, count))
+
+
+def _get_own_fragment(contract: Contract, member: str, name: str) -> Fragment:
+    for fragment in contract.get_fragments(member):
+        if fragment.name == name:
+            return fragment
+    raise PermissionDeniedError(f"the contract has no flow {name!r} from {member}")
