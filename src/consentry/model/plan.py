@@ -12,7 +12,6 @@ RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` f
 JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
 
-_HASH_COST_FACTOR = 1.5  # Hashing costs the owners CPU, and a hot key unbalances the partitions
 _PARTITION_SHARE_MAX = 0.7  # Of the whole input, per partition
 
 
@@ -160,7 +159,7 @@ class PartitionInput(Struct, frozen=True):
     # hash: a row goes to partition `hash_sql % partition_count`. split: each row goes to any one
     # partition. broadcast: every partition receives all rows.
     distribution: Literal["hash", "split", "broadcast"]
-    # A non-NULL UBIGINT over the fragment's columns; may use contract parameters and `$_owner`
+    # A non-NULL UBIGINT over the fragment's columns; may use contract parameters
     hash_sql: str | None = None
 
 
@@ -171,6 +170,7 @@ class PartitionPlan(Struct, frozen=True):
     partial: Plan  # One fragment per input, and the one query `RESULT_QUERY`
     merge: Plan  # Its one fragment is the union of the outputs of `partial`
     engine_version: str  # DuckDB's, on which `hash_sql` depends
+    cost_factor: float = 1  # Weighs the input size by the cost of hashing and the risk of hot keys
 
     def estimate_partition_bytes(self, fragment_bytes: Mapping[str, int], count: int) -> float:
         """Return the input size of each of `count` partitions, given each fragment's size."""
@@ -184,16 +184,11 @@ def choose_partition_plan(
     plans: Sequence[PartitionPlan], fragment_bytes: Mapping[str, int], partition_count: int
 ) -> PartitionPlan | None:
     """Return the cheapest of `plans`, or None if none shrinks the input of a node enough."""
-
-    def estimate_cost(plan: PartitionPlan) -> float:
-        is_hashed = any(item.distribution == "hash" for item in plan.inputs)
-        byte_count = plan.estimate_partition_bytes(fragment_bytes, partition_count)
-        return byte_count * (_HASH_COST_FACTOR if is_hashed else 1)
-
     byte_count_max = sum(fragment_bytes.values()) * _PARTITION_SHARE_MAX
-    useful_plans = [
-        plan
+    costs = {
+        plan: byte_count * plan.cost_factor
         for plan in plans
-        if plan.estimate_partition_bytes(fragment_bytes, partition_count) <= byte_count_max
-    ]
-    return min(useful_plans, key=estimate_cost, default=None)
+        if (byte_count := plan.estimate_partition_bytes(fragment_bytes, partition_count))
+        <= byte_count_max
+    }
+    return min(costs, key=costs.__getitem__, default=None)

@@ -4,7 +4,7 @@ from consentry.model.plan import Column, PlanRequest, TableSchema
 from consentry.planner.analysis import check_query_count
 from consentry.planner.binding import report_sql_errors
 from consentry.planner.database import SESSION_SQL
-from consentry.planner.planning import create_plan, create_reuse_plan
+from consentry.planner.planning import create_partition_plans, create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
 from consentry.planner.statements import find_table_reads
 from consentry.planner.validation import parse_select
@@ -12,6 +12,7 @@ from consentry.planner.validation import parse_select
 __all__ = [
     "SESSION_SQL",
     "check_postconditions",
+    "create_partition_plans",
     "create_plan",
     "create_reuse_plan",
     "find_tables",

@@ -49,15 +49,20 @@ class ScanFragments:
     def get_name(self, scan: Scan) -> str:
         return self._providers[_get_key(scan)].name
 
-    def format_read(self, scan: Scan, indexes: Iterable[int]) -> str:
-        """Return a query for the released columns `indexes` of `scan`, named `c<index>`."""
-        return self._format_query(
-            scan, (f"{self._format_column(scan, i)} AS c{i}" for i in indexes)
-        )
+    def get_released_indexes(self, scan: Scan) -> set[int]:
+        return self._providers[_get_key(scan)].indexes
+
+    def format_read(self, scan: Scan, indexes: Iterable[int], relation_name: str = "") -> str:
+        """Return a query for the released columns `indexes` of `scan`, named `c<index>`.
+
+        `relation_name` names a relation to read in place of the fragment.
+        """
+        items = (f"{self._format_column(scan, i)} AS c{i}" for i in indexes)
+        return self._format_query(scan, items, relation_name)
 
     def format_table(self, scan: Scan) -> str:
         """Return a query with all columns of the table. Those that are not released are NULL."""
-        released = self._providers[_get_key(scan)].indexes
+        released = self.get_released_indexes(scan)
         items = (
             f"{self._format_column(scan, index)} AS {format_identifier(column.name)}"
             if index in released or column == OWNER_COLUMN
@@ -73,9 +78,10 @@ class ScanFragments:
             Column(scan.names[index], scan.types[index]), self.get_name(scan)
         )
 
-    def _format_query(self, scan: Scan, items: Iterable[str]) -> str:
+    def _format_query(self, scan: Scan, items: Iterable[str], relation_name: str = "") -> str:
         provider = self._providers[_get_key(scan)]
-        sql = f"SELECT {', '.join(items) or 1} FROM {provider.name}"
+        source = f"{relation_name} {provider.name}".lstrip()
+        sql = f"SELECT {', '.join(items) or 1} FROM {source}"
         if filters := [item for item in scan.filters if item not in provider.scan.filters]:
             predicate = combine_predicates("AND", filters)
             sql += " WHERE " + format_expression(predicate, partial(self._format_column, scan))

@@ -7,9 +7,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.model.plan import Column, Fragment
+from consentry.planner.decomposition import ROW_COUNT, is_distinct_call, merge_counts, split_exactly
 from consentry.planner.expressions import (
-    INTEGER_TYPES,
-    CallClause,
     Expression,
     UnsupportedError,
     create_column,
@@ -39,8 +38,6 @@ from consentry.planner.relations import (
 # journal/planner.md for the measurement.
 _KEY_COUNT_MAX = 1
 _CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
-
-_ROW_COUNT = create_generated("BIGINT", "count(*)")
 
 
 @dataclass(frozen=True)
@@ -154,35 +151,17 @@ class _Splitter:
         """Add the partial aggregates for `call`, and return the aggregate that merges them."""
         if call.kind == "clause":
             return self._split_group_size(call)
-        arguments = call.children[CallClause.ARGUMENTS]
-        if call.kind != "aggregate" or len(arguments.children) > 1:
-            raise UnsupportedError(f"{call.name} is not decomposable")
-        if arguments.name.startswith("DISTINCT"):
-            if call.name != "count" or call.children[CallClause.FILTER].children:
+        if call.kind == "aggregate" and is_distinct_call(call):
+            arguments, _, condition = call.children
+            if call.name != "count" or condition.children:
                 raise UnsupportedError(f"{call.name}(DISTINCT) is not decomposable")
             return create_generated(
                 call.type, DISTINCT_COUNT_TEMPLATE, self._add_key(arguments.children[0])
             )
-        if call.name in ("count", "count_star"):
-            is_row_count = not any(clause.children for clause in call.children)
-            return self._merge_counts(_ROW_COUNT if is_row_count else call)
-        if call.name in ("min", "max") and has_exact_equality(call.type):
-            return create_generated(
-                call.type, f"{call.name}({{}})", self._store(call, self._partials)
-            )
-        if call.name == "sum" and call.type.startswith("DECIMAL"):
-            return create_generated(call.type, "sum({})", self._store(call, self._partials))
-        if call.name == "sum" and arguments.children[0].type in INTEGER_TYPES[:-2]:
-            # Arrow has no 128-bit integer. 38 digits hold the sum of 10^18 64-bit values.
-            partial = create_generated("DECIMAL(38,0)", "CAST({} AS DECIMAL(38,0))", call)
-            template = f"CAST(sum({{}}) AS {call.type})"
-            return create_generated(call.type, template, self._store(partial, self._partials))
-        # Floating-point sums, and the division in an average, would round differently.
-        raise UnsupportedError(f"{call.name} is not exactly decomposable")
+        return split_exactly(call, self._store_partial)
 
-    def _merge_counts(self, call: Expression) -> Expression:
-        template = "CAST(coalesce(sum({}), 0) AS BIGINT)"
-        return create_generated("BIGINT", template, self._store(call, self._partials))
+    def _store_partial(self, call: Expression) -> Expression:
+        return self._store(call, self._partials)
 
     def _split_group_size(self, call: Expression) -> Expression:
         (identifier,) = call.children
@@ -190,7 +169,7 @@ class _Splitter:
             return replace(call, children=(self._add_key(identifier),))
         if call == create_generated(call.type, REPRESENTATIVE_TEMPLATE, identifier):
             return replace(call, children=(create_column(0, call.type),))
-        return self._merge_counts(_ROW_COUNT)
+        return merge_counts(ROW_COUNT, self._store_partial)
 
 
 def _strip_cast(partial: Expression) -> Expression:

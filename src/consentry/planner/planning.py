@@ -1,4 +1,4 @@
-"""Assembles a contract's plan, and the plan that replaces parts of it by saved steps.
+"""Assembles a contract's plan, and the variants that reuse saved steps or run in partitions.
 
 A query runs as its author wrote it, with only its table references, removed conjuncts and saved
 CTEs replaced. Where an owner aggregates or a step is reused, it is generated from its relations.
@@ -11,6 +11,7 @@ from msgspec import structs
 
 from consentry.model.plan import (
     Column,
+    PartitionPlan,
     Plan,
     PlanRequest,
     Query,
@@ -27,6 +28,7 @@ from consentry.planner.fragments import ScanFragments, format_null_column, forma
 from consentry.planner.group_sizes import create_size_query, measure_groups
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
+from consentry.planner.partitioning import PartitionPlanner
 from consentry.planner.relation_sql import can_format_relation, format_relation
 from consentry.planner.relations import (
     Aggregate,
@@ -36,6 +38,7 @@ from consentry.planner.relations import (
     get_readable_columns,
     list_relations,
     list_scans,
+    replace_relations,
     rewrite_relations,
 )
 from consentry.planner.reuse import StepMatcher
@@ -77,8 +80,28 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
     return planner.assemble_plan(drafts, reused_steps) if reused_steps else None
 
 
+def create_partition_plans(
+    request: PlanRequest, measures_groups: bool
+) -> tuple[PartitionPlan, ...]:
+    """Return the ways to partition the plan of `request`, which may be none.
+
+    Without `measures_groups`, the merge has no `group_size_sql`.
+    """
+    if len(request.queries) != 1 or request.saved_steps or request.shared_join_keys:
+        return ()
+    planner = _Planner(request)
+    (draft,) = planner.aggregated_drafts
+    if not draft.can_be_generated:
+        return ()
+    query = Query(draft.query.name, "", draft.query.bound.columns)
+    size = draft.size if measures_groups else None
+    return PartitionPlanner(
+        query, draft.root, size, planner.scan_fragments, planner.fragments
+    ).create_plans()
+
+
 class _Planner:
-    """Derives a request's fragments, which both of its plans read."""
+    """Derives a request's fragments, which all of its plans read."""
 
     def __init__(self, request: PlanRequest) -> None:
         self._queries = analyze_request(request)
@@ -100,11 +123,11 @@ class _Planner:
         self.aggregated_drafts = [_apply_merges(draft, self.merges) for draft in self.drafts]
         scans = list_scans(*(draft.root for draft in self.aggregated_drafts))
         demands = _trace_drafts(self.aggregated_drafts)
-        self._scan_fragments = ScanFragments(
+        self.scan_fragments = ScanFragments(
             ((scan, demands[scan]) for scan in scans), first_index=len(aggregations)
         )
-        self._fragments = [item.fragment for item in aggregations.values()]
-        self._fragments += self._scan_fragments.fragments
+        self.fragments = [item.fragment for item in aggregations.values()]
+        self.fragments += self.scan_fragments.fragments
 
     def assemble_plan(
         self, drafts: Sequence[_Draft], reused_steps: tuple[ReusedStep, ...] = ()
@@ -112,15 +135,15 @@ class _Planner:
         steps: list[Step] = []
         queries = tuple(self._format_query(draft, steps) for draft in drafts)
         scans = list_scans(*(draft.root for draft in drafts))
-        names = _find_stored_names(drafts) | set(map(self._scan_fragments.get_name, scans))
-        fragments = tuple(fragment for fragment in self._fragments if fragment.name in names)
+        names = _find_stored_names(drafts) | set(map(self.scan_fragments.get_name, scans))
+        fragments = tuple(fragment for fragment in self.fragments if fragment.name in names)
         return Plan(
             fragments, queries, find_column_usage(self._queries), tuple(steps), reused_steps
         )
 
     def _format_query(self, draft: _Draft, steps: list[Step]) -> Query:
         """Return the query of `draft`, and append its steps to `steps`."""
-        format_scan = self._scan_fragments.format_read
+        format_scan = self.scan_fragments.format_read
         step_queries: dict[str, str] = {}
 
         def store_step(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
@@ -156,7 +179,7 @@ class _Planner:
         query = draft.query
         reads = list(map(_format_empty_read, query.bound.tables))  # For the CTEs that nothing reads
         for scan in list_scans(draft.root):
-            reads[scan.read_index] = self._scan_fragments.format_table(scan)
+            reads[scan.read_index] = self.scan_fragments.format_table(scan)
         return query.statement.format_for_execution(
             reads, query.removed_conjuncts, step_queries, output_label
         )
@@ -215,11 +238,7 @@ def _has_aggregate(draft: _Draft) -> bool:
 def _apply_merges(draft: _Draft, merges: Mapping[Relation, Relation]) -> _Draft:
     if merges.keys().isdisjoint(list_relations([draft.root])):
         return draft
-    root = rewrite_relations(
-        draft.root,
-        lambda relation, inputs: merges.get(relation) or replace(relation, inputs=inputs),
-    )
-    return replace(draft, root=root, is_generated=True)
+    return replace(draft, root=replace_relations(draft.root, merges), is_generated=True)
 
 
 def _find_stored_names(drafts: Sequence[_Draft]) -> set[str]:

@@ -1,7 +1,7 @@
 """Bound relational operators. They form a DAG: a CTE that is read twice is one shared node."""
 
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
 
@@ -246,3 +246,28 @@ def rewrite_relations(
     for relation in list_relations([root]):
         results[relation] = rewrite(relation, tuple(results[child] for child in relation.inputs))
     return results[root]
+
+
+def replace_relations(root: Relation, replacements: Mapping[Relation, Relation]) -> Relation:
+    return rewrite_relations(
+        root,
+        lambda relation, inputs: replacements.get(relation) or replace(relation, inputs=inputs),
+    )
+
+
+def unshare_scans(root: Relation) -> Relation:
+    """Give each consumer of a projected scan its own copy, so that the scan is not materialized."""
+
+    def copy_scan(relation: Relation) -> Relation | None:
+        if isinstance(relation, Scan):
+            return replace(relation)
+        if type(relation) is Project and (child := copy_scan(relation.inputs[0])):
+            return replace(relation, inputs=(child,))
+        return None
+
+    return rewrite_relations(
+        root,
+        lambda relation, inputs: replace(
+            relation, inputs=tuple(copy_scan(child) or child for child in inputs)
+        ),
+    )

@@ -1,6 +1,7 @@
 """Runs plans as owners and an escrow would, beside a database that pools every owner's rows."""
 
 import duckdb
+import pyarrow
 
 from consentry.model.parameters import create_parameters, get_python_value
 from consentry.model.plan import (
@@ -98,21 +99,48 @@ class Alliance:
         self.pooled.execute("RESET arrow_lossless_conversion")
         return table
 
-    def stage(self, plan, values=None, intermediates=()):
-        """Create the escrow's relations, which hold nothing but the plan's flows."""
-        values = _get_bound_values(values)
+    def stage_partials(self, partition_plan, partition_count, values=None):
+        """Run each partition, and create the relation that the merge reads."""
+        outputs = []
+        for index in range(partition_count):
+            selectors = {
+                item.name: f"{item.hash_sql or 'hash(row_number() OVER ())'} % {partition_count}"
+                for item in partition_plan.inputs
+                if item.distribution != "broadcast"
+            }
+            conditions = {name: f"{sql} = {index}" for name, sql in selectors.items()}
+            self.stage(partition_plan.partial, values, row_conditions=conditions)
+            (query,) = partition_plan.partial.queries
+            self.escrow.execute("SET arrow_lossless_conversion = true")
+            columns, table = fetch_table(self.escrow, query.sql, _get_bound_values(values))
+            self.escrow.execute("RESET arrow_lossless_conversion")
+            assert columns == query.columns == partition_plan.merge.fragments[0].columns
+            outputs.append(table)
+        self._clear_escrow()
+        self.escrow.register("outputs", pyarrow.concat_tables(outputs))
+        create_table(self.escrow, partition_plan.merge.fragments[0].name, "FROM outputs", {})
+
+    def _clear_escrow(self):
         self.escrow.execute("DROP SCHEMA IF EXISTS attempt CASCADE; CREATE SCHEMA attempt")
         self.escrow.execute("SET search_path = 'attempt'")
+
+    def stage(self, plan, values=None, intermediates=(), row_conditions=None):
+        """Create the escrow's relations, which hold nothing but the plan's flows."""
+        values = _get_bound_values(values)
+        self._clear_escrow()
         for fragment in plan.fragments:
             branches = []
             for owner in [fragment.owner] if fragment.owner else self.owners:
                 self.escrow.register(f"part_{owner}", self.release(fragment, owner, values))
                 owner_column = "" if fragment.owner else f", '{owner}' AS _owner"
                 branches.append(f"SELECT *{owner_column} FROM part_{owner}")
-            self.escrow.execute(
-                f"CREATE TABLE {fragment.name} AS SELECT *, row_number() OVER () "
-                f"AS {STAGED_ROW_ID} FROM ({' UNION ALL '.join(branches)})"
+            condition = (row_conditions or {}).get(fragment.name, "true")
+            rows_sql = f"SELECT *, {condition} AS _keep FROM ({' UNION ALL '.join(branches)})"
+            sql = (
+                f"SELECT * EXCLUDE (_keep), row_number() OVER () AS {STAGED_ROW_ID} "
+                f"FROM ({rows_sql}) WHERE _keep"
             )
+            create_table(self.escrow, fragment.name, sql, values)
         for step in plan.reused_steps:
             self.escrow.register("intermediate", intermediates[step.candidate_index])
             create_table(self.escrow, step.name, step.sql, values)
@@ -125,12 +153,18 @@ class Alliance:
 
     def measure_group_size(self, plan, values=None, intermediates=()):
         self.stage(plan, values, intermediates)
+        return self.measure_staged_group_size(plan, values)
+
+    def measure_staged_group_size(self, plan, values=None):
         sql = plan.queries[0].group_size_sql
         return normalize_rows(fetch_table(self.escrow, sql, _get_bound_values(values))[1])[0][0]
 
     def assert_matches_pooled(self, plan, sql, values=None, intermediates=(), is_ordered=False):
         """Return the number of result rows."""
         self.stage(plan, values, intermediates)
+        return self.assert_staged_matches_pooled(plan, sql, values, is_ordered)
+
+    def assert_staged_matches_pooled(self, plan, sql, values=None, is_ordered=False):
         values = _get_bound_values(values)
         if size_sql := plan.queries[0].group_size_sql:
             assert fetch_table(self.escrow, size_sql, values)[1].shape == (1, 1)

@@ -18,14 +18,28 @@ class QueryGenerator:
         self.random = random.Random(seed)
         self.ctes = []
 
-    def generate_query(self):
+    def generate_query(self, depth=3):
         """Return the SQL and the names of its CTEs."""
-        relation = self.generate_relation(3)
+        relation = self.generate_relation(depth)
         names = [f"t{index}" for index in range(len(self.ctes))]
         definitions = ", ".join(map("{} AS ({})".format, names, self.ctes))
         outputs = ", ".join(self.random.sample("abc", self.random.randint(1, 3)))
         sql = f"SELECT {outputs} FROM {relation} x WHERE {self.generate_filter('x')}"
         return (f"WITH {definitions} {sql}" if names else sql), names
+
+    def generate_summary(self, sql):
+        """Return a query that aggregates or truncates the rows of `sql`, or `sql` itself."""
+        source = f"(SELECT #1 AS a, hash(t) % 4 AS b, (hash(t) % 9)::INTEGER AS c FROM ({sql}) t)"
+        return self.random.choice(
+            [
+                sql,
+                f"SELECT count(*), avg(c), min(a), count(DISTINCT a) FILTER (c > 2) FROM {source}",
+                f"SELECT b, sum(c), avg(c / 4) FILTER (a > 2), max(a) FROM {source} GROUP BY b",
+                f"SELECT b, count(DISTINCT a), count(DISTINCT c) FROM {source} GROUP BY CUBE (b)",
+                f"SELECT a, median(c) FROM {source} GROUP BY a HAVING count(*) > 1",
+                f"SELECT * FROM {source} ORDER BY c DESC, a, b LIMIT 7 OFFSET 1",
+            ]
+        )
 
     def generate_relation(self, depth):
         if self.ctes and self.random.random() < 0.25:

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.unit.planner.execution import Alliance
+from tests.unit.planner.test_partitioning import assert_partitions_match_pooled
 
 OWNERS = ("bank_01", "bank_02", "bank_03", "bank_04")
 QUERIES_PATH = Path(__file__).parents[2] / "integration/analyses/tpch_queries.sql"
@@ -31,3 +32,8 @@ def tpch(tmp_path_factory):
 def test_tpch_query_returns_the_pooled_result(tpch, number):
     sql = QUERIES[number - 1]
     assert tpch.assert_matches_pooled(tpch.plan(sql), sql, is_ordered=True) > 0
+
+
+@pytest.mark.parametrize("number", [1, 3, 4, 10, 12, 13, 14, 16, 21])
+def test_partitioned_tpch_query_returns_the_pooled_result(tpch, number):
+    assert assert_partitions_match_pooled(tpch, QUERIES[number - 1], is_ordered=True)
