@@ -78,3 +78,33 @@ def test_malformed_join_keys_are_refused(data, count):
     scan = replace(REDUCED_SCAN, key_filter=KeyFilter("BIGINT", JoinKeys(data, count)))
     with pytest.raises(InvalidRequestError, match="join keys"):
         read_values(scan)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "n",
+        "n::HUGEINT",
+        "n::DECIMAL(18,0)",
+        "make_timestamp(n)",
+        "from_hex(lpad(hex(n), 16, '0'))",
+        "{'a': n::VARCHAR::BLOB, 'b': n}",
+        "[n, n]",
+        "array_value(n, n)",
+        "{'a': n, 'b': [{'c': n}]}",
+        "MAP {1: n}",
+        "union_value(a := n)::UNION(a BIGINT, b VARCHAR)",
+    ],
+)
+def test_null_slots_do_not_disclose_excluded_rows(tmp_path, expression):
+    secret, path = 0x0102030405060000, str(tmp_path / "part")
+    value = f"range + CASE WHEN range < 1000 THEN {secret} WHEN range % 2500 < 2048 THEN 0 END"
+    duckdb.sql(
+        f"COPY (SELECT range AS id, {value} AS n FROM range(6000)) TO '{path}' (FORMAT parquet)"
+    )
+    sql = f"SELECT {expression} AS n FROM source WHERE id >= 1000"
+    scan = replace(create_scan(sql, (("id", "BIGINT"), ("n", "BIGINT"))), part_paths=(path,))
+    [(_, buffers)] = ScanReader(scan, "bank_01", is_compressed=False).read_segments()
+    assert secret.to_bytes(8, "little")[2:] not in b"".join(buffers)
+    assert secret.to_bytes(8, "big")[:6] not in b"".join(buffers)
+    assert len(read_values(scan)) == 5000

@@ -11,7 +11,12 @@ from blake3 import blake3
 
 from consentry.engine import database
 from consentry.engine.interface import JOIN_KEY_BYTES_MAX, KeyFilter, Scan
-from consentry.engine.worker.segments import EncodedSegment, encode_segment, split_batch
+from consentry.engine.worker.segments import (
+    EncodedSegment,
+    clear_null_slots,
+    encode_segment,
+    split_batch,
+)
 from consentry.model.errors import (
     InvalidRequestError,
     RefusalReason,
@@ -73,7 +78,7 @@ class ScanReader:
             ) as reader,
         ):
             for batch in reader:
-                for piece in split_batch(batch):
+                for piece in split_batch(clear_null_slots(batch)):
                     segment, buffers = encode_segment(piece, is_compressed)
                     self.row_count += segment.row_count
                     for buffer in buffers:

@@ -5,6 +5,7 @@ import struct
 from collections.abc import Iterator
 
 import pyarrow
+from pyarrow.compute import call_function
 
 from consentry.engine.messages import Segment
 
@@ -35,6 +36,33 @@ def split_batch(
 def _is_oversized(batch: pyarrow.RecordBatch, target_bytes: int) -> bool:
     # The first is a cheap upper bound of the second.
     return bool(batch.get_total_buffer_size() > target_bytes and batch.nbytes > target_bytes)
+
+
+def clear_null_slots(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
+    """Return a batch that DuckDB exported, with zeros in the buffer slots of its NULLs.
+
+    DuckDB leaves there whatever its vector held: rows that a filter excluded, or freed memory of
+    the process. Call this before a batch leaves the node, and before slicing it.
+    """
+    columns = [_clear_null_slots(column) for column in batch.columns]
+    return pyarrow.RecordBatch.from_arrays(columns, schema=batch.schema)
+
+
+def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
+    if isinstance(array, pyarrow.ExtensionArray):
+        return array.type.wrap_array(_clear_null_slots(array.storage))
+    if array.type.num_fields:
+        if isinstance(array, pyarrow.StructArray | pyarrow.UnionArray):
+            children = [array.field(index) for index in range(array.type.num_fields)]
+        else:
+            children = [array.values]
+        buffers = array.buffers()[: array.type.num_buffers]
+        children = [_clear_null_slots(child) for child in children]
+        return pyarrow.Array.from_buffers(array.type, len(array), buffers, children=children)
+    # DuckDB exports the NULL of a view type as an empty value, and `take` does not accept views.
+    if not array.null_count or array.type.has_variadic_buffers:
+        return array
+    return call_function("take", [array, pyarrow.arange(0, len(array))])  # Writes zeros for NULLs
 
 
 class _BufferList(io.RawIOBase):
