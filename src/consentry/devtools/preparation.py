@@ -63,6 +63,7 @@ class AllianceOptions:
     node_memory_bytes: int | None = None
     node_thread_count: int | None = None
     node_job_count: int | None = None
+    node_partition_bytes: int | None = None
 
     @property
     def banks(self) -> list[str]:
@@ -185,7 +186,12 @@ def _choose_limits(options: AllianceOptions, nodes_per_host: int) -> NodeLimits 
 
     Few of the nodes on a machine compute at the same time, so each gets more than an even share.
     """
-    given_limits = (options.node_memory_bytes, options.node_thread_count, options.node_job_count)
+    given_limits = (
+        options.node_memory_bytes,
+        options.node_thread_count,
+        options.node_job_count,
+        options.node_partition_bytes,
+    )
     if nodes_per_host == 1 and not any(given_limits):
         return None
     machine = NodeLimits()
@@ -194,6 +200,7 @@ def _choose_limits(options: AllianceOptions, nodes_per_host: int) -> NodeLimits 
         memory_bytes=options.node_memory_bytes or machine.memory_bytes // share_count,
         thread_count=options.node_thread_count or min(machine.thread_count, _THREAD_COUNT_MAX),
         job_count=options.node_job_count or max(machine.job_count // share_count, 2),
+        partition_bytes=options.node_partition_bytes or machine.partition_bytes,
     )
 
 

@@ -11,7 +11,7 @@ from consentry.consent.contracts import SignedContract
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Workspace
 from consentry.escrow.messages import ExecuteRun
-from consentry.model.consent import Partition, Permit
+from consentry.model.consent import Partition, Snapshots
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
@@ -20,7 +20,7 @@ ResultT = TypeVar("ResultT")
 
 
 class AttemptStoppedError(UnavailableError):
-    """An approver or a fence ended the attempt. The next attempt's permits give the reason."""
+    """The attempt ended without a result, and the driver must ask the approvers again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,16 +29,17 @@ class Execution:
 
     entry: SignedContract
     held: HeldAttempt
-    permits: dict[str, Permit]
     workspace: Workspace
 
     @property
     def conditions(self) -> Conditions:
-        return reduce(
-            Conditions.merge,
-            (permit.conditions for permit in self.permits.values()),
-            self.entry.contract.conditions,
-        )
+        contract = self.entry.contract
+        added = (self.held.permits[approver].conditions for approver in contract.approvers)
+        return reduce(Conditions.merge, added, contract.conditions)
+
+    @property
+    def snapshots(self) -> Snapshots:
+        return self.held.get_snapshots(self.entry.contract.owners)
 
 
 class AttemptRunner:
@@ -60,8 +61,11 @@ class AttemptRunner:
         workspace = resources.engine.create_workspace()
 
         async def execute() -> ResultT:
-            permits = await self._attempts.acquire_permits(held)
-            return await operation(Execution(entry, held, permits, workspace))
+            if request.delegation is None:
+                await self._attempts.acquire_permits(held)
+            else:
+                await self._attempts.propose_attempt(held, entry.signed, request.delegation)
+            return await operation(Execution(entry, held, workspace))
 
         async def stop_attempt() -> None:
             task.cancel()

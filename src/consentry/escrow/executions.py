@@ -93,6 +93,8 @@ class Executions:
         resources, contract = self._resources, entry.contract
         member, transport = resources.member, resources.transport
         check_expiry(resources.environment, contract.expires_at)
+        if request.delegation is not None and self._intermediates.may_reuse(contract):
+            return ExecutionReply()  # Matching needs the snapshots, which the driver then brings.
         with self._intermediates.register_computation(entry, request.snapshots) as earlier:
             policy = (await self._policies.get_policy()).policy
             if member not in contract.escrows or not matches_member(

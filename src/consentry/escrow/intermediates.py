@@ -99,6 +99,19 @@ class Intermediates:
         }
         return list(self._decoded.values())
 
+    def may_reuse(self, contract: Contract) -> bool:
+        """Return whether a saved or announced step could serve `contract` at some snapshots."""
+        sources = [
+            _Source(item.step, item.owners, item.snapshots, item.origins)
+            for item in self.list_intermediates()
+        ]
+        sources += [
+            _Source(step, item.entry.contract.owners, item.snapshots, (_create_origin(item.entry),))
+            for item in self._computations
+            for step in item.entry.contract.plan.steps
+        ]
+        return any(source.is_usable(contract, source.snapshots) for source in sources)
+
     async def find_reuse(
         self, contract: Contract, snapshots: Snapshots, *, is_local: bool
     ) -> Reuse | None:

@@ -9,7 +9,7 @@ from consentry.consent.partitions import resolve_scheme
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Job, JobOutput, StagedInput
 from consentry.escrow.admission import Admission, Reservation
-from consentry.escrow.attempts import AttemptRunner, Execution
+from consentry.escrow.attempts import AttemptRunner, AttemptStoppedError, Execution
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates, Reuse, are_origins_permitted
 from consentry.escrow.messages import ExecuteRun
@@ -63,6 +63,8 @@ class Jobs:
                 return await run_whole(may_partition=True)
             except OversizedInputError as error:
                 scheme = await history.pin_scheme(error.scheme)
+        if request.delegation is not None:
+            raise AttemptStoppedError("partitions need the snapshots, which the driver then brings")
         try:
             await history.record_placement()
             return await self._run_partitioned(entry, request, scheme)
@@ -80,8 +82,8 @@ class Jobs:
         may_partition: bool,
     ) -> ResultReference:
         async def execute(execution: Execution) -> ResultReference:
-            reuse = candidate
-            if reuse is not None and not are_origins_permitted(reuse.origins, execution.permits):
+            reuse, permits = candidate, execution.held.permits
+            if reuse is not None and not are_origins_permitted(reuse.origins, permits):
                 reuse = None
             plan = reuse.plan if reuse else entry.contract.plan
             inputs = await self._stage_whole(
@@ -125,7 +127,7 @@ class Jobs:
         outputs = await self._partitions.compute_partitions(request, scheme)
 
         async def merge_outputs(execution: Execution) -> ResultReference:
-            verify_outputs(execution.held.attempt, scheme, outputs)
+            verify_outputs(execution, scheme, outputs)
             partials = [output.blob for output in outputs]
             return await self._finish_job(execution, reservation, plan.merge, partials=partials)
 
@@ -173,13 +175,13 @@ class Jobs:
         self, execution: Execution, reuse: Reuse | None, job: Job, output: JobOutput
     ) -> ResultReference:
         resources, entry, held = self._resources, execution.entry, execution.held
-        contract, attempt = entry.contract, held.attempt
+        contract, attempt, snapshots = entry.contract, held.attempt, execution.snapshots
         result = StoredResult(
             blob=output.result,
             label=contract.title,
             contract_id=entry.contract_id,
             approvers=contract.approvers,
-            snapshots=attempt.snapshots,
+            snapshots=snapshots,
             origins=reuse.origins if reuse else (),
             expires_at=contract.expires_at,
             run_id=attempt.run_id,
@@ -189,7 +191,7 @@ class Jobs:
         records = [
             *result.create_records(),
             self._contracts.create_record(entry),
-            *self._intermediates.create_records(entry, attempt.snapshots, reuse, output.steps),
+            *self._intermediates.create_records(entry, snapshots, reuse, output.steps),
         ]
         await gather_or_cancel(
             [

@@ -4,6 +4,7 @@ from typing import ClassVar
 
 from msgspec import Struct
 
+from consentry.consent.messages import Delegation
 from consentry.escrow.objects import PartialOutput
 from consentry.model.consent import Partition, Snapshots
 from consentry.model.records import PermitSet
@@ -32,6 +33,8 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     node_indexes: dict[str, int]  # For each approver, the node that approved
     may_queue: bool  # Otherwise a busy node answers `OverloadedError` at once
     is_forwarded: bool = False
+    # Set if only the requester has approved so far. `snapshots` is then empty.
+    delegation: Delegation | None = None
 
 
 class AwaitJob(Request[ExecutionReply | None], frozen=True):

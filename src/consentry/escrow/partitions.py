@@ -19,7 +19,7 @@ from consentry.escrow.retention import Retention
 from consentry.escrow.siblings import call_busy_node
 from consentry.escrow.slices import list_slices
 from consentry.escrow.staging import Stager
-from consentry.model.consent import Attempt, Partition, PartitionScheme
+from consentry.model.consent import Partition, PartitionScheme
 from consentry.model.contract import Conditions
 from consentry.model.errors import DiskWriteError, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
@@ -32,12 +32,13 @@ _logger = logging.getLogger(__name__)
 
 
 def verify_outputs(
-    attempt: Attempt, scheme: PartitionScheme, outputs: Sequence[PartialOutput]
+    merge: Execution, scheme: PartitionScheme, outputs: Sequence[PartialOutput]
 ) -> None:
-    """Require exactly one output per partition, all from the inputs of the merging `attempt`."""
+    """Require exactly one output per partition, all from the inputs that `merge` may read."""
+    attempt, snapshots = merge.held.attempt, merge.snapshots
     actual = [(item.contract_id, item.run_id, item.snapshots, item.partition) for item in outputs]
     expected = [
-        (attempt.contract_id, attempt.run_id, attempt.snapshots, Partition(scheme, index))
+        (attempt.contract_id, attempt.run_id, snapshots, Partition(scheme, index))
         for index in range(scheme.count)
     ]
     if actual != expected:
@@ -185,7 +186,7 @@ class Partitions:
             label=f"{contract.title} (partition {partition})",
             contract_id=attempt.contract_id,
             approvers=contract.approvers,
-            snapshots=attempt.snapshots,
+            snapshots=execution.snapshots,
             origins=(),
             expires_at=contract.expires_at,
             run_id=attempt.run_id,

@@ -39,7 +39,10 @@ class Stager:
         parts: dict[int, StagedPart] = {}  # By the identity of the slice
 
         async def stage_slice(item: Slice) -> None:
-            request = ReleaseRequest(permit_set, item.fragment.name, item.index, item.count)
+            tags = execution.held.get_tags(item.owner)
+            request = ReleaseRequest(
+                permit_set, item.fragment.name, item.index, item.count, tags=tags
+            )
             async with large_pulls if item.is_large else nullcontext():
                 parts[id(item)] = await self._pull_slice(execution, item, request)
             if observer is not None:

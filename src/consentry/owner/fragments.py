@@ -11,6 +11,7 @@ from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.engine.interface import OutgoingStream
 from consentry.model.cache import LruCache
+from consentry.model.consent import get_permitted_snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
@@ -29,6 +30,7 @@ class _VerifiedSet:
     attempt_id: str
     permit_set: PermitSet
     contract: Contract
+    snapshots: dict[str, str]
     guard: tuple[str, ...]
     # Lets the streams of one attempt, which arrive together, share one ledger write.
     batched: asyncio.Task[None]
@@ -45,11 +47,11 @@ class FragmentSender:
         self._resources.engine.serve_streams(self._handle_stream)
 
     async def _handle_stream(self, stream: OutgoingStream, payload: bytes) -> None:
-        resources, member = self._resources, self._resources.member
+        resources = self._resources
         try:
             request = decode(payload, ReleaseRequest)
             # 1. Every approver has signed a permit for this one attempt.
-            verified = await self._verify_permits(request.permit_set)
+            verified = await self._verify_permits(request.permit_set, request.tags)
         except DECODE_ERRORS as error:
             raise InvalidRequestError(f"malformed release request: {error}") from None
         attempt, contract = verified.permit_set.attempt, verified.contract
@@ -58,7 +60,7 @@ class FragmentSender:
         # 3. The contract is in force and has this flow.
         check_expiry(resources.environment, contract.expires_at)
         # This member compared the attempt's snapshots with its pin before it signed.
-        snapshots = attempt.snapshots[member]
+        snapshots = verified.snapshots
         scan = await create_release_scan(resources, contract, snapshots, attempt.partition, request)
         fragment = scan.fragment
         is_complete = False
@@ -92,7 +94,7 @@ class FragmentSender:
         finally:
             await self._releases.close_release(key)
 
-    async def _verify_permits(self, encoded_set: bytes) -> _VerifiedSet:
+    async def _verify_permits(self, encoded_set: bytes, tags: dict[str, bytes]) -> _VerifiedSet:
         verified = self._verified_sets.get(encoded_set)
         if verified is not None:
             return verified
@@ -104,13 +106,15 @@ class FragmentSender:
         contract = (await self._contracts.get_contract(attempt.contract_id)).contract
         if resources.member not in contract.owners:
             raise PermissionDeniedError(f"{resources.member} is not an owner of the contract")
-        own = verify_permit_set(resources.signer, permit_set, contract.approvers)[resources.member]
+        permits = verify_permit_set(resources.signer, permit_set, contract.approvers, tags)
+        own = permits[resources.member]
         record = await resources.find_record(get_permit_key(own.attempt_id, own.variant))
         if record is None:
             raise UnavailableError(f"{resources.member} has no record of its permit")
         guard = tuple(item.revocation_key for item in decode(record.value, PermitRecord).scopes)
         delay_seconds = _BATCH_SECONDS if len(contract.get_fragments(resources.member)) > 1 else 0
         batched = resources.tasks.start(asyncio.sleep(delay_seconds))
-        verified = _VerifiedSet(own.attempt_id, permit_set, contract, guard, batched)
+        snapshots = get_permitted_snapshots(attempt, resources.member, own)
+        verified = _VerifiedSet(own.attempt_id, permit_set, contract, snapshots, guard, batched)
         self._verified_sets.put(encoded_set, verified)
         return verified

@@ -124,7 +124,7 @@ MUTATIONS = {
         reuse_without_origin_permits=[
             Edit(
                 "escrow.jobs:Jobs._run_whole",
-                "not are_origins_permitted(reuse.origins, execution.permits)",
+                "not are_origins_permitted(reuse.origins, permits)",
                 "False",
             )
         ],
