@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from consentry.engine.encryption import HEADER, RESULT_CHUNK_BYTES, TAG_BYTES
 from consentry.engine.interface import Scan, StagedInput
-from consentry.model.contract import Conditions
+from consentry.model.contract import Conditions, Function
 from consentry.model.encoding import encode
 from consentry.model.errors import (
     InvalidContractError,
@@ -323,3 +323,26 @@ def test_count_rows_applies_the_row_filter(run_scenario):
         scan = Scan(job.plan.fragments[0], (), describe_part(path), (path,))
         assert await owner.engine.count_rows(scan) == 10
         assert await owner.engine.count_rows(replace(scan, part_paths=())) == 0
+
+
+RETURN_INPUT_SOURCE = """
+import consentry
+
+@consentry.contract_function
+def run(context):
+    return context.read()
+"""
+
+
+@pytest.mark.parametrize("function", [None, Function("run", RETURN_INPUT_SOURCE)])
+def test_null_slots_of_a_result_hold_no_other_value(run_scenario, function):
+    sql = "SELECT id + CASE WHEN id % 2500 < 2048 THEN 1 END AS n FROM alliance.t"
+
+    @run_scenario()
+    async def _(escrow, owner):
+        owner.write_part(ROWS_SQL.format(10_000))
+        actual = await run_analysis(escrow, [owner], sql, function=function)
+        assert actual.equals(run_pooled([owner], sql))
+        for column in actual.combine_chunks().columns:
+            slots = memoryview(column.chunk(0).buffers()[1]).cast("B").cast("q")[: len(column)]
+            assert slots.tolist() == column.fill_null(0).to_pylist()

@@ -60,8 +60,10 @@ def compute_result(
             session.drop_views()
             check_postconditions(session, request.conditions)
             sql = "FROM result"
-        names = [column.name for column in query.columns]
-        return write_result(session.open_reader(sql), names, request.conditions, target), steps
+        with session.export_query(sql) as (schema, batches):
+            fields = zip(schema, query.columns, strict=True)
+            schema = pyarrow.schema([field.with_name(column.name) for field, column in fields])
+            return write_result(schema, batches, request.conditions, target), steps
 
 
 def compute_partial(
@@ -91,12 +93,12 @@ def export_queries(
         for query in request.plan.queries:
             # A function can return any row that it reads, so its inputs must meet the group size.
             check_group_size(session, query, request.conditions)
-            reader = session.open_reader(query.sql)
             with (
+                session.export_query(query.sql) as (schema, batches),
                 open(files[query.name].fileno(), "wb", closefd=False) as sink,
-                pyarrow.ipc.new_stream(sink, reader.schema) as writer,
+                pyarrow.ipc.new_stream(sink, schema) as writer,
             ):
-                for batch in reader:
+                for batch in batches:
                     writer.write_batch(batch)
         return steps
 
@@ -123,8 +125,7 @@ def store_function_output(
             row_count = sum(batch.num_rows for batch in batches)
             session.add_source("result", BatchSource(schema, row_count, loaders, None))
             check_postconditions(session, conditions)
-        output = pyarrow.RecordBatchReader.from_batches(schema, batches)
-        return write_result(output, schema.names, conditions, target)
+        return write_result(schema, batches, conditions, target)
 
 
 def _get_result_query(request: ComputeRequest) -> Query:

@@ -4,7 +4,7 @@ import pyarrow
 
 from consentry.engine.messages import ObjectFile, ObjectSummary
 from consentry.engine.worker.objects import ResultSink
-from consentry.engine.worker.session import Session
+from consentry.engine.worker.session import Batches, Session
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import Query
@@ -36,15 +36,13 @@ def check_postconditions(session: Session, conditions: Conditions) -> None:
 
 
 def write_result(
-    reader: pyarrow.RecordBatchReader, names: list[str], conditions: Conditions, target: ObjectFile
+    schema: pyarrow.Schema, batches: Batches, conditions: Conditions, target: ObjectFile
 ) -> ObjectSummary:
-    """Encrypt the batches under the column `names`. Stop as soon as there are too many rows."""
-    fields = zip(reader.schema, names, strict=True)
-    schema = pyarrow.schema([field.with_name(name) for field, name in fields])
+    """Encrypt `batches` under the fields of `schema`. Stop as soon as there are too many rows."""
     sink = ResultSink(target)
     row_count = 0
-    with reader, pyarrow.ipc.new_stream(sink, schema) as writer:
-        for batch in reader:
+    with pyarrow.ipc.new_stream(sink, schema) as writer:
+        for batch in batches:
             row_count += batch.num_rows
             if conditions.max_result_rows is not None and row_count > conditions.max_result_rows:
                 raise _create_refusal(

@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -12,9 +12,12 @@ import pyarrow
 from consentry.engine import database
 from consentry.engine.messages import MemoryLimitError
 from consentry.engine.worker.relations import BatchSource, Prefetchers
+from consentry.engine.worker.segments import clear_null_slots
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
+
+Batches = Iterable[pyarrow.RecordBatch]
 
 
 class Session:
@@ -68,6 +71,12 @@ class Session:
     ) -> pyarrow.RecordBatchReader:
         database.set_lossless_export(is_lossless)
         return database.open_reader(self._cursor, sql, self._parameters, batch_row_count)
+
+    @contextlib.contextmanager
+    def export_query(self, sql: str) -> Iterator[tuple[pyarrow.Schema, Batches]]:
+        """Yield the schema and batches of a query for a recipient or a contract function."""
+        with self.open_reader(sql) as reader:
+            yield reader.schema, map(clear_null_slots, reader)
 
     def _register(self, name: str, relation: object) -> None:
         self._cursor.register(name, relation)
