@@ -13,6 +13,7 @@ class OidcConfig(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_u
     issuer: HttpsUrl
     client_id: str
     client_secret: str | None = None
+    scopes: tuple[str, ...] = ("profile", "email")  # Requested at sign-in, besides `openid`
     audience: str | None = None  # Of bearer tokens. Default: `client_id`
     # Users can often edit claims such as `preferred_username`, and so could take another's name.
     name_claim: str = "sub"

@@ -6,6 +6,7 @@ import hashlib
 import ssl
 import time
 from typing import Any, TypeVar
+from urllib.parse import quote_plus
 
 import aiohttp
 import jwt
@@ -57,7 +58,7 @@ class OidcProvider:
             response_type="code",
             client_id=self._config.client_id,
             redirect_uri=redirect_uri,
-            scope="openid profile email",
+            scope=" ".join(dict.fromkeys(("openid", *self._config.scopes))),
             state=_hash_text(f"state {secret}"),
             nonce=_hash_text(f"nonce {secret}"),
             code_challenge=_hash_text(secret),
@@ -75,8 +76,6 @@ class OidcProvider:
             "client_id": self._config.client_id,
             "code_verifier": secret,
         }
-        if self._config.client_secret:
-            form["client_secret"] = self._config.client_secret
         response = await self._request(discovery.token_endpoint, _TokenResponse, form)
         claims = await self._verify_token(response.id_token, self._config.client_id)
         if claims.get("nonce") != _hash_text(f"nonce {secret}"):
@@ -150,6 +149,11 @@ class OidcProvider:
     async def _request(
         self, url: str, response_type: type[ResponseT], form: dict[str, str] | None = None
     ) -> ResponseT:
+        headers = {}
+        if form and self._config.client_secret:
+            # RFC 6749, section 2.3.1: the only method that every provider must support.
+            credentials = map(quote_plus, (self._config.client_id, self._config.client_secret))
+            headers["Authorization"] = aiohttp.encode_basic_auth(*credentials)
         try:
             async with (
                 aiohttp.ClientSession(
@@ -159,12 +163,15 @@ class OidcProvider:
                     "POST" if form else "GET",
                     url,
                     data=form,
+                    headers=headers,
                     ssl=self._ssl_context,
                     allow_redirects=False,
                 ) as response,
             ):
                 if form and response.status in (400, 401):
-                    raise AuthenticationError("the OIDC provider refused the authorization code")
+                    raise AuthenticationError(
+                        "the OIDC provider refused the code, client_id or client_secret"
+                    )
                 response.raise_for_status()
                 return msgspec.json.decode(await response.read(), type=response_type)
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:

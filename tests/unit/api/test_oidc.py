@@ -34,7 +34,10 @@ class ProviderHandler(BaseHTTPRequestHandler):
         request = self.server.authorizations.pop(form["code"], {})
         digest = hashlib.sha256(form["code_verifier"].encode()).digest()
         challenge = base64.urlsafe_b64encode(digest).decode().rstrip("=")
-        if (challenge, form["redirect_uri"]) != (
+        credentials = base64.b64encode(b"console:a%3Ab+c").decode()
+        if self.headers["Authorization"] != f"Basic {credentials}" or "client_secret" in form:
+            self.send_json(401, {"error": "invalid_client"})
+        elif (challenge, form["redirect_uri"]) != (
             request.get("code_challenge"),
             request.get("redirect_uri"),
         ):
@@ -101,6 +104,8 @@ def member(tmp_path, provider):
     config = OidcConfig(
         issuer=provider.issuer,
         client_id="console",
+        client_secret="a:b c",
+        scopes=("groups",),
         audience="consentry",
         name_claim="email",
         roles_claim="realm.groups",
@@ -160,7 +165,7 @@ def start_sign_in(member, provider):
     response = send_request(member.get_profile(), "GET", "/v1/sign-in", headers={})
     assert response.headers["Location"].startswith(f"{provider.issuer}/authorization_endpoint?")
     request = dict(parse_qsl(urlsplit(response.headers["Location"]).query))
-    assert request["code_challenge_method"] == "S256"
+    assert (request["code_challenge_method"], request["scope"]) == ("S256", "openid groups")
     provider.authorizations["code_1"] = request
     query = {"code": "code_1", "state": request["state"], "iss": provider.issuer}
     return response.headers["Set-Cookie"].partition(";")[0], query
