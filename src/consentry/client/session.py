@@ -23,6 +23,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.overload import SilenceCounter, confirm_silence
+from consentry.model.tasks import Backoff
 from consentry.model.tls import create_tls_context
 
 ResultT = TypeVar("ResultT")
@@ -32,8 +33,6 @@ Operation = Callable[[Endpoint], Awaitable[ResultT]]
 DEFAULT_TIMEOUT_SECONDS = 30.0
 CONNECT_TIMEOUT_SECONDS = 20.0
 KEEPALIVE_SECONDS = 240.0  # Below the node's, so that the client closes idle connections first
-BACKOFF_SECONDS_MIN = 0.02
-BACKOFF_SECONDS_MAX = 1.0
 CLOSE_TIMEOUT_SECONDS = 2.0
 LONG_POLL_SECONDS = 20.0
 RESPONSE_GRACE_SECONDS = 0.5
@@ -166,10 +165,11 @@ class Session:
             if not timeout.expired():
                 raise
             causes = "".join(f"; {text}" for text in dict.fromkeys(map(str, errors.values())))
+            overloads = (error for error in errors.values() if isinstance(error, OverloadedError))
             raise TimeoutError(
                 f"no node of {self.profile.member} completed the request within "
                 f"timeout_seconds={timeout_seconds:.3g}{causes}"
-            ) from None
+            ) from next(overloads, None)
         finally:
             for attempt in attempts:
                 attempt.cancel()
@@ -182,7 +182,7 @@ class Session:
         attempts: dict[asyncio.Task[ResultT], Endpoint],
         errors: dict[Endpoint, UnavailableError],
     ) -> ResultT:
-        delay_seconds = 0.0
+        backoff, delay_seconds = Backoff(random.SystemRandom()), 0.0
         endpoint = first or self.endpoints[0]
         while True:
             watchers = []
@@ -205,9 +205,7 @@ class Session:
                     errors[endpoint] = error
                     self._demote(endpoint)
                     if isinstance(error, OverloadedError) or len(errors) == len(self.endpoints):
-                        delay_seconds = min(
-                            max(2 * delay_seconds, BACKOFF_SECONDS_MIN), BACKOFF_SECONDS_MAX
-                        )
+                        delay_seconds = backoff.get_next_delay()
             faults = [error for error in errors.values() if isinstance(error, NodeFaultError)]
             if len(faults) == len(self.endpoints):
                 raise ConsentryError(str(faults[-1]))
@@ -243,7 +241,7 @@ async def _run_after(
     delay_seconds: float, operation: Operation[ResultT], endpoint: Endpoint
 ) -> ResultT:
     if delay_seconds:
-        await asyncio.sleep(delay_seconds * random.SystemRandom().uniform(0.5, 1))
+        await asyncio.sleep(delay_seconds)
     return await operation(endpoint)
 
 
