@@ -53,6 +53,13 @@ _ALLIANCE_OPTIONS = (
     ),
     click.option("--node-threads", "node_thread_count", type=_positive, help="Threads per job."),
     click.option("--node-jobs", "node_job_count", type=_positive, help="Concurrent jobs per node."),
+    click.option(
+        "--node-partition-mib",
+        "node_partition_bytes",
+        type=_positive,
+        callback=lambda _context, _parameter, mebibytes: mebibytes and mebibytes * 2**20,
+        help="Input size above which a run is partitioned.",
+    ),
 )
 
 

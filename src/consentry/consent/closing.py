@@ -110,7 +110,10 @@ class PermitCloser:
     async def _fence_owners(self) -> ClosureRoute:
         await asyncio.sleep(_SECOND_ROUTE_DELAY_SECONDS)
         entry = await self._poll(lambda: self._contracts.get_contract(self._attempt.contract_id))
-        await gather_or_cancel(map(self._fence_member, entry.contract.owners))
+        senders = dict.fromkeys(entry.contract.owners)
+        if entry.contract.plan.key_flows:  # The holder sends too
+            senders[self._attempt.escrow] = None
+        await gather_or_cancel(map(self._fence_member, senders))
         return "fence"
 
     async def _stop_gateway(self) -> ClosureRoute:

@@ -4,6 +4,7 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta, Struct
 
+from consentry.engine.interface import JoinKeys
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Attempt
 from consentry.model.signing import Signed
@@ -118,6 +119,7 @@ class ReleaseRequest(Struct, frozen=True):
     slice_index: int
     slice_count: int
     tags: dict[str, bytes] = {}  # By issuer: its `PermitGrant.tags` entry for this owner
+    keys: JoinKeys | None = None  # For the target of a `KeyFlow`
 
 
 class ReturnPermits(Request[None], frozen=True):

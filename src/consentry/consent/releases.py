@@ -4,14 +4,16 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from consentry.consent.messages import FenceAttempt, StopRelease
+from consentry.consent.permits import get_permit_key
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
-from consentry.model.consent import FenceReceipt
+from consentry.model.consent import FenceReceipt, Permit
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import (
     AUDIT_TOPIC,
+    PermitRecord,
     PermitSet,
     ReleaseClosure,
     ReleaseRecord,
@@ -54,6 +56,15 @@ class ReleaseLog:
     def start(self) -> None:
         self._resources.transport.register(FenceAttempt, self._handle_fence)
         self._resources.transport.register(StopRelease, self._handle_stop)
+
+    async def find_guard(self, permit: Permit) -> tuple[str, ...]:
+        """Return the keys of the revocations that would cover this member's own `permit`."""
+        record = await self._resources.find_record(
+            get_permit_key(permit.attempt_id, permit.variant)
+        )
+        if record is None:
+            raise UnavailableError(f"{self._resources.member} has no record of its permit")
+        return tuple(item.revocation_key for item in decode(record.value, PermitRecord).scopes)
 
     async def open_release(
         self, release: OpenRelease, permit_set: PermitSet, guard: Sequence[str]

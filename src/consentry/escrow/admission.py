@@ -110,7 +110,7 @@ class Reservation:
             # The earlier share is kept meanwhile, which bounds the staged data that waits here.
             await self._exchange(admission.large_jobs, memory_bytes, True)
         # The input size says nothing of join fan-out, so small jobs get room to exceed it.
-        return max(memory_bytes, min(_JOB_MEMORY_BYTES_MIN, admission.large_bytes))
+        return max(memory_bytes, admission.job_bytes_min)
 
     def release(self) -> None:
         if self._held is not None:
@@ -130,6 +130,7 @@ class Admission:
     def __init__(self, limits: EscrowLimits) -> None:
         self.slot_bytes = limits.memory_bytes // 4 // limits.job_count
         self.large_bytes = limits.memory_bytes * 3 // 4
+        self.job_bytes_min = min(_JOB_MEMORY_BYTES_MIN, self.large_bytes)
         # A larger input would spill.
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.short_queue_size = 4 * limits.job_count

@@ -23,7 +23,6 @@ from consentry.escrow.messages import (
     ExecutionReply,
     PreviewReuse,
 )
-from consentry.escrow.retention import Retention
 from consentry.escrow.siblings import call_busy_node
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
@@ -44,14 +43,12 @@ class Executions:
         policies: Policies,
         jobs: Jobs,
         intermediates: Intermediates,
-        retention: Retention,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._policies = policies
         self._jobs = jobs
         self._intermediates = intermediates
-        self._retention = retention
         self._requests: dict[tuple[str, str, bool], asyncio.Task[ExecutionReply]] = {}
         # These wait for no other request of the run, so any node may wait for them.
         self._local_jobs: dict[tuple[str, str], asyncio.Task[ExecutionReply]] = {}
@@ -162,8 +159,6 @@ class Executions:
         except RefusedError as error:
             if error.reason in _DATA_DEPENDENT_REASONS:
                 await history.record_failure(error)
-                self._retention.discard_partial_outputs(entry.contract_id, request.run_id)
             raise
         history.record_result(result)
-        self._retention.discard_partial_outputs(entry.contract_id, request.run_id)
         return ExecutionReply(result)

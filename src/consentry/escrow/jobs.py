@@ -12,6 +12,7 @@ from consentry.escrow.admission import Admission, Reservation
 from consentry.escrow.attempts import AttemptRunner, AttemptStoppedError, Execution
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates, Reuse, are_origins_permitted
+from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import StoredResult
 from consentry.escrow.partitioning import OversizedInputError, SizeMonitor
@@ -20,7 +21,7 @@ from consentry.escrow.retention import Retention
 from consentry.escrow.slices import estimate_stored_bytes, list_slices
 from consentry.escrow.staging import Stager
 from consentry.model.consent import PartitionScheme
-from consentry.model.errors import ConflictError
+from consentry.model.errors import ConflictError, RefusedError
 from consentry.model.plan import Plan
 from consentry.model.runs import ResultReference
 from consentry.model.storage import Blob
@@ -65,12 +66,20 @@ class Jobs:
                 scheme = await history.pin_scheme(error.scheme)
         if request.delegation is not None:
             raise AttemptStoppedError("partitions need the snapshots, which the driver then brings")
+        await history.record_placement()
+        delete_outputs = partial(
+            self._retention.delete_partial_outputs, entry.contract_id, request.run_id
+        )
         try:
-            await history.record_placement()
-            return await self._run_partitioned(entry, request, scheme)
+            result = await self._run_partitioned(entry, request, scheme)
+        except RefusedError:  # After any other error, the next request finds the outputs
+            self._resources.tasks.start(delete_outputs())
+            raise
         except ConflictError as error:  # Some node runs another version
             _logger.warning("cannot partition the run: %s", error, extra={"run_id": request.run_id})
-            return await run_whole(may_partition=False)
+            result = await run_whole(may_partition=False)
+        self._resources.tasks.start(delete_outputs())
+        return result
 
     async def _run_whole(
         self,
@@ -112,6 +121,9 @@ class Jobs:
         await reservation.reserve_transfer(stored_bytes)
         if stored_bytes >= _PLACEMENT_BYTES_MIN:
             await history.record_placement()
+        if flows := list_key_flows(execution, plan):
+            memory_bytes = self._admission.job_bytes_min
+            return await self._stager.stage_with_keys(execution, slices, flows, memory_bytes)
         if not may_partition:
             return await self._stager.stage_slices(execution, slices)
         node_count = len(resources.environment.roster.get_member(resources.member).nodes)

@@ -51,15 +51,13 @@ class Retention:
         records = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
         return [decode(record.value, PartialOutput) for record in records]
 
-    def discard_partial_outputs(self, contract_id: str, run_id: str) -> None:
-        """Delete those of a finished run in the background. The sweep deletes what this misses."""
-        outputs = [
-            item
-            for item in self.list_partial_outputs()
-            if (item.contract_id, item.run_id) == (contract_id, run_id)
-        ]
-        if outputs:
-            self._resources.tasks.start(self._delete_objects(outputs))
+    async def delete_partial_outputs(self, contract_id: str, run_id: str) -> None:
+        """Delete those of a finished run. The sweep deletes any that are stored later."""
+        records = await self._resources.ledger.list_open(PARTIAL_OUTPUT_GROUP)
+        outputs = [decode(record.value, PartialOutput) for record in records]
+        await self._delete_objects(
+            [item for item in outputs if (item.contract_id, item.run_id) == (contract_id, run_id)]
+        )
 
     def _is_finished(self, output: PartialOutput) -> bool:
         history = RunHistory(self._resources, output.contract_id, output.run_id)

@@ -10,6 +10,7 @@ from consentry.escrow.attempts import AttemptRunner
 from consentry.escrow.executions import Executions
 from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.jobs import Jobs
+from consentry.escrow.join_keys import KeySender
 from consentry.escrow.partitions import Partitions
 from consentry.escrow.results import ResultSender
 from consentry.escrow.retention import Retention
@@ -26,14 +27,14 @@ def start_escrow(
 ) -> None:
     admission = Admission(limits)
     runner = AttemptRunner(resources, attempts)
-    stager = Stager(resources, attempts)
+    stager = Stager(resources, attempts, KeySender(resources, releases))
     intermediates = Intermediates(resources, limits.intermediate_bytes)
     retention = Retention(resources, intermediates)
     partitions = Partitions(resources, contracts, admission, runner, stager, retention)
     jobs = Jobs(
         resources, contracts, admission, runner, stager, partitions, intermediates, retention
     )
-    Executions(resources, contracts, policies, jobs, intermediates, retention).start()
+    Executions(resources, contracts, policies, jobs, intermediates).start()
     partitions.start()
     ResultSender(resources, releases).start()
     retention.start()

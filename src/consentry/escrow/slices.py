@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
 from consentry.escrow.attempts import Execution
@@ -11,6 +11,8 @@ from consentry.model.plan import Fragment, Plan
 _SLICE_BYTES = 64 << 20
 _SLICES_PER_FRAGMENT_MAX = 32
 _SLICES_PER_PARTITION_INPUT_MAX = 10
+_REDUCED_SLICES_MAX = 5
+_STORED_BYTES_PER_KEY_BYTE = 100
 _SAMPLE_SHARE_MIN = 1 / 32
 
 
@@ -47,6 +49,16 @@ def list_slices(execution: Execution, plan: Plan, split_names: Collection[str] =
             count = min(max(count, 1), count_max)
             slices += [Slice(fragment, owner, index, count, table_bytes) for index in range(count)]
     return slices
+
+
+def list_reduced_slices(slices: Sequence[Slice], key_bytes: int) -> list[Slice]:
+    """Return the same rows of one fragment in fewer streams, since each stream carries the keys."""
+    reduced = []
+    for first in (item for item in slices if item.index == 0):
+        count = first.table_bytes // (_STORED_BYTES_PER_KEY_BYTE * key_bytes)
+        count = min(max(count, 1), first.count, _REDUCED_SLICES_MAX)
+        reduced += [replace(first, index=index, count=count) for index in range(count)]
+    return reduced
 
 
 def shuffle_slices(slices: Sequence[Slice], random: Random) -> list[Slice]:

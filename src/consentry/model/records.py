@@ -162,9 +162,9 @@ class PermitSet(Struct, frozen=True):
 
 
 class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """One stream: a fragment from an owner, or a result from an escrow."""
+    """One stream: a fragment from an owner, or join keys or a result from an escrow."""
 
-    kind: Literal["release", "delivery"]
+    kind: Literal["release", "join_keys", "delivery"]
     contract_id: str
     run_id: str
     attempt_id: str

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ReleaseRequest
-from consentry.consent.permits import check_holder, get_permit_key, verify_permit_set
+from consentry.consent.permits import check_holder, verify_permit_set
 from consentry.consent.refusals import check_expiry
 from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
@@ -14,8 +14,8 @@ from consentry.model.cache import LruCache
 from consentry.model.consent import get_permitted_snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
-from consentry.model.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
-from consentry.model.records import PermitRecord, PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.model.errors import InvalidRequestError, PermissionDeniedError
+from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.owner.scans import create_release_scan
 from consentry.transport.dispatch import DECODE_ERRORS
 
@@ -108,10 +108,7 @@ class FragmentSender:
             raise PermissionDeniedError(f"{resources.member} is not an owner of the contract")
         permits = verify_permit_set(resources.signer, permit_set, contract.approvers, tags)
         own = permits[resources.member]
-        record = await resources.find_record(get_permit_key(own.attempt_id, own.variant))
-        if record is None:
-            raise UnavailableError(f"{resources.member} has no record of its permit")
-        guard = tuple(item.revocation_key for item in decode(record.value, PermitRecord).scopes)
+        guard = await self._releases.find_guard(own)
         delay_seconds = _BATCH_SECONDS if len(contract.get_fragments(resources.member)) > 1 else 0
         batched = resources.tasks.start(asyncio.sleep(delay_seconds))
         snapshots = get_permitted_snapshots(attempt, resources.member, own)

@@ -8,7 +8,7 @@ from consentry.consent.messages import ReleaseRequest
 from consentry.consent.partitions import resolve_scheme
 from consentry.consent.preconditions import create_scan
 from consentry.consent.resources import Resources
-from consentry.engine.interface import RowPartition, Scan
+from consentry.engine.interface import JoinKeys, KeyFilter, RowPartition, Scan
 from consentry.model.consent import Partition
 from consentry.model.contract import Contract
 from consentry.model.errors import InvalidRequestError, PermissionDeniedError
@@ -31,9 +31,21 @@ async def create_release_scan(
         return await _create_partition_scan(resources, contract, snapshots, partition, request)
     fragment = _get_own_fragment(contract, resources.member, request.fragment_name)
     snapshot_id = snapshots[fragment.table]
-    return await create_scan(
+    scan = await create_scan(
         resources, contract, fragment, snapshot_id, request.slice_index, request.slice_count
     )
+    return _apply_keys(contract, scan, request.keys) if request.keys else scan
+
+
+def _apply_keys(contract: Contract, scan: Scan, keys: JoinKeys) -> Scan:
+    for flow in contract.plan.key_flows:
+        if flow.target_fragment == scan.fragment.name:
+            return replace(
+                scan,
+                fragment=replace(scan.fragment, sql=flow.reduced_sql),
+                key_filter=KeyFilter(flow.source_column.type, keys),
+            )
+    raise PermissionDeniedError(f"the contract sends no join keys for {scan.fragment.name!r}")
 
 
 async def _create_partition_scan(

@@ -19,7 +19,7 @@ const TONES = {
     "no_quorum",
     "storage_error",
   ],
-  info: ["running", "release", "delivery"],
+  info: ["running", "release", "join_keys", "delivery"],
 };
 
 export function createBadge(state, label = formatLabel(state)) {

@@ -18,6 +18,7 @@ const { a, button, code, details, div, input, span, summary } = tags;
 
 const KINDS = [
   "release",
+  "join_keys",
   "delivery",
   "approval",
   "rejection",
@@ -38,7 +39,7 @@ const KINDS = [
 const SECONDS_PER_DAY = 86400;
 
 function describeRecord({ kind, table, columns = [], destination, user, details = {} }) {
-  if (kind === "release")
+  if (kind === "release" || kind === "join_keys")
     return [`${table} → ${destination}`, createSubtext(code(columns.join(", ")))];
   if (kind === "delivery") return `Result → ${details.recipient}`;
   if (kind === "permit") return `For ${details.attempt_kind} at ${details.holder}`;

@@ -1,0 +1,102 @@
+"""Sends a contract's declared join keys to owners, as logged releases that a fence can stop."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+
+from consentry.consent.releases import OpenRelease, ReleaseLog
+from consentry.consent.resources import Resources
+from consentry.engine.interface import Job, JoinKeys, StagedInput, StagedPart
+from consentry.escrow.attempts import Execution
+from consentry.model.contract import Conditions
+from consentry.model.identity import NodeId
+from consentry.model.plan import KeyFlow, Plan
+from consentry.model.records import ReleaseClosure, ReleaseRecord
+
+
+@dataclass(frozen=True, slots=True)
+class KeySet:
+    flow: KeyFlow
+    keys: JoinKeys
+
+
+def list_key_flows(execution: Execution, plan: Plan) -> Sequence[KeyFlow]:
+    """Return none under a minimum group size, since a key is a value of a single row."""
+    return () if execution.has_min_group_size else plan.key_flows
+
+
+async def collect_key_set(
+    execution: Execution, flow: KeyFlow, inputs: Sequence[StagedInput], memory_bytes: int
+) -> KeySet | None:
+    """Return None if there are too many keys. `inputs` include the flow's whole source."""
+    contract = execution.entry.contract
+    job = Job(
+        plan=contract.plan.create_key_plan(flow),
+        parameters=contract.parameters,
+        function=None,
+        conditions=Conditions(),
+        inputs=tuple(item for item in inputs if item.fragment_name == flow.source_fragment),
+        intermediates={},
+        memory_bytes=memory_bytes,
+    )
+    keys = await execution.workspace.collect_keys(job)
+    return KeySet(flow, keys) if keys else None
+
+
+class KeySender:
+    def __init__(self, resources: Resources, releases: ReleaseLog) -> None:
+        self._resources = resources
+        self._releases = releases
+
+    async def send_keys(
+        self,
+        execution: Execution,
+        key_set: KeySet,
+        node: NodeId,
+        pull: Callable[[], Awaitable[StagedPart]],
+    ) -> StagedPart:
+        """Log the release of `key_set` to `node`, then call `pull`, whose request carries it."""
+        # A cancelled pull returns before its connection is reset, too early to close the release.
+        task = self._resources.tasks.start(self._release_keys(execution, key_set, node, pull))
+        return await asyncio.shield(task)
+
+    async def _release_keys(
+        self,
+        execution: Execution,
+        key_set: KeySet,
+        node: NodeId,
+        pull: Callable[[], Awaitable[StagedPart]],
+    ) -> StagedPart:
+        resources, held = self._resources, execution.held
+        source = execution.entry.contract.plan.get_fragment(key_set.flow.source_fragment)
+        closure, has_ended = ReleaseClosure(0, is_complete=False), False
+
+        async def stop_stream(is_received: bool) -> ReleaseClosure:
+            if not has_ended:
+                await held.stop()
+            return closure
+
+        record = ReleaseRecord(
+            kind="join_keys",
+            contract_id=held.attempt.contract_id,
+            run_id=held.attempt.run_id,
+            attempt_id=held.attempt_id,
+            sender=resources.environment.node,
+            destination=node,
+            table=source.table,
+            columns=(key_set.flow.source_column.name,),
+            row_filter=source.row_filter,
+        )
+        own_permit = held.permits.get(resources.member)
+        guard = await self._releases.find_guard(own_permit) if own_permit else ()
+        key = await self._releases.open_release(
+            OpenRelease(record, stop_stream), held.permit_set, guard
+        )
+        closure = ReleaseClosure(len(key_set.keys.data), is_complete=False)
+        try:
+            part = await pull()
+            closure = ReleaseClosure(closure.byte_count, is_complete=True)
+            return part
+        finally:
+            has_ended = True
+            await self._releases.close_release(key)
