@@ -31,6 +31,7 @@ _PLANNER_COUNT = 2
 _PLANNER_CPU_SECONDS_MAX = 20
 _PLAN_CACHE_BYTES = 4 << 20
 _SENDER_MEMORY_BYTES_MIN = 512 << 20
+_COLUMN_CACHE_BYTES_MAX = 4 << 30
 _TASK_WORKER_COUNT = 4
 _TASK_IDLE_TIMEOUT_SECONDS = 5.0
 
@@ -169,6 +170,7 @@ class WorkerEngine:
                 str(self._spawner.create_spill_directory(worker)),
                 self._config.thread_count,
                 max(self._config.memory_bytes // 4, _SENDER_MEMORY_BYTES_MIN),
+                min(self._config.memory_bytes // 16, _COLUMN_CACHE_BYTES_MAX),
                 counter_file,
             ),
         )

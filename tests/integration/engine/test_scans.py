@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.engine.interface import JoinKeys, KeyFilter, RowPartition
+from consentry.engine.worker.column_cache import ColumnCache
 from consentry.engine.worker.scans import ScanReader
 from consentry.engine.worker.segments import decode_segment
 from consentry.model.errors import InvalidRequestError
@@ -15,7 +16,7 @@ REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM jo
 
 
 def read_values(scan):
-    reader, values = ScanReader(scan, "bank_01", is_compressed=False), []
+    reader, values = ScanReader(scan, "bank_01", ColumnCache(0), is_compressed=False), []
     while not reader.is_finished:
         for segment, buffers in reader.read_segments():
             values += decode_segment(segment, b"".join(buffers))[0].to_pylist()
@@ -104,7 +105,9 @@ def test_null_slots_do_not_disclose_excluded_rows(tmp_path, expression):
     )
     sql = f"SELECT {expression} AS n FROM source WHERE id >= 1000"
     scan = replace(create_scan(sql, (("id", "BIGINT"), ("n", "BIGINT"))), part_paths=(path,))
-    [(_, buffers)] = ScanReader(scan, "bank_01", is_compressed=False).read_segments()
+    [(_, buffers)] = ScanReader(
+        scan, "bank_01", ColumnCache(0), is_compressed=False
+    ).read_segments()
     assert secret.to_bytes(8, "little")[2:] not in b"".join(buffers)
     assert secret.to_bytes(8, "big")[:6] not in b"".join(buffers)
     assert len(read_values(scan)) == 5000

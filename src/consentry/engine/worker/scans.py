@@ -1,50 +1,53 @@
 """Evaluates a fragment over an owner's Parquet parts."""
 
 import contextlib
+import itertools
 import threading
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Sequence
 from typing import Any
 
 import duckdb
 import pyarrow
 from blake3 import blake3
+from msgspec.structs import replace
 
 from consentry.engine import database
-from consentry.engine.interface import JOIN_KEY_BYTES_MAX, KeyFilter, Scan
+from consentry.engine.interface import Scan
+from consentry.engine.worker.column_cache import ColumnCache, PartFile, identify_part
 from consentry.engine.worker.segments import (
     EncodedSegment,
     clear_null_slots,
     encode_segment,
+    merge_batches,
     split_batch,
 )
-from consentry.model.errors import (
-    InvalidRequestError,
-    RefusalReason,
-    RefusedError,
-    UnavailableError,
-)
-from consentry.model.plan import JOIN_KEY_COUNT_MAX, JOIN_KEYS_RELATION
-from consentry.model.sql import quote_identifier, quote_literal
+from consentry.engine.worker.selections import Selection, create_selection
+from consentry.engine.worker.sources import format_query, format_source, open_source
+from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.plan import Column
 from consentry.model.tables import OWNER_COLUMN_NAME
 
 _READ_BYTES = 2 << 20
-_IDLE_CURSOR_COUNT_MAX = 32
-
-_idle_cursors: list[tuple[object, database.Cursor]] = []  # With the key of `source`; newest first
-_idle_cursors_lock = threading.Lock()
+_QUICK_SCAN_BYTES_MAX = 4 << 20
+_SCAN_SHARE_MAX = 0.25  # Of the column cache, so that one scan does not evict everything else
 
 
 class ScanReader:
-    """Produces the segments of a scan. Its methods may be called from different threads."""
+    """Produces the segments of a scan. Create it on one thread; its methods may run on any."""
 
-    def __init__(self, scan: Scan, member: str, is_compressed: bool) -> None:
+    def __init__(self, scan: Scan, member: str, cache: ColumnCache, is_compressed: bool) -> None:
         self.row_count = 0
         self.hasher = blake3()
         self.is_finished = False
+        self.is_quick = False  # Whether reading costs less than handing it to another thread
+        self._scan = scan
+        self._values = _get_parameter_values(scan, member)
+        self._cache = cache
         self._cursor: database.Cursor | None = None
         self._lock = threading.Lock()
         self._interrupt_lock = threading.Lock()
-        self._segments = self._iter_segments(scan, member, is_compressed)
+        with _hide_error_text(member):
+            self._segments = self._iter_segments(self._choose_batches(), member, is_compressed)
 
     def read_segments(self) -> list[EncodedSegment]:
         """Return the next segments. A small scan finishes in one call."""
@@ -66,105 +69,89 @@ class ScanReader:
         with self._lock:
             self._segments.close()
 
-    def _iter_segments(
-        self, scan: Scan, member: str, is_compressed: bool
-    ) -> Generator[EncodedSegment, None, None]:
-        with (
-            _hide_error_text(member),
-            _open_source(scan) as self._cursor,
-            _bind_join_keys(self._cursor, scan.key_filter),
-            database.open_reader(
-                self._cursor, _format_query(scan), _get_parameter_values(scan, member)
-            ) as reader,
+    def _choose_batches(self) -> Iterator[pyarrow.RecordBatch]:
+        scan = self._scan
+        parts = list(map(identify_part, scan.part_paths))
+        if (
+            scan.partition is None
+            and sum(part.byte_count for part in parts)
+            <= self._cache.byte_count_max * _SCAN_SHARE_MAX
+            and (selection := create_selection(scan.fragment.sql, scan.table_columns, self._values))
         ):
-            for batch in reader:
-                for piece in split_batch(clear_null_slots(batch)):
+            cached = {part: self._cache.get(part, selection.input_columns) for part in parts}
+            arrays = [array for part in parts for array in cached[part].values()]
+            self.is_quick = (
+                len(arrays) == len(parts) * len(selection.input_columns)
+                and sum(array.get_total_buffer_size() for array in arrays) <= _QUICK_SCAN_BYTES_MAX
+            )
+            selected = (self._select_rows(selection, part, cached[part]) for part in parts)
+            return merge_batches(itertools.chain.from_iterable(selected), database.BATCH_ROW_COUNT)
+        return self._run_query(scan)
+
+    def _iter_segments(
+        self, batches: Iterator[pyarrow.RecordBatch], member: str, is_compressed: bool
+    ) -> Generator[EncodedSegment, None, None]:
+        with _hide_error_text(member):
+            for batch in batches:
+                for piece in split_batch(batch):
                     segment, buffers = encode_segment(piece, is_compressed)
                     self.row_count += segment.row_count
                     for buffer in buffers:
                         self.hasher.update(buffer)
                     yield segment, buffers
+        self.is_finished = True
+
+    def _run_query(self, scan: Scan) -> Iterator[pyarrow.RecordBatch]:
+        with open_source(scan) as self._cursor:
+            with database.open_reader(self._cursor, format_query(scan), self._values) as reader:
+                yield from map(clear_null_slots, reader)
             with self._interrupt_lock:
                 self._cursor = None  # Another scan may take it
-        self.is_finished = True
+
+    def _select_rows(
+        self, selection: Selection, part: PartFile, arrays: dict[Column, pyarrow.Array]
+    ) -> Iterator[pyarrow.RecordBatch]:
+        missing_columns = [column for column in selection.input_columns if column not in arrays]
+        if missing_columns:
+            decoded = _decode_columns(
+                part, missing_columns, self._cache.byte_count_max * _SCAN_SHARE_MAX
+            )
+            if decoded is None:
+                yield from self._run_query(replace(self._scan, part_paths=(part.path,)))
+                return
+            for column, array in zip(missing_columns, decoded, strict=True):
+                arrays[column] = array
+                self._cache.put(part, column, array)
+        yield selection.apply(arrays)
+
+
+def _decode_columns(
+    part: PartFile, columns: Sequence[Column], byte_count_max: float
+) -> list[pyarrow.Array] | None:
+    """Return None if the columns exceed `byte_count_max`."""
+    batches, byte_count = [], 0
+    with (
+        database.open_cursor() as cursor,
+        database.open_reader(cursor, format_source([part.path], columns), {}) as reader,
+    ):
+        for batch in reader:
+            batches.append(clear_null_slots(batch))
+            byte_count += batch.get_total_buffer_size()
+            if byte_count > byte_count_max:
+                return None
+    # Copied even if there is one batch, whose buffers have the capacity of a full one.
+    return list(pyarrow.concat_batches(batches).columns) if batches else None
 
 
 def count_scan_rows(scan: Scan, member: str) -> int:
-    with _hide_error_text(member), _open_source(scan) as cursor:
+    with _hide_error_text(member), open_source(scan) as cursor:
         values = _get_parameter_values(scan, member)
         table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
         return int(table[0][0].as_py())
 
 
-def _format_query(scan: Scan) -> str:
-    if (partition := scan.partition) is None:
-        return scan.fragment.sql
-    return (
-        f"SELECT * FROM (\n{scan.fragment.sql}\n) "
-        f"WHERE ({partition.hash_sql}) % {partition.count}::UBIGINT = {partition.index}"
-    )
-
-
-@contextlib.contextmanager
-def _bind_join_keys(cursor: database.Cursor, key_filter: KeyFilter | None) -> Iterator[None]:
-    """If the body fails, the table ends with `cursor`."""
-    if key_filter is None:
-        yield
-        return
-    keys = key_filter.keys
-    if keys.count > JOIN_KEY_COUNT_MAX or len(keys.data) > JOIN_KEY_BYTES_MAX:
-        raise InvalidRequestError(
-            f"the join keys exceed {JOIN_KEY_COUNT_MAX} values or {JOIN_KEY_BYTES_MAX} bytes"
-        )
-    texts = """unnest(from_json_strict($keys, '["VARCHAR"]'))"""
-    try:
-        [(row_count,)] = cursor.execute(
-            f"CREATE TEMP TABLE {JOIN_KEYS_RELATION} AS "
-            f"SELECT CAST({texts} AS {key_filter.key_type}) AS key",
-            {"keys": keys.data.decode()},
-        ).fetchall()
-    except (UnicodeDecodeError, duckdb.InvalidInputException, duckdb.DataError):
-        row_count = None
-    if row_count != keys.count:
-        raise InvalidRequestError(
-            f"the join keys are not a JSON array of {keys.count} {key_filter.key_type} values"
-        )
-    yield
-    cursor.execute(f"DROP TABLE {JOIN_KEYS_RELATION}")
-
-
 def _get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:
     return database.get_parameter_values(scan.parameters) | {OWNER_COLUMN_NAME: member}
-
-
-@contextlib.contextmanager
-def _open_source(scan: Scan) -> Iterator[database.Cursor]:
-    """Yield a connection with the view `source`. It is kept for reuse unless the body fails."""
-    key = (scan.part_paths, scan.table_columns)
-    with _idle_cursors_lock:
-        index = next((i for i, item in enumerate(_idle_cursors) if item[0] == key), None)
-        cursor = None if index is None else _idle_cursors.pop(index)[1]
-    with contextlib.ExitStack() as on_failure:
-        if cursor is None:
-            cursor = on_failure.enter_context(database.open_cursor())
-            cursor.execute(f"CREATE TEMP VIEW source AS {_format_source(scan)}")
-        else:
-            on_failure.enter_context(cursor)
-        yield cursor
-        on_failure.pop_all()
-    with _idle_cursors_lock:
-        _idle_cursors.insert(0, (key, cursor))
-        del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
-
-
-def _format_source(scan: Scan) -> str:
-    if scan.part_paths:
-        paths = ", ".join(map(quote_literal, scan.part_paths))
-        relation = f"read_parquet([{paths}], hive_partitioning = false)"
-    else:
-        names = (quote_identifier(column.name) for column in scan.table_columns)
-        relation = f"(SELECT {', '.join(f'NULL AS {name}' for name in names)} LIMIT 0)"
-    return f"SELECT {database.format_casts(scan.table_columns)} FROM {relation}"
 
 
 @contextlib.contextmanager

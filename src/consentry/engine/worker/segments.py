@@ -2,7 +2,7 @@
 
 import io
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import pyarrow
 from pyarrow.compute import call_function
@@ -20,6 +20,26 @@ _MESSAGE_HEADER_FIELD, _DICTIONARY_DATA_FIELD, _BATCH_COMPRESSION_FIELD = 2, 1, 
 _OFFSET, _VTABLE_ENTRY = struct.Struct("<i"), struct.Struct("<H")
 
 EncodedSegment = tuple[Segment, list[memoryview]]
+
+
+def merge_batches(
+    batches: Iterable[pyarrow.RecordBatch], row_count_max: int
+) -> Iterator[pyarrow.RecordBatch]:
+    """Yield the same rows in batches of up to `row_count_max`. Only short batches are copied."""
+    pending: list[pyarrow.RecordBatch] = []
+    for batch in batches:
+        for offset in range(0, batch.num_rows, row_count_max):
+            piece = batch.slice(offset, row_count_max)
+            if sum(map(len, pending)) + piece.num_rows > row_count_max // 2 and pending:
+                yield _concatenate(pending)
+                pending = []
+            pending.append(piece)
+    if pending:
+        yield _concatenate(pending)
+
+
+def _concatenate(batches: list[pyarrow.RecordBatch]) -> pyarrow.RecordBatch:
+    return batches[0] if len(batches) == 1 else pyarrow.concat_batches(batches)
 
 
 def split_batch(

@@ -11,12 +11,17 @@ from consentry.engine import database
 from consentry.engine.interface import Scan
 from consentry.engine.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
 from consentry.engine.worker import sandbox, wire
+from consentry.engine.worker.column_cache import ColumnCache
 from consentry.engine.worker.scans import ScanReader, count_scan_rows
+from consentry.engine.worker.segments import EncodedSegment
 from consentry.model.errors import ConsentryError, ErrorInfo, InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
 
+_CACHE_IDLE_SECONDS = 300.0  # So that the columns of a dropped or replaced table leave memory
+
 _connections = wire.ConnectionTable()
 _byte_counters: memoryview  # By connection index; shared with the node
+_cache: ColumnCache
 
 
 def prepare(
@@ -24,9 +29,12 @@ def prepare(
     spill_directory: str,
     thread_count: int,
     memory_bytes: int,
+    cache_bytes: int,
     counter_file: io.FileIO,
 ) -> None:
-    global _byte_counters
+    global _byte_counters, _cache
+    _cache = ColumnCache(cache_bytes)
+    _evict_idle_columns()
     _byte_counters = memoryview(mmap.mmap(counter_file.fileno(), 0)).cast("Q")
     sandbox.restrict_writes(spill_directory)
     database.set_lossless_export(True)
@@ -79,8 +87,8 @@ async def send_error(index: int, error: ErrorInfo) -> None:
 async def send_scan(index: int, scan: Scan) -> None:
     """Return, or raise a non-retryable error, only once the receiver has confirmed the stream."""
     connection = _connections.get(index)
-    reader = ScanReader(scan, wire.get_settings().member, _is_remote(connection))
     try:
+        reader = ScanReader(scan, wire.get_settings().member, _cache, _is_remote(connection))
         await _write_segments(connection, index, reader)
     except ConsentryError as error:
         await _end_stream(connection, wire.Failure(error.to_info()))
@@ -92,10 +100,25 @@ async def count_rows(scan: Scan) -> int:
     return await asyncio.to_thread(count_scan_rows, scan, wire.get_settings().member)
 
 
+def _evict_idle_columns() -> None:
+    _cache.evict_idle(_CACHE_IDLE_SECONDS)
+    asyncio.get_running_loop().call_later(_CACHE_IDLE_SECONDS / 4, _evict_idle_columns)
+
+
 async def _write_segments(connection: wire.DataConnection, index: int, reader: ScanReader) -> None:
     def count_bytes(byte_count: int) -> None:
         _byte_counters[index] += byte_count
 
+    async def queue_segments(segments: list[EncodedSegment]) -> None:
+        for segment, buffers in segments:
+            connection.queue_message(wire.SegmentHeader(segment))
+            for buffer in buffers:
+                await connection.queue_bytes(buffer, count_bytes)
+
+    if reader.is_quick:
+        while not reader.is_finished:
+            await queue_segments(reader.read_segments())
+        return
     loop = asyncio.get_running_loop()
     pending = loop.run_in_executor(None, reader.read_segments)
     try:
@@ -107,10 +130,7 @@ async def _write_segments(connection: wire.DataConnection, index: int, reader: S
             segments, is_last = pending.result(), reader.is_finished
             if not is_last:
                 pending = loop.run_in_executor(None, reader.read_segments)  # Overlaps the writes
-            for segment, buffers in segments:
-                connection.queue_message(wire.SegmentHeader(segment))
-                for buffer in buffers:
-                    await connection.queue_bytes(buffer, count_bytes)
+            await queue_segments(segments)
     finally:
         pending.cancel()
         if not reader.is_finished:

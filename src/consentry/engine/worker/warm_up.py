@@ -6,7 +6,9 @@ from consentry.engine import database
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.relations import BatchSource
 from consentry.engine.worker.segments import decode_segment, encode_segment
+from consentry.engine.worker.selections import create_selection
 from consentry.engine.worker.session import open_session
+from consentry.model.plan import Column
 from consentry.planner import api
 
 _SQL = """
@@ -22,6 +24,10 @@ def warm_up() -> None:
     api.warm_up()
     with database.open_cursor() as cursor:
         (batch,) = database.open_reader(cursor, _SQL, {"minimum": 1})
+    column = Column("id", "BIGINT")
+    selection = create_selection("SELECT id FROM source WHERE id > 2 AND id < 9", (column,), {})
+    assert selection is not None
+    selection.apply({column: batch.column(0)})
     segment, buffers = encode_segment(batch, is_compressed=False)
     batch = decode_segment(segment, b"".join(buffers))
     with open_session({}, 1, 1 << 30) as session:

@@ -1,0 +1,87 @@
+"""Runs statements with DuckDB over an owner's Parquet parts, as the relation `source`."""
+
+import contextlib
+import threading
+from collections.abc import Iterator, Sequence
+
+import duckdb
+
+from consentry.engine import database
+from consentry.engine.interface import JOIN_KEY_BYTES_MAX, KeyFilter, Scan
+from consentry.model.errors import InvalidRequestError
+from consentry.model.plan import JOIN_KEY_COUNT_MAX, JOIN_KEYS_RELATION, Column
+from consentry.model.sql import quote_identifier, quote_literal
+
+_IDLE_CURSOR_COUNT_MAX = 32
+
+_idle_cursors: list[tuple[object, database.Cursor]] = []  # With the key of `source`; newest first
+_idle_cursors_lock = threading.Lock()
+
+
+@contextlib.contextmanager
+def open_source(scan: Scan) -> Iterator[database.Cursor]:
+    """Yield a connection with the relations of `scan`. It is reused unless the body fails."""
+    key = (scan.part_paths, scan.table_columns)
+    with _idle_cursors_lock:
+        index = next((i for i, item in enumerate(_idle_cursors) if item[0] == key), None)
+        cursor = None if index is None else _idle_cursors.pop(index)[1]
+    with contextlib.ExitStack() as on_failure:
+        if cursor is None:
+            cursor = on_failure.enter_context(database.open_cursor())
+            cursor.execute(f"CREATE TEMP VIEW source AS {format_source(*key)}")
+        else:
+            on_failure.enter_context(cursor)
+        with _bind_join_keys(cursor, scan.key_filter):
+            yield cursor
+        on_failure.pop_all()
+    with _idle_cursors_lock:
+        _idle_cursors.insert(0, (key, cursor))
+        del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
+
+
+def format_source(part_paths: Sequence[str], columns: Sequence[Column]) -> str:
+    """Return a query for `columns` of the parts, with their declared types."""
+    if part_paths:
+        paths = ", ".join(map(quote_literal, part_paths))
+        relation = f"read_parquet([{paths}], hive_partitioning = false)"
+    else:
+        names = (quote_identifier(column.name) for column in columns)
+        relation = f"(SELECT {', '.join(f'NULL AS {name}' for name in names)} LIMIT 0)"
+    return f"SELECT {database.format_casts(columns)} FROM {relation}"
+
+
+def format_query(scan: Scan) -> str:
+    if (partition := scan.partition) is None:
+        return scan.fragment.sql
+    return (
+        f"SELECT * FROM (\n{scan.fragment.sql}\n) "
+        f"WHERE ({partition.hash_sql}) % {partition.count}::UBIGINT = {partition.index}"
+    )
+
+
+@contextlib.contextmanager
+def _bind_join_keys(cursor: database.Cursor, key_filter: KeyFilter | None) -> Iterator[None]:
+    """If the body fails, the table ends with `cursor`."""
+    if key_filter is None:
+        yield
+        return
+    keys = key_filter.keys
+    if keys.count > JOIN_KEY_COUNT_MAX or len(keys.data) > JOIN_KEY_BYTES_MAX:
+        raise InvalidRequestError(
+            f"the join keys exceed {JOIN_KEY_COUNT_MAX} values or {JOIN_KEY_BYTES_MAX} bytes"
+        )
+    texts = """unnest(from_json_strict($keys, '["VARCHAR"]'))"""
+    try:
+        [(row_count,)] = cursor.execute(
+            f"CREATE TEMP TABLE {JOIN_KEYS_RELATION} AS "
+            f"SELECT CAST({texts} AS {key_filter.key_type}) AS key",
+            {"keys": keys.data.decode()},
+        ).fetchall()
+    except (UnicodeDecodeError, duckdb.InvalidInputException, duckdb.DataError):
+        row_count = None
+    if row_count != keys.count:
+        raise InvalidRequestError(
+            f"the join keys are not a JSON array of {keys.count} {key_filter.key_type} values"
+        )
+    yield
+    cursor.execute(f"DROP TABLE {JOIN_KEYS_RELATION}")

@@ -1,0 +1,244 @@
+"""The scans that bypass DuckDB must return exactly what DuckDB returns."""
+
+import datetime
+import random
+from decimal import Decimal
+
+import duckdb
+import pyarrow
+import pytest
+from msgspec.structs import replace
+
+from consentry.engine import database
+from consentry.engine.worker.column_cache import ColumnCache
+from consentry.engine.worker.scans import ScanReader
+from consentry.engine.worker.segments import decode_segment
+from consentry.engine.worker.selections import create_selection
+from consentry.model.errors import RefusedError, UnavailableError
+from consentry.model.parameters import create_parameters
+from tests.integration.engine.harness import create_scan, describe_part
+
+NUMBERS = ["-128", "-1", "0", "1", "2", "127"]
+TIMES = ["'-infinity'", "'1969-12-31'", "'2026-10-01'", "'2026-10-02'", "'infinity'"]
+TIMESTAMPS = [*TIMES, "'2026-10-01 12:00:00'", "'2026-10-01 12:00:00.5'"]
+COLUMN_VALUES = {
+    "TINYINT": NUMBERS,
+    "INTEGER": [*NUMBERS, "2147483647"],
+    "BIGINT": [*NUMBERS, "9007199254740993", "-9223372036854775808"],
+    "UBIGINT": ["0", "1", "18446744073709551615"],
+    "DECIMAL(4,1)": [*NUMBERS, "1.5", "-999.9"],
+    "DECIMAL(12,2)": [*NUMBERS, "1.49", "1.5", "1.51"],
+    "DECIMAL(30,2)": [*NUMBERS, "1.5"],
+    "DOUBLE": [*NUMBERS, "1.5", "0.1", "'-0.0'", "'nan'", "'inf'", "9007199254740992"],
+    "FLOAT": [*NUMBERS, "0.1"],
+    "VARCHAR": ["''", "'1'", "'A'", "'a'", "'a '", "'é'", "'z'", "'2026-10-01'"],
+    "DATE": TIMES,
+    "TIMESTAMP": TIMESTAMPS,
+    "TIMESTAMPTZ": TIMESTAMPS,
+    "TIMESTAMP_NS": TIMESTAMPS[1:4],
+    "BOOLEAN": ["true", "false"],
+    "UUID": ["'00000000-0000-0000-0000-000000000001'"],
+}
+PARAMETERS = {
+    "small": 1,
+    "large": 9007199254740993,
+    "exact": Decimal("1.50"),
+    "fine": Decimal("1.495"),
+    "real": 0.1,
+    "text": "a",
+    "iso": "2026-10-01T12:00:00",
+    "day": datetime.date(2026, 10, 1),
+    "noon": datetime.datetime(2026, 10, 1, 12),
+    "zoned": datetime.datetime(2026, 10, 1, 12, tzinfo=datetime.UTC),
+    "nothing": None,
+}
+CONSTANTS = [
+    *sorted({value for values in COLUMN_VALUES.values() for value in values}),
+    *(f"${name}" for name in PARAMETERS),
+    *["128", "1.495", "1e0", "0x01", "1_0", "NULL", "'2026-02-30'", "'2026-10-01 24:00:00'"],
+]
+OPERATORS = ["=", "<>", "<", "<=", ">", ">="]
+
+
+@pytest.fixture(scope="module")
+def table_scan(tmp_path_factory):
+    """A scan of two parts, in which each column has all of its `COLUMN_VALUES` and NULLs."""
+    database.set_lossless_export(True)
+    directory = tmp_path_factory.mktemp("parts")
+    items = ", ".join(
+        f"[{', '.join(f'CAST({value} AS {type_name})' for value in values)}]"
+        f"[1 + (hash(range, {index}) % {len(values) + 1})::INTEGER] AS c{index}"
+        for index, (type_name, values) in enumerate(COLUMN_VALUES.items())
+    )
+    paths = (str(directory / "first"), str(directory / "second"))
+    with database.open_cursor() as cursor:
+        for path, rows in zip(paths, ("range(100)", "range(100, 110)"), strict=True):
+            cursor.execute(
+                f"COPY (SELECT range AS id, {items} FROM {rows}) TO '{path}' (FORMAT parquet)"
+            )
+    return replace(
+        create_scan(""),
+        parameters=create_parameters(PARAMETERS),
+        table_columns=describe_part(paths[0]),
+        part_paths=paths,
+    )
+
+
+def replace_sql(scan, sql):
+    return replace(scan, fragment=replace(scan.fragment, sql=sql))
+
+
+def read_batches(scan, cache):
+    reader, batches = ScanReader(scan, "bank_01", cache, is_compressed=False), []
+    while not reader.is_finished:
+        batches += [decode_segment(item, b"".join(data)) for item, data in reader.read_segments()]
+    return batches
+
+
+def read_ids(scan, cache):
+    return [value for batch in read_batches(scan, cache) for value in batch["id"].to_pylist()]
+
+
+def is_selection(scan):
+    values = database.get_parameter_values(scan.parameters)
+    return create_selection(scan.fragment.sql, scan.table_columns, values) is not None
+
+
+def check_predicates(table_scan, predicates):
+    """Compare the supported predicates with DuckDB's evaluation. Return how many there are."""
+    cache, count = ColumnCache(1 << 20), 0
+    for predicate in predicates:
+        scan = replace_sql(table_scan, f"SELECT id FROM source WHERE {predicate}")
+        if not is_selection(scan):
+            continue
+        try:
+            expected = read_ids(scan, ColumnCache(0))
+        except RefusedError:
+            # A contract has no statement that DuckDB cannot bind.
+            with pytest.raises(duckdb.BinderException):
+                duckdb.sql(
+                    scan.fragment.sql.replace("source", f"read_parquet('{scan.part_paths[0]}')"),
+                    params=database.select_parameters(scan.fragment.sql, PARAMETERS),
+                ).fetchall()
+            continue
+        assert read_ids(scan, cache) == expected, predicate
+        count += 1
+    return count
+
+
+def test_comparisons_with_every_constant_equal_duckdb(table_scan):
+    generator = random.Random(1)
+    predicates = [
+        f"c{index} {operator} {constant}"
+        for index in range(len(COLUMN_VALUES))
+        for constant in CONSTANTS
+        for operator in generator.sample(OPERATORS, 3)
+    ]
+    assert check_predicates(table_scan, predicates) > 300
+
+
+def test_comparisons_with_cast_constants_equal_duckdb(table_scan):
+    generator = random.Random(2)
+    type_names = [*COLUMN_VALUES, "TIMESTAMP WITH TIME ZONE", "DECIMAL", "DECIMAL(18,17)"]
+    predicates = [
+        f"c{generator.randrange(len(COLUMN_VALUES))} {generator.choice(OPERATORS)} "
+        f"CAST({generator.choice(CONSTANTS)} AS {generator.choice(type_names)})"
+        for _ in range(6000)
+    ]
+    assert check_predicates(table_scan, predicates) > 100
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "c1 >= CAST($small AS INTEGER) AND c11 < CAST(CAST($iso AS VARCHAR) AS TIMESTAMP)",
+        "(c1 > 0 OR c9 = 'a') AND c5 <> 1.5",
+        "c5 BETWEEN 1 AND CAST($exact AS DECIMAL(3,2)) OR c15 IS NULL",
+        "c9 IN ('a', 'é') AND c14 IS NOT NULL",
+        "c12 >= CAST($zoned AS TIMESTAMP WITH TIME ZONE)",
+        "c7 > 1 OR c10 = DATE '2026-10-01'",
+    ],
+)
+def test_compound_predicate_is_supported_and_equals_duckdb(table_scan, predicate):
+    assert check_predicates(table_scan, [predicate]) == 1
+
+
+def test_output_has_the_types_and_values_of_duckdb(table_scan):
+    names = ", ".join(column.name for column in table_scan.table_columns)
+    scan = replace_sql(table_scan, f"SELECT {names} FROM source WHERE id > 2")
+    assert is_selection(scan)
+    actual, expected = (
+        pyarrow.concat_batches(read_batches(scan, ColumnCache(size))) for size in (1 << 20, 0)
+    )
+    assert actual.schema.types == expected.schema.types
+    assert list(map(str, actual.columns)) == list(map(str, expected.columns))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT c1 FROM source",
+        "SELECT c1 FROM source LIMIT 1",
+        "SELECT c1 FROM source GROUP BY c1",
+        "SELECT c1 FROM source GROUP BY ALL",
+        "SELECT c1 FROM source USING SAMPLE 1",
+        "SELECT c1 FROM source AS source(c1)",
+        "SELECT c1 FROM others",
+        "SELECT c1 AS c2 FROM source",
+        "SELECT c1 FROM source UNION SELECT c1 FROM source",
+        "WITH source AS (SELECT 1 AS c1) SELECT c1 FROM source",
+        "SELECT c1 FROM source; SELECT 1",
+        "SELECT c1 FROM source WHERE c1 IN (FROM join_keys)",
+        "SELECT c1 FROM source WHERE c1 NOT IN (1)",
+        "SELECT c1 FROM source WHERE NOT (c1 > 0 AND c2 > 0)",
+        "SELECT c1 FROM source WHERE c1 = c2",
+        "SELECT c1 FROM source WHERE c9 = 'a' COLLATE nocase",
+    ],
+)
+def test_other_statements_are_left_to_duckdb(table_scan, sql):
+    assert not is_selection(replace_sql(table_scan, sql))
+
+
+def create_part_scan(path, sql):
+    duckdb.sql(f"COPY ({sql}) TO '{path}' (FORMAT parquet)")
+    scan = create_scan("SELECT id FROM source WHERE id >= 1", (("id", "BIGINT"),))
+    return replace(scan, part_paths=(str(path),))
+
+
+def test_cache_does_not_serve_a_replaced_or_deleted_part(tmp_path):
+    cache, path = ColumnCache(1 << 20), tmp_path / "part"
+    scan = create_part_scan(path, "FROM range(3) t(id)")
+    assert not ScanReader(scan, "bank_01", cache, is_compressed=False).is_quick
+    assert read_ids(scan, cache) == [1, 2]
+    assert ScanReader(scan, "bank_01", cache, is_compressed=False).is_quick
+    create_part_scan(tmp_path / "new", "FROM range(5, 8) t(id)")
+    (tmp_path / "new").replace(path)
+    assert read_ids(scan, cache) == [5, 6, 7]
+    path.unlink()
+    with pytest.raises(UnavailableError):
+        read_ids(scan, cache)
+
+
+def test_cache_is_bounded_and_evicts_idle_columns(tmp_path):
+    cache = ColumnCache(100_000)
+    for index in range(10):
+        scan = create_part_scan(tmp_path / str(index), "FROM range(2000) t(id)")
+        assert len(read_ids(scan, cache)) == 1999
+    cache.evict_idle(60)
+    assert 80_000 < cache.byte_count <= 100_000
+    cache.evict_idle(0)
+    assert cache.byte_count == 0
+
+
+def test_part_that_decodes_to_more_than_the_limit_is_not_cached(tmp_path):
+    cache = ColumnCache(100_000)
+    scan = create_part_scan(tmp_path / "part", "SELECT 1::BIGINT AS id FROM range(300000)")
+    assert len(read_ids(scan, cache)) == 300_000
+    assert cache.byte_count == 0
+
+
+def test_large_part_is_sent_in_bounded_batches(tmp_path):
+    scan = create_part_scan(tmp_path / "part", "FROM range(300001) t(id)")
+    batches = read_batches(scan, ColumnCache(1 << 30))
+    assert [len(batch) for batch in batches] == [122_880, 122_880, 54_240]
+    assert pyarrow.concat_batches(batches)["id"].equals(pyarrow.arange(1, 300_001))
