@@ -27,8 +27,8 @@ _NONCE = struct.Struct("<QI")
 Bytes = bytes | bytearray | memoryview
 
 
-def derive_object_key(storage_key: bytes, blob_id: str) -> bytes:
-    return blake3(HEADER + blob_id.encode(), key=storage_key).digest()
+def derive_object_key(storage_key: bytes, object_name: str) -> bytes:
+    return blake3(HEADER + object_name.encode(), key=storage_key).digest()
 
 
 class ObjectWriter:

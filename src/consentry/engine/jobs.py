@@ -6,13 +6,12 @@ import io
 import tempfile
 from collections.abc import Awaitable, Callable
 from functools import partial
-from pathlib import Path
 from typing import TypeVar
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig
-from consentry.engine.encryption import derive_object_key
 from consentry.engine.interface import Job, JobOutput, JoinKeys
 from consentry.engine.messages import (
     ComputeRequest,
@@ -21,7 +20,9 @@ from consentry.engine.messages import (
     MemoryLimitError,
     ObjectFile,
     ObjectSummary,
+    StepSummaries,
 )
+from consentry.engine.object_files import open_object_files
 from consentry.engine.pools import ExclusivePool
 from consentry.engine.spawner import Spawner
 from consentry.engine.workers import Worker
@@ -33,6 +34,8 @@ from consentry.model.storage import Blob
 ResultT = TypeVar("ResultT")
 
 _LOAD_ERROR_LENGTH_MAX = 500
+_STRIPE_BYTES = 16 << 20
+_STRIPE_COUNT_MAX = 16
 
 
 class JobRunner:
@@ -50,15 +53,6 @@ class JobRunner:
 
     async def collect_keys(self, job: Job, inputs: list[InputPart]) -> JoinKeys | None:
         return await self._run_with_limits(job, partial(self._collect_keys, inputs))
-
-    def open_object(
-        self, directory: Path, blob_id: str, mode: str, *, is_partial: bool = False
-    ) -> ObjectFile:
-        # A partial output has not been checked against any condition. With a key of another domain
-        # it cannot be decrypted as a result, although it is in the same directory.
-        name = f"partial/{blob_id}" if is_partial else blob_id
-        key = derive_object_key(self._config.storage_key, name)
-        return ObjectFile(io.FileIO(directory / blob_id, mode), key)
 
     async def _run_with_limits(
         self, job: Job, run_job: Callable[[Job], Awaitable[ResultT]]
@@ -94,54 +88,48 @@ class JobRunner:
             return await worker.call("compute:collect_keys", (request,), JoinKeys | None)  # type: ignore[arg-type]
 
     async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
-        directory, blob_directory = self._config.intermediate_directory, self._config.blob_directory
         result_id = self._environment.create_id()
         step_ids = {step.name: self._environment.create_id() for step in job.plan.steps}
-        with contextlib.ExitStack() as files, contextlib.ExitStack() as rollback:
-
-            def open_object(
-                directory: Path, blob_id: str, mode: str, is_partial: bool = False
-            ) -> ObjectFile:
-                opened = self.open_object(directory, blob_id, mode, is_partial=is_partial)
-                files.enter_context(opened.file)
-                if mode == "x+":
-                    rollback.callback((directory / blob_id).unlink, missing_ok=True)
-                return opened
-
+        stripe_count = self._choose_stripe_count(job)
+        with open_object_files(self._config) as files:
             request = replace(
                 _create_request(job, inputs),
                 intermediates={
-                    name: open_object(directory, blob.blob_id, "r")
+                    name: files.open_intermediate(blob.blob_id)
                     for name, blob in job.intermediates.items()
                 },
-                steps={name: open_object(directory, id_, "x+") for name, id_ in step_ids.items()},
-                partials=tuple(
-                    open_object(blob_directory, blob.blob_id, "r", is_partial=True)
-                    for blob in job.partials
-                ),
+                steps={
+                    name: files.create_intermediate(blob_id, stripe_count)
+                    for name, blob_id in step_ids.items()
+                },
+                partials=tuple(files.open_partial(blob.blob_id, "r") for blob in job.partials),
             )
-            target = open_object(blob_directory, result_id, "x+", job.is_partial)
+            target = (files.open_partial if job.is_partial else files.open_result)(result_id, "x+")
             async with self.pool.acquire() as worker:
                 if job.function is None:
                     result, steps = await worker.call(
                         "compute:compute_partial" if job.is_partial else "compute:compute_result",
                         (request, target),
-                        tuple[ObjectSummary, dict[str, ObjectSummary]],
+                        tuple[ObjectSummary, StepSummaries],
                     )
                 else:
                     result, steps = await self._run_function_job(
                         worker, job.function, request, target
                     )
-            rollback.pop_all()
         return JobOutput(
-            _create_blob(result_id, result),
+            Blob(result_id, result.byte_count, result.checksum),
             result.row_count,
-            {name: _create_blob(step_ids[name], summary) for name, summary in steps.items()},
+            {name: _describe_step(step_ids[name], stripes) for name, stripes in steps.items()},
         )
+
+    def _choose_stripe_count(self, job: Job) -> int:
+        input_bytes = sum(staged.part.byte_count for staged in job.inputs)
+        input_bytes += sum(blob.byte_count for blob in job.intermediates.values())
+        return min(1 + input_bytes // _STRIPE_BYTES, self._config.thread_count, _STRIPE_COUNT_MAX)
 
     async def _run_function_job(
         self, worker: Worker, function: Function, request: ComputeRequest, target: ObjectFile
-    ) -> tuple[ObjectSummary, dict[str, ObjectSummary]]:
+    ) -> tuple[ObjectSummary, StepSummaries]:
         with contextlib.ExitStack() as files:
 
             def create_file() -> io.FileIO:
@@ -151,7 +139,7 @@ class JobRunner:
 
             query_files = {query.name: create_file() for query in request.plan.queries}
             steps = await worker.call(
-                "compute:export_queries", (request, query_files), dict[str, ObjectSummary]
+                "compute:export_queries", (request, query_files), StepSummaries
             )
             output_file = create_file()
             await self._run_function(function, request, query_files, output_file)
@@ -231,5 +219,6 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
     )
 
 
-def _create_blob(blob_id: str, summary: ObjectSummary) -> Blob:
-    return Blob(blob_id, summary.byte_count, summary.checksum)
+def _describe_step(blob_id: str, stripes: list[ObjectSummary]) -> Blob:
+    checksum = blake3("".join(stripe.checksum for stripe in stripes).encode()).hexdigest()
+    return Blob(blob_id, sum(stripe.byte_count for stripe in stripes), checksum)

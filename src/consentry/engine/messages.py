@@ -68,13 +68,16 @@ class ObjectSummary(Struct, frozen=True):
     row_count: int
 
 
+StepSummaries = dict[str, list[ObjectSummary]]  # Of the stripes, by `Step.name`
+
+
 class ComputeRequest(Struct, frozen=True, kw_only=True):
     plan: Plan
     parameters: tuple[Parameter, ...]
     conditions: Conditions
     inputs: list[InputPart]
-    intermediates: dict[str, ObjectFile]  # By `ReusedStep.name`
-    steps: dict[str, ObjectFile]  # By `Step.name`; empty files
+    intermediates: dict[str, list[ObjectFile]]  # Stripes, by `ReusedStep.name`
+    steps: dict[str, list[ObjectFile]]  # Empty stripes, by `Step.name`
     memory_bytes: int
     partials: tuple[ObjectFile, ...] = ()
 

@@ -13,6 +13,7 @@ from consentry.engine.interface import OutgoingStream, Scan, Workspace
 from consentry.engine.jobs import JobRunner
 from consentry.engine.memo import Memo
 from consentry.engine.messages import StreamSettings
+from consentry.engine.object_files import delete_intermediate, open_object_files
 from consentry.engine.outgoing import StreamServer
 from consentry.engine.pools import ExclusivePool
 from consentry.engine.spawner import Spawner
@@ -123,8 +124,8 @@ class WorkerEngine:
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         try:
-            source = self._runner.open_object(self._config.blob_directory, result.blob_id, "r")
-            with source.file:
+            with open_object_files(self._config) as files:
+                source = files.open_result(result.blob_id, "r")
                 return ObjectReader(source).read_result_chunk(chunk_index)
         except IndexError:
             raise InvalidRequestError(f"chunk_index={chunk_index} is out of range") from None
@@ -135,8 +136,7 @@ class WorkerEngine:
         return (self._config.intermediate_directory / intermediate.blob_id).exists()
 
     async def delete_intermediate(self, intermediate: Blob) -> None:
-        path = self._config.intermediate_directory / intermediate.blob_id
-        await asyncio.to_thread(path.unlink, missing_ok=True)
+        await asyncio.to_thread(delete_intermediate, self._config, intermediate.blob_id)
 
     async def _plan(self, name: str, arguments: tuple[object, ...], result_type: Any) -> Any:
         async def call_planner() -> Any:

@@ -284,9 +284,8 @@ def test_saved_step_is_encrypted_reusable_and_deletable(run_scenario):
             output = await workspace.compute(job)
             assert (await read_result(escrow, output.result)).equals(run_pooled([owner], sql))
             (blob,) = output.steps.values()
-            assert (
-                b"secret" not in (escrow.config.intermediate_directory / blob.blob_id).read_bytes()
-            )
+            (stripe,) = (escrow.config.intermediate_directory / blob.blob_id).iterdir()
+            assert b"secret" not in stripe.read_bytes()
             reused = ReusedStep("_reused_0", 0, "SELECT id FROM intermediate WHERE id < $limit")
             reuse_job = replace(
                 replace_query(job, "SELECT sum(id)::BIGINT FROM _reused_0"),
@@ -346,3 +345,19 @@ def test_null_slots_of_a_result_hold_no_other_value(run_scenario, function):
         for column in actual.combine_chunks().columns:
             slots = memoryview(column.chunk(0).buffers()[1]).cast("B").cast("q")[: len(column)]
             assert slots.tolist() == column.fill_null(0).to_pylist()
+
+
+def test_striped_step_with_packed_columns_equals_pooled_duckdb(run_scenario):
+    sql = "WITH saved AS (FROM alliance.t) FROM saved WHERE id % 97 = 0 OR kind IS NULL ORDER BY id"
+
+    @run_scenario()
+    async def _(escrow, owner):
+        owner.write_part(
+            "SELECT range AS id, nullif(range % 300, 7) - 150 AS small, md5(range::TEXT) AS text, "
+            "CASE WHEN range % 5003 > 0 THEN 'kind ' || range % 100 END AS kind, "
+            "NULL::VARCHAR AS absent, DATE '2026-01-01' + (range % 90)::INTEGER AS day "
+            "FROM range(400000)"
+        )
+        actual = await run_analysis(escrow, [owner], sql, saved_steps=("saved",))
+        assert actual.equals(run_pooled([owner], sql))
+        assert len(list(escrow.config.intermediate_directory.glob("*/*"))) == 2

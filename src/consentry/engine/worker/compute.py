@@ -6,16 +6,17 @@ import mmap
 import os
 from collections.abc import Iterator
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import pyarrow
 
 from consentry.engine import database
 from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys
-from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary
+from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary, StepSummaries
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
-from consentry.engine.worker.objects import open_intermediate, write_intermediate
+from consentry.engine.worker.intermediates import open_intermediate, write_intermediate
 from consentry.engine.worker.relations import BatchLoader, BatchSource, create_fragment_source
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
@@ -27,7 +28,7 @@ from consentry.model.sql import quote_identifier
 
 _ROWS_PER_THREAD = 250_000
 _LARGE_ROW_COUNT = 4_000_000
-_INTERMEDIATE_BYTES_PER_ROW = 32
+_INTERMEDIATE_BYTES_PER_ROW = 16
 _MEMORY_BYTES_PER_THREAD = 64 << 20
 _KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
 # Sorted, because the order of the keys would disclose the owner of each.
@@ -49,7 +50,7 @@ def prepare(spill_directory: str, thread_count: int, private_paths: list[str]) -
 
 def compute_result(
     request: ComputeRequest, target: ObjectFile
-) -> tuple[ObjectSummary, dict[str, ObjectSummary]]:
+) -> tuple[ObjectSummary, StepSummaries]:
     """Return the summaries of the result and of the saved steps."""
     query = _get_result_query(request)
     with _open_job(request) as (session, steps):
@@ -68,11 +69,12 @@ def compute_result(
 
 def compute_partial(
     request: ComputeRequest, target: ObjectFile
-) -> tuple[ObjectSummary, dict[str, ObjectSummary]]:
+) -> tuple[ObjectSummary, StepSummaries]:
     """Store the output of one partition. The job that merges them checks the conditions."""
     with _open_job(request) as (session, steps):
         reader = session.open_reader(_get_result_query(request).sql, is_lossless=True)
-        return write_intermediate(reader, target), steps
+        (summary,) = write_intermediate(reader, [target], session.executor)
+        return summary, steps
 
 
 def collect_keys(request: ComputeRequest) -> JoinKeys | None:
@@ -85,9 +87,7 @@ def collect_keys(request: ComputeRequest) -> JoinKeys | None:
     return JoinKeys(data, key_count) if len(data) <= JOIN_KEY_BYTES_MAX else None
 
 
-def export_queries(
-    request: ComputeRequest, files: dict[str, io.FileIO]
-) -> dict[str, ObjectSummary]:
+def export_queries(request: ComputeRequest, files: dict[str, io.FileIO]) -> StepSummaries:
     """Write each query's output for a contract function, as an Arrow IPC stream."""
     with _open_job(request) as (session, steps):
         for query in request.plan.queries:
@@ -137,7 +137,7 @@ def _select_columns(batch: pyarrow.RecordBatch, indexes: list[int]) -> list[pyar
 
 
 @contextlib.contextmanager
-def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, ObjectSummary]]]:
+def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
     """Yield a session with the plan's fragments, reused steps and steps."""
     parameters = database.get_parameter_values(request.parameters)
     row_count = _estimate_row_count(request)
@@ -146,9 +146,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
     step_batch_row_count = database.BATCH_ROW_COUNT * (4 if row_count > _LARGE_ROW_COUNT else 1)
     with open_session(parameters, thread_count, request.memory_bytes) as session:
         for reused_step in request.plan.reused_steps:
-            source = open_intermediate(
-                [request.intermediates[reused_step.name]], session.prefetchers.light
-            )
+            source = open_intermediate([request.intermediates[reused_step.name]], session.executor)
             session.add_source(f"{reused_step.name}_saved", source)
             session.add_view(
                 reused_step.name,
@@ -157,26 +155,24 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
             )
         for fragment in request.plan.fragments:
             if request.partials:
-                source = open_intermediate(request.partials, session.prefetchers.light)
+                source = open_intermediate([[file] for file in request.partials], session.executor)
             else:
                 source = create_fragment_source(
                     database.get_arrow_schema(fragment.columns),
                     [part for part in request.inputs if part.fragment_name == fragment.name],
                     fragment.owner is None,
-                    session.prefetchers,
+                    session.executor,
                 )
             session.add_source(fragment.name, source, fragment.columns)
         steps = {}
         for step in request.plan.steps:
-            file = request.steps[step.name]
-            steps[step.name] = write_intermediate(
-                session.open_reader(
-                    step.sql, is_lossless=True, batch_row_count=step_batch_row_count
-                ),
-                file,
+            stripes = request.steps[step.name]
+            reader = session.open_reader(
+                step.sql, is_lossless=True, batch_row_count=step_batch_row_count
             )
+            steps[step.name] = write_intermediate(reader, stripes, session.executor)
             session.add_source(
-                step.name, open_intermediate([file], session.prefetchers.light), step.columns
+                step.name, open_intermediate([stripes], session.executor), step.columns
             )
         yield session, steps
     # After a failure the node kills this worker and deletes the directory.
@@ -186,7 +182,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, dict[str, Obje
 
 def _estimate_row_count(request: ComputeRequest) -> int:
     row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
-    for intermediate in (*request.intermediates.values(), *request.partials):
+    for intermediate in chain(*request.intermediates.values(), request.partials):
         row_count += os.fstat(intermediate.file.fileno()).st_size // _INTERMEDIATE_BYTES_PER_ROW
     return row_count
 

@@ -5,7 +5,6 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from functools import partial
-from typing import NamedTuple
 
 import pyarrow
 
@@ -28,13 +27,6 @@ _PREFETCH_BYTES_MIN = 256 << 20
 
 # Returns the columns of one batch that have the given indexes.
 BatchLoader = Callable[[Sequence[int]], list[pyarrow.Array]]
-
-
-class Prefetchers(NamedTuple):
-    """The threads that load batches ahead of DuckDB."""
-
-    light: Executor  # Short calls, for which more threads only contend for the GIL
-    decompression: Executor
 
 
 class BatchSource(ArrowScanSource):
@@ -103,7 +95,7 @@ class BatchSource(ArrowScanSource):
 
 
 def create_fragment_source(
-    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, prefetchers: Prefetchers
+    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, executor: Executor
 ) -> BatchSource:
     """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
     loaders: list[BatchLoader] = []
@@ -121,16 +113,15 @@ def create_fragment_source(
             )
             row_count += segment.row_count
             offset += segment.padded_byte_count
-    executor = None
-    if any(segment.uncompressed_byte_count for segment in segments):
-        executor = prefetchers.decompression
-    elif sum(segment.byte_count for segment in segments) > _PREFETCH_BYTES_MIN:
-        executor = prefetchers.light
+    is_expensive = (
+        any(segment.uncompressed_byte_count for segment in segments)
+        or sum(segment.byte_count for segment in segments) > _PREFETCH_BYTES_MIN
+    )
     return BatchSource(
         pyarrow.schema([*schema, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
         row_count,
         loaders,
-        executor,
+        executor if is_expensive else None,
     )
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import Any
 
 import duckdb
@@ -11,7 +11,7 @@ import pyarrow
 
 from consentry.engine import database
 from consentry.engine.messages import MemoryLimitError
-from consentry.engine.worker.relations import BatchSource, Prefetchers
+from consentry.engine.worker.relations import BatchSource
 from consentry.engine.worker.segments import clear_null_slots
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.plan import Column
@@ -22,9 +22,9 @@ Batches = Iterable[pyarrow.RecordBatch]
 
 class Session:
     def __init__(
-        self, cursor: database.Cursor, prefetchers: Prefetchers, parameters: Mapping[str, Any]
+        self, cursor: database.Cursor, executor: Executor, parameters: Mapping[str, Any]
     ) -> None:
-        self.prefetchers = prefetchers
+        self.executor = executor
         self.sources: list[BatchSource] = []
         self._cursor = cursor
         self._parameters = parameters
@@ -90,11 +90,10 @@ def open_session(
     """Errors of DuckDB and Arrow can quote cell values, so they leave without their text."""
     database.apply_settings(threads=thread_count, memory_limit=f"{memory_bytes}B")
     with (
-        ThreadPoolExecutor(2) as light,
-        ThreadPoolExecutor(thread_count) as decompression,
+        ThreadPoolExecutor(thread_count) as executor,
         database.open_cursor() as cursor,
     ):
-        session = Session(cursor, Prefetchers(light, decompression), parameters)
+        session = Session(cursor, executor, parameters)
         try:
             yield session
         except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:

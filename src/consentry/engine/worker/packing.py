@@ -1,0 +1,55 @@
+"""Narrows the columns of an intermediate, at a lower cost than writing the bytes that it saves."""
+
+import pyarrow
+import pyarrow.compute
+
+DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int8(), pyarrow.string())
+
+_DICTIONARY_SIZE_MAX = 128
+_SAMPLE_ROW_COUNT = 1024
+_INTEGER_TYPES = {8: pyarrow.int8(), 16: pyarrow.int16(), 32: pyarrow.int32(), 64: pyarrow.int64()}
+
+
+def pack_column(column: pyarrow.Array) -> pyarrow.Array:
+    """Return `column` as narrower integers or as `DICTIONARY_TYPE` if possible, else unchanged."""
+    if column.type == pyarrow.string():
+        return _pack_strings(column)
+    if _is_stored_as_integer(column.type):
+        return _pack_integers(column)
+    return column
+
+
+def unpack_column(column: pyarrow.Array, column_type: pyarrow.DataType) -> pyarrow.Array:
+    """Return the array of `column_type` from which `pack_column` made `column`."""
+    if column.type == column_type:
+        return column
+    if column.type == DICTIONARY_TYPE:
+        return column.dictionary_decode()
+    return column.cast(_INTEGER_TYPES[column_type.bit_width]).view(column_type)
+
+
+def _is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
+    types = pyarrow.types
+    predicates = (types.is_signed_integer, types.is_decimal, types.is_temporal)
+    return any(test(column_type) for test in predicates) and column_type.bit_width <= 64
+
+
+def _pack_strings(column: pyarrow.Array) -> pyarrow.Array:
+    if len(column.slice(0, _SAMPLE_ROW_COUNT).unique()) > _DICTIONARY_SIZE_MAX:
+        return column
+    encoded = column.dictionary_encode()
+    if len(encoded.dictionary) > _DICTIONARY_SIZE_MAX:
+        return column
+    return encoded.cast(DICTIONARY_TYPE)
+
+
+def _pack_integers(column: pyarrow.Array) -> pyarrow.Array:
+    bit_width = column.type.bit_width
+    integers = column.view(_INTEGER_TYPES[bit_width])
+    bounds = pyarrow.compute.min_max(integers).as_py()
+    minimum, maximum = bounds["min"] or 0, bounds["max"] or 0
+    required_bit_width = max(~minimum, maximum).bit_length() + 1
+    packed_bit_width = next(width for width in _INTEGER_TYPES if width >= required_bit_width)
+    if packed_bit_width == bit_width:
+        return column
+    return integers.cast(_INTEGER_TYPES[packed_bit_width], safe=False)
