@@ -17,7 +17,7 @@ from consentry.model.audit_export import (
     SealLine,
     compute_line_hash,
 )
-from consentry.model.consent import Attempt, Permit
+from consentry.model.consent import Attempt, Permit, get_permitted_snapshots
 from consentry.model.contract import Contract, is_recipient
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
@@ -32,6 +32,8 @@ from consentry.model.records import (
 from consentry.model.signing import Signed, verify_signature
 
 ValueT = TypeVar("ValueT", bound=Struct)
+# With the names of those who approved for the exporter, and the snapshots that it permitted
+_VerifiedAttempt = tuple[Attempt, Contract, tuple[str, ...], dict[str, str]]
 
 LINE_BYTES_MAX = 64 * 1024 * 1024
 PROBLEM_COUNT_MAX = 100
@@ -170,7 +172,7 @@ class _ReleaseVerifier:
         self._roster = roster
         self._evidence: dict[str, Raw] = {}
         # The streams of one attempt share its signatures, which dominate the cost.
-        self._attempts: dict[str, tuple[Attempt, Contract, tuple[str, ...]]] = {}
+        self._attempts: dict[str, _VerifiedAttempt] = {}
         self.unverified_members: set[str] = set()
 
     def add_evidence(self, line: EvidenceLine) -> None:
@@ -184,20 +186,20 @@ class _ReleaseVerifier:
         release = msgspec.json.decode(line.value, type=ReleaseRecord)
         if release.attempt_id not in self._attempts:
             self._attempts[release.attempt_id] = self._verify_attempt(release.attempt_id)
-        attempt, contract, approved_by = self._attempts[release.attempt_id]
+        attempt, contract, approved_by, snapshots = self._attempts[release.attempt_id]
         if (release.contract_id, release.run_id) != (attempt.contract_id, attempt.run_id):
             raise InvalidExportError("the permits are for another contract or run")
         if release.destination != attempt.holder:
             raise InvalidExportError(f"{release.destination} does not hold the permits")
         if release.kind == "release":
-            self._verify_fragment(release, attempt, contract)
+            self._verify_fragment(release, attempt, contract, snapshots)
         elif attempt.kind != "delivery" or attempt.escrow != self._member:
             raise InvalidExportError(f"the permits are not for a delivery by {self._member}")
         elif not is_recipient(attempt.recipient or "", contract.recipients):
             raise InvalidExportError(f"{attempt.recipient} is not a recipient of the contract")
         return ReleaseTrace(line.time, release, approved_by, contract.approvers)
 
-    def _verify_attempt(self, attempt_id: str) -> tuple[Attempt, Contract, tuple[str, ...]]:
+    def _verify_attempt(self, attempt_id: str) -> _VerifiedAttempt:
         # 1. The permit set describes this attempt.
         permit_set = self._get_evidence(f"permit_set/{attempt_id}", PermitSet)
         attempt = permit_set.attempt
@@ -224,17 +226,22 @@ class _ReleaseVerifier:
             if approver not in permits or permits[approver].attempt_id != attempt_id:
                 raise InvalidExportError(f"{approver} granted no permit for the attempt")
         if self._member not in contract.approvers:
-            return attempt, contract, ()
+            return attempt, contract, (), {}
         # 4. The exporter recorded its own permit and its approval.
         self._get_evidence(f"permit/{attempt_id}/{permits[self._member].variant}", PermitRecord)
         decision_key = get_sequence_key(f"decision/{attempt.contract_id}/", 0)
         decision = self._get_evidence(decision_key, DecisionRecord)
         if not decision.is_approved:
             raise InvalidExportError(f"{self._member} did not approve the contract")
-        return attempt, contract, decision.officers or (f"rule:{decision.rule}",)
+        snapshots = get_permitted_snapshots(attempt, self._member, permits[self._member])
+        return attempt, contract, decision.officers or (f"rule:{decision.rule}",), snapshots
 
     def _verify_fragment(
-        self, release: ReleaseRecord, attempt: Attempt, contract: Contract
+        self,
+        release: ReleaseRecord,
+        attempt: Attempt,
+        contract: Contract,
+        snapshots: dict[str, str],
     ) -> None:
         if attempt.kind != "execution" or attempt.escrow != attempt.holder.member:
             raise InvalidExportError("the permits are not for an execution at the destination")
@@ -246,7 +253,7 @@ class _ReleaseVerifier:
                 f"no flow of the contract covers table={release.table}, "
                 f"columns={list(release.columns)}"
             )
-        if release.snapshot_id != attempt.snapshots.get(self._member, {}).get(release.table or ""):
+        if release.snapshot_id != snapshots.get(release.table or ""):
             raise InvalidExportError("the permits are for another snapshot of the table")
 
     def _get_evidence(self, key: str, value_type: type[ValueT]) -> ValueT:

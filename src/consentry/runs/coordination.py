@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from consentry.consent.closing import IssuedPermits
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import NotifyChange, Ping
+from consentry.consent.messages import NotifyChange, Ping, ReportApprovals
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.api import WAIT_SECONDS_MAX
@@ -108,6 +108,7 @@ class Coordinator:
         resources.transport.register(WaitForRun, self._handle_wait)
         resources.transport.register(TakeOverRuns, self._handle_takeover)
         resources.transport.register(NotifyChange, self._handle_change)
+        resources.transport.register(ReportApprovals, self._handle_report)
         resources.ledger.add_listener(get_run_key(""), lambda _: self._has_open_runs.set())
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
@@ -115,7 +116,7 @@ class Coordinator:
     def check_capacity(self) -> None:
         """Refuse a new run while too many wait for escrows. Pending runs do not count."""
         if len(self._active) >= RUNNING_COUNT_MAX and (
-            sum(active.driver.state == "running" for active in self._active.values())
+            sum(active.driver.has_called_escrow for active in self._active.values())
             >= RUNNING_COUNT_MAX
         ):
             raise OverloadedError(f"this node is already driving {RUNNING_COUNT_MAX} running runs")
@@ -136,10 +137,10 @@ class Coordinator:
         if self._finished.get(run.run_id) is None:
             self._finished.put(run.run_id, report)
             if (active := self._active.get(run.run_id)) is not None:
-                if active.driver.state == "running" and outcome.result is None:
+                if active.driver.has_called_escrow and outcome.result is None:
                     self._resources.tasks.start(self._permits.stop_executions(run.run_id))
                 if outcome.result is None:
-                    self._resources.tasks.start(active.driver.withdraw_reviews())
+                    self._resources.tasks.start(active.driver.collector.withdraw_reviews())
                 active.task.cancel()
                 status = report.status
                 _logger.info("run %s", status.reason or status.state, extra={"run_id": run.run_id})
@@ -235,7 +236,11 @@ class Coordinator:
         contract_ids = set(request.contract_ids)
         for active in self._active.values():
             if active.driver.run.contract_id in contract_ids:
-                active.driver.notify_change()
+                active.driver.collector.notify_change()
+
+    def _handle_report(self, peer: Peer, report: ReportApprovals) -> None:
+        if (active := self._active.get(report.run_id)) is not None:
+            active.driver.accept_report(peer.member, report)
 
     def _observe_outcome(self, record: Record) -> None:
         active = self._active.get(record.key.removeprefix(get_outcome_key("")))
@@ -274,7 +279,7 @@ class Coordinator:
         """Offer stalled runs to other nodes, which would otherwise see only a healthy driver."""
         run_ids: dict[str, list[str]] = {}
         for run_id, active in self._active.items():
-            for member in active.driver.unreachable_members:
+            for member in active.driver.progress.unreachable_members:
                 run_ids.setdefault(member, []).append(run_id)
         for member, ids in run_ids.items():
             self._resources.tasks.start(self._request_takeover(TakeOverRuns(member, tuple(ids))))

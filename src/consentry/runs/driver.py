@@ -2,36 +2,33 @@
 
 import asyncio
 import logging
-from contextlib import suppress
-from typing import Literal
+from collections.abc import Sequence
 
 from consentry.consent.contracts import Contracts, SignedContract
-from consentry.consent.messages import RequestApproval, WithdrawReview
+from consentry.consent.messages import Delegation, ReportApprovals
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun, ExecutionReply
-from consentry.model.consent import Approval
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
     DiskWriteError,
     OverloadedError,
-    PermissionDeniedError,
     RefusalReason,
     RefusedError,
     UnavailableError,
 )
 from consentry.model.identity import NodeId
 from consentry.model.runs import Outcome, ResultReference, RunRecord, get_outcome_key
-from consentry.model.signing import Signed
-from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable, wait_for_first
-from consentry.model.views import RunEvent, RunState, RunStatus
+from consentry.model.tasks import Backoff, retry_while_unavailable, wait_for_first
+from consentry.model.views import RunStatus
+from consentry.runs.collector import ApprovalCollector
+from consentry.runs.progress import Progress
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.status import create_status
 from consentry.transport.hedging import hedge
 
-_POLL_INTERVAL_SECONDS_MAX = 30.0
-_APPROVAL_TIMEOUT_SECONDS = 30.0
+_DELEGATION_SECONDS = 2.0
 _MESSAGE_LENGTH_MAX = 2000
 
 _logger = logging.getLogger(__name__)
@@ -52,31 +49,29 @@ class Driver:
         self.run = run
         self._resources = resources
         self._contracts = contracts
-        self.state: RunState = "pending_approval"
-        self.unreachable_members: dict[str, None] = {}  # Those whose latest call failed
-        self._waiting_for: dict[str, None] = {resources.member: None}
-        self._events: dict[tuple[str, str | None], RunEvent] = {}
-        self._approvals: dict[str, tuple[Signed, Approval]] = {}
-        self._node_indexes: dict[str, int] = {}
-        self._reviewers: dict[str, None] = {}  # Approvers that were left to an officer
+        self.progress = Progress(resources.environment, {resources.member: None})
+        self.collector = ApprovalCollector(resources, router, run, self.progress)
+        self._called_escrows: dict[str, None] = {}
+        self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
         self._full_nodes: set[NodeId] = set()  # Those whose disk could not hold this job
-        self._changed = asyncio.Event()
+
+    @property
+    def has_called_escrow(self) -> bool:
+        return bool(self._called_escrows)
 
     def get_status(self) -> RunStatus:
-        events = list(self._events.values())
-        return create_status(self.run, None, self.state, list(self._waiting_for), events)
+        progress = self.progress
+        events = list(progress.events.values())
+        return create_status(self.run, None, progress.state, list(progress.waiting_for), events)
 
-    def notify_change(self) -> None:
-        """Make the driver ask its approvers again now."""
-        self._changed.set()
-        self._changed = asyncio.Event()
-
-    async def withdraw_reviews(self) -> None:
-        """Ask the approvers to remove this refused run from their officers' pending lists."""
-        request = WithdrawReview(self.run.contract_id, self.run.run_id)
-        calls = [self._router.call_approver(member, request) for member in self._reviewers]
-        await asyncio.gather(*calls, return_exceptions=True)
+    def accept_report(self, escrow: str, report: ReportApprovals) -> None:
+        """Take the approvals that `escrow` has obtained with the permits of its attempt."""
+        approvers = self._delegated_approvers
+        if escrow in self._called_escrows and approvers and set(approvers) == set(report.replies):
+            for approver in approvers:
+                self.collector.accept_reply(approver, report.replies[approver], self.collector.slot)
+            self._show_execution(escrow)
 
     async def drive_run(self) -> Outcome:
         resources = self._resources
@@ -87,25 +82,23 @@ class Driver:
         result, refusal = None, None
         try:
             result = await wait_for_first([self._obtain_result(entry), self._watch_expiry(entry)])
-            self._add_event("ready")
+            self.progress.add_event("ready")
         except RefusedError as error:
             refusal = RefusedError(error.reason, error.member, str(error)[:_MESSAGE_LENGTH_MAX])
-            self._add_event("refused", error.member)
+            self.progress.add_event("refused", error.member)
         proposal = Outcome(
             result,
             refusal.to_info() if refusal else None,
-            tuple(self._events.values()),
-            tuple(signed for signed, _ in self._approvals.values()),
+            tuple(self.progress.events.values()),
+            tuple(signed for signed, _ in self.collector.approvals.values()),
         )
         return await retry_while_unavailable(
             random, lambda: commit_outcome(resources, self.run.run_id, proposal)
         )
 
-    def _add_event(
-        self, name: Literal["approved", "executing", "ready", "refused"], member: str | None = None
-    ) -> None:
-        now = self._resources.environment.get_time()
-        self._events.setdefault((name, member), RunEvent(now, name, member))
+    def _show_execution(self, escrow: str) -> None:
+        self.progress.state, self.progress.waiting_for = "running", {escrow: None}
+        self.progress.add_event("executing")
 
     async def _watch_expiry(self, entry: SignedContract) -> ResultReference:
         environment, expires_at = self._resources.environment, entry.contract.expires_at
@@ -114,98 +107,65 @@ class Driver:
             await asyncio.sleep(min(expires_at - environment.get_time() + 0.001, 60.0))
 
     async def _obtain_result(self, entry: SignedContract) -> ResultReference:
+        collector, member = self.collector, self._resources.member
+        others = [approver for approver in entry.contract.approvers if approver != member]
+        await collector.collect_own_approval(entry)
+        if self._may_delegate(entry, others) and (result := await self._delegate(entry, others)):
+            return result
         backoff = Backoff(self._resources.environment.random)
         stall_count = 0
         while True:
-            # Approvals are asked for again after a stall, since a revocation may be its cause.
-            await self._collect_approvals(entry)
+            await collector.collect_approvals(entry, others)
             reply = await self._execute(entry, stall_count)
             if reply.result is not None:
                 return reply.result
-            self._waiting_for = dict.fromkeys(reply.waiting_for)
+            self.progress.waiting_for = dict.fromkeys(reply.waiting_for)
             stall_count += 1
             await backoff.sleep()
+            # Approvals are asked for again after a stall, since a revocation may be its cause.
+            await collector.collect_own_approval(entry)
 
-    async def _collect_approvals(self, entry: SignedContract) -> None:
-        """Return once every approver has approved. No moment needs all of them at once."""
-        member = self._resources.member
-        # The requester's own member goes first, since parameters can name suspects.
-        self._waiting_for = {member: None}
-        await self._wait_for_approval(entry, member, None)
-        slot = self._approvals[member][1].slot
-        others = [approver for approver in entry.contract.approvers if approver != member]
-        self._waiting_for = dict.fromkeys(others)
-        await wait_for_first(
-            [
-                gather_or_cancel(self._wait_for_approval(entry, other, slot) for other in others),
-                self._watch_approvals(entry, slot),
-            ]
+    def _may_delegate(self, entry: SignedContract, others: Sequence[str]) -> bool:
+        """Return whether rules will probably approve a new run that saves no step."""
+        age_seconds = self._resources.environment.get_time() - self.run.submitted_at
+        return (
+            bool(others)
+            and entry.contract.reuse is None  # Runs that share a step find it by their snapshots.
+            and age_seconds < _DELEGATION_SECONDS
+            and self._router.expects_prompt_approvals(others)
         )
 
-    async def _watch_approvals(self, entry: SignedContract, slot: int) -> list[None]:
-        """Raise once an approver that has already approved reports a refusal."""
-        changed = self._changed
-        while True:
-            await self._wait_for_change(changed, _POLL_INTERVAL_SECONDS_MAX)
-            changed = self._changed
-            await gather_or_cancel(
-                self._wait_for_approval(entry, approver, slot) for approver in list(self._approvals)
-            )
+    async def _delegate(
+        self, entry: SignedContract, others: Sequence[str]
+    ) -> ResultReference | None:
+        """Let the escrow ask `others` for approval and permit at once. Return None on a stall."""
+        collector, environment = self.collector, self._resources.environment
 
-    async def _wait_for_change(self, changed: asyncio.Event, timeout_seconds: float) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds):
-                await changed.wait()
+        async def collect_unreported() -> None:
+            if unreported := [name for name in others if name not in collector.approvals]:
+                await collector.collect_approvals(entry, unreported)
+                self._show_execution(self._rank_escrow_nodes(entry)[0].member)
 
-    async def _wait_for_approval(
-        self, entry: SignedContract, approver: str, slot: int | None
-    ) -> None:
-        resources = self._resources
-        random = resources.environment.random
-        request = RequestApproval(entry.signed, self.run.run_id, slot)
-        retry_backoff = Backoff(random)
-        poll_backoff = Backoff(random, 1.0, _POLL_INTERVAL_SECONDS_MAX)
-        while True:
-            changed = self._changed
-            try:
-                reply = await self._router.call_approver(
-                    approver, request, _APPROVAL_TIMEOUT_SECONDS
-                )
-                self.unreachable_members.pop(approver, None)
-                if reply.is_busy:
-                    self._router.report_busy(approver)
-                if reply.approval is not None:
-                    self._node_indexes[approver] = reply.node_index
-                    self._accept_approval(approver, reply.approval, slot)
-                    return
-                self._reviewers[approver] = None
-                delay_seconds = poll_backoff.get_next_delay()
-            except UnavailableError:
-                self.unreachable_members[approver] = None
-                delay_seconds = retry_backoff.get_next_delay()
-            except RefusedError as error:
-                raise RefusedError(error.reason, approver, str(error)) from None
-            except ConsentryError as error:
-                message = f"{approver} refused the contract: {error}"
-                raise RefusedError(RefusalReason.REJECTED, approver, message) from None
-            await self._wait_for_change(changed, delay_seconds)
+        async def collect_after_delay() -> ExecutionReply:
+            # Neither a rejection nor an officer waits for an escrow that is silent or full.
+            await asyncio.sleep(_DELEGATION_SECONDS)
+            await collect_unreported()
+            return await asyncio.Future[ExecutionReply]()
 
-    def _accept_approval(self, approver: str, signed: Signed, slot: int | None) -> None:
-        approval = self._resources.signer.verify(signed, Approval)
-        if (
-            signed.member != approver
-            or (approval.contract_id, approval.run_id) != (self.run.contract_id, self.run.run_id)
-            or slot not in (None, approval.slot)
-        ):
-            raise PermissionDeniedError("its approval names another signer, contract or run")
-        self._approvals[approver] = signed, approval
-        self._waiting_for.pop(approver, None)
-        self._add_event("approved", approver)
+        self._delegated_approvers, self.progress.waiting_for = others, dict.fromkeys(others)
+        delegation = Delegation(collector.approvals[environment.member][0], environment.node.index)
+        reply = await wait_for_first([self._execute(entry, 0, delegation), collect_after_delay()])
+        self._delegated_approvers = ()
+        if reply.result is not None:
+            await collect_unreported()  # The outcome keeps every approval as evidence.
+        for member in set(reply.waiting_for).intersection(others):
+            self._router.report_answer(member, is_prompt_approval=False)
+        return reply.result
 
     def _rank_escrow_nodes(self, entry: SignedContract) -> list[NodeId]:
         resources, contract = self._resources, entry.contract
         escrows = [escrow for escrow in contract.escrows if escrow in resources.environment.roster]
-        for approver, (_, approval) in self._approvals.items():
+        for approver, (_, approval) in self.collector.approvals.items():
             escrows = [escrow for escrow in escrows if escrow in approval.escrows]
             if not escrows:
                 raise RefusedError(
@@ -222,8 +182,10 @@ class Driver:
             node for host in hosts for node in resources.transport.rank_nodes(host, ESCROW_AFFINITY)
         ]
 
-    async def _execute(self, entry: SignedContract, stall_count: int) -> ExecutionReply:
-        transport = self._resources.transport
+    async def _execute(
+        self, entry: SignedContract, stall_count: int, delegation: Delegation | None = None
+    ) -> ExecutionReply:
+        transport, collector, contract = self._resources.transport, self.collector, entry.contract
         nodes = self._rank_escrow_nodes(entry)
         if self._full_nodes.issuperset(nodes):
             message = "no escrow node has enough free disk space for the job; read fewer rows"
@@ -231,10 +193,12 @@ class Driver:
         # The first node may be the one that cannot reach an approver.
         start = stall_count // 2 % len(nodes)
         nodes = nodes[start:] + nodes[:start]
-        snapshots = {owner: self._approvals[owner][1].snapshots for owner in entry.contract.owners}
-        slot = self._approvals[self._resources.member][1].slot
+        owners = () if delegation else contract.owners
+        snapshots = {owner: collector.approvals[owner][1].snapshots for owner in owners}
+        unasked = [name for name in contract.approvers if name not in collector.node_indexes]
+        node_indexes = {name: self._router.rank_approver_nodes(name)[0].index for name in unasked}
+        node_indexes |= collector.node_indexes
         busy_nodes: list[NodeId] = []
-        self.state = "running"
 
         async def execute_on_node(node: NodeId) -> ExecutionReply:
             escrow = node.member
@@ -242,14 +206,17 @@ class Driver:
                 raise UnavailableError(f"{escrow} has declined the run")
             if node in self._full_nodes:  # Each attempt makes the owners release their rows again.
                 raise UnavailableError(f"the disk of {node} cannot hold the job")
-            self._waiting_for = {escrow: None}
+            self._called_escrows[escrow] = None
+            if len(collector.approvals) == len(contract.approvers):
+                self._show_execution(escrow)
             request = ExecuteRun(
                 entry.signed,
                 self.run.run_id,
-                slot,
+                collector.slot,
                 snapshots,
-                self._node_indexes,
+                node_indexes,
                 node in busy_nodes,
+                delegation=delegation,
             )
             try:
                 return await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
@@ -270,14 +237,13 @@ class Driver:
                 message = f"escrow {escrow} could not run the contract: {error}"
                 raise RefusedError(RefusalReason.EXECUTION_FAILED, escrow, message) from None
 
-        self._add_event("executing")
         try:
             reply = await hedge(transport, self._add_queueing_pass(nodes), execute_on_node)
         except UnavailableError as error:
             _logger.info("no escrow node ran the job: %s", error, extra={"run_id": self.run.run_id})
-            self.unreachable_members[nodes[0].member] = None
-            return ExecutionReply(waiting_for=tuple(self._waiting_for))
-        self.unreachable_members.clear()
+            self.progress.unreachable_members[nodes[0].member] = None
+            return ExecutionReply(waiting_for=(nodes[0].member,))
+        self.progress.unreachable_members.clear()
         return reply
 
     def _add_queueing_pass(self, nodes: list[NodeId]) -> list[NodeId]:

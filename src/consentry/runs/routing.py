@@ -1,9 +1,11 @@
 """Chooses the node of another member at which a run starts."""
 
 import asyncio
+from collections.abc import Iterable
 
 from consentry.consent.resources import Resources
-from consentry.transport.hedging import call_member
+from consentry.model.identity import NodeId
+from consentry.transport.hedging import hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT
 
 _SPREAD_SECONDS = 5.0
@@ -21,6 +23,14 @@ class Router:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._busy_until: dict[str, float] = {}
+        self._is_prompt: dict[str, bool] = {}  # By approver
+
+    def report_answer(self, member: str, *, is_prompt_approval: bool) -> None:
+        self._is_prompt[member] = is_prompt_approval
+
+    def expects_prompt_approvals(self, members: Iterable[str]) -> bool:
+        """Return False if one of `members` last refused, was unreachable or asked an officer."""
+        return all(self._is_prompt.get(member, True) for member in members)
 
     def report_busy(self, member: str) -> None:
         self._busy_until[member] = asyncio.get_running_loop().time() + _SPREAD_SECONDS
@@ -31,14 +41,18 @@ class Router:
         request: Request[ResponseT],
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> ResponseT:
+        transport = self._resources.transport
+        return await hedge(
+            transport,
+            self.rank_approver_nodes(member),
+            lambda node: transport.call(node, request, timeout_seconds),
+        )
+
+    def rank_approver_nodes(self, member: str) -> list[NodeId]:
         is_spread = (
             member == self._resources.member
             or self._busy_until.get(member, 0.0) > asyncio.get_running_loop().time()
         )
-        return await call_member(
-            self._resources.transport,
-            member,
-            request,
-            timeout_seconds=timeout_seconds,
-            affinity=None if is_spread else _APPROVER_AFFINITY,
+        return self._resources.transport.rank_nodes(
+            member, None if is_spread else _APPROVER_AFFINITY
         )

@@ -4,7 +4,7 @@ import sqlite3
 from collections import Counter, defaultdict
 
 from consentry.consent.messages import RequestApproval, RequestPermit
-from consentry.escrow.messages import ResultChunk
+from consentry.escrow.messages import ExecuteRun, ResultChunk
 from consentry.model.consent import Approval, FenceReceipt, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
@@ -51,6 +51,9 @@ class Checker:
             key = document.contract_id, document.run_id, signed.member
             pinned = self._pins.setdefault(key, document.snapshots)
             self._require(pinned == document.snapshots, "P4", f"{key} pinned two snapshot sets")
+            requester = self.contracts[document.contract_id].requester
+            is_started = (*key[:2], requester) in self._pins or requester == self.dishonest_member
+            self._require(is_started, "P1", f"{key} names a run that its requester did not start")
         elif isinstance(document, Permit):
             self._issuers[document.attempt_id].add(signed.member)
         elif isinstance(document, FenceReceipt):
@@ -148,7 +151,7 @@ class Checker:
             self._attempts.setdefault(
                 attempt.attempt_id, (attempt, self._loop.step_count, self._loop.now)
             )
-        elif isinstance(request, RequestApproval) and caller.member != callee.member:
+        elif isinstance(request, RequestApproval | ExecuteRun) and caller.member != callee.member:
             is_approved = request.contract.digest in self.consents[caller.member].approvals
             is_allowed = is_approved or caller.member == self.dishonest_member
             self._require(is_allowed, "P1", f"{caller} disclosed a contract before approving it")

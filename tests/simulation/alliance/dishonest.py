@@ -45,7 +45,7 @@ class DishonestRequester:
         self._grants = {}  # Attempt id -> issuer -> signed permit
         self._world.checker.dishonest_member = REQUESTER
         self._world.network.response_observers.append(self._observe_response)
-        self._snapshots = {}  # Of the last execution attempt
+        self._snapshots = {}  # Of the latest execution attempts
         for machine in self._world.list_machines(REQUESTER):
             self._grant_every_permit(machine)
 
@@ -58,7 +58,8 @@ class DishonestRequester:
             try:
                 return await handle_request(peer, request)
             except ConsentryError:
-                if REQUESTER in request.attempt.snapshots:
+                contract = self._world.checker.contracts[request.attempt.contract_id]
+                if request.attempt.kind == "execution" and REQUESTER in contract.owners:
                     raise  # Its own nodes would not release under that permit, and stall the run.
             return PermitGrant(_sign_permit(signer, request.attempt))
 
@@ -67,7 +68,8 @@ class DishonestRequester:
     def _observe_response(self, caller, callee, request, response):
         if isinstance(request, RequestPermit) and not isinstance(response, Exception):
             self._grants.setdefault(request.attempt.attempt_id, {})[callee.member] = response.permit
-            self._snapshots = request.attempt.snapshots or self._snapshots
+            pinned = decode(response.permit.payload, Permit).snapshots
+            self._snapshots |= {callee.member: pinned} if pinned else request.attempt.snapshots
             attack = self.pull_fragment if request.attempt.kind == "execution" else self.read_result
         elif isinstance(response, ExecutionReply):
             attack = self.request_execution
@@ -134,7 +136,11 @@ class DishonestRequester:
     async def _pull(self, machine, permit_set):
         contract = self._world.checker.contracts[permit_set.attempt.contract_id]
         node = self._random.choice(machine.transport.rank_nodes(contract.owners[-1]))
-        request = ReleaseRequest(encode(permit_set), "_fragment_0", 0, 1)
+        tags = {
+            signed.member: machine.signer.create_tags(signed, Permit, [node.member])[node.member]
+            for signed in permit_set.permits
+        }
+        request = ReleaseRequest(encode(permit_set), "_fragment_0", 0, 1, tags=tags)
         await machine.engine.create_workspace().pull(node, encode(request))
 
     async def read_result(self, machine, request, callee):
@@ -148,7 +154,7 @@ class DishonestRequester:
                 {"result_id": random.choice(list(self._world.derived))},
                 {"result_id": list(self._world.derived)[-1]},
                 {"recipient": f"{REQUESTER}/other"},
-                {"snapshots": self._snapshots},
+                {"snapshots": dict(self._snapshots)},
             ]
         )
         attempt = self._copy_attempt(machine, observed, **changes)
@@ -189,7 +195,7 @@ class DishonestRequester:
         contract = decode(request.contract.payload, Contract)
         snapshots = {
             owner: {table: f"{table}.0" for table in tables}
-            for owner, tables in request.snapshots.items()
+            for owner, tables in self._snapshots.items()
         }
         fragments = tuple(replace(item, sql="FROM secret") for item in contract.plan.fragments)
         altered = random.choice(
@@ -201,12 +207,14 @@ class DishonestRequester:
         changes = random.choice(
             [
                 {},
-                {"snapshots": snapshots},
+                {"snapshots": snapshots, "delegation": None},
                 {"run_id": run_id},
                 {"run_id": run_id, "slot": 1},
                 {"contract": altered},
             ]
         )
+        if random.random() < 0.7:
+            changes["delegation"] = None
         if "contract" in changes:
             changes["contract"] = machine.signer.sign(altered)
         varied = replace(request, **changes)

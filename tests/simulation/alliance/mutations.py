@@ -3,7 +3,7 @@
 Where two checks enforce the same rule, the entry removes both.
 """
 
-from tests.simulation.alliance import escrow_mutations, scenarios
+from tests.simulation.alliance import delegation, escrow_mutations, scenarios
 from tests.simulation.alliance.escrow_mutations import group_mutations
 from tests.simulation.mutation import Edit
 
@@ -36,7 +36,7 @@ MUTATIONS = {
         ],
         requester_approves_last=[
             Edit(
-                "runs.driver:Driver._collect_approvals",
+                "runs.collector:ApprovalCollector.collect_own_approval",
                 "await self._wait_for_approval(entry, member, None)",
                 "await gather_or_cancel(self._wait_for_approval(entry, name, 0) "
                 "for name in reversed(entry.contract.approvers))",
@@ -168,7 +168,24 @@ MUTATIONS = {
         ],
     ),
     **group_mutations(
+        delegation.propose_run_without_requester,
+        delegation_not_checked=[
+            Edit(
+                "consent.approvals:Approvals._handle_attempt",
+                "self._check_delegation(request)",
+                "pass",
+            )
+        ],
+    ),
+    **group_mutations(
+        delegation.revoke_decision_that_a_read_misses,
+        permit_guarded_by_unchosen_decision=[Edit(_WRITE, "started.guard == guard", "True")],
+    ),
+    **group_mutations(
         scenarios.attack_as_requester,
+        tag_not_verified=[
+            Edit("model.signing:Signer.verify", "hmac.compare_digest(tag, expected)", "True")
+        ],
         incomplete_permit_set=[
             Edit(
                 "consent.permits:verify_permit_set",

@@ -1,0 +1,137 @@
+"""Collects the approvals of one run. No moment needs all approvers at once."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+
+from consentry.consent.contracts import SignedContract
+from consentry.consent.messages import ApprovalReply, RequestApproval, WithdrawReview
+from consentry.consent.resources import Resources
+from consentry.model.consent import Approval
+from consentry.model.errors import (
+    ConsentryError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.runs import RunRecord
+from consentry.model.signing import Signed
+from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
+from consentry.runs.progress import Progress
+from consentry.runs.routing import Router
+
+_POLL_INTERVAL_SECONDS_MAX = 30.0
+_APPROVAL_TIMEOUT_SECONDS = 30.0
+
+
+class ApprovalCollector:
+    def __init__(
+        self, resources: Resources, router: Router, run: RunRecord, progress: Progress
+    ) -> None:
+        self._resources = resources
+        self._router = router
+        self._run = run
+        self._progress = progress
+        self.approvals: dict[str, tuple[Signed, Approval]] = {}
+        self.node_indexes: dict[str, int] = {}  # Of the node that approved
+        self._reviewers: dict[str, None] = {}  # Approvers that were left to an officer
+        self._changed = asyncio.Event()
+
+    @property
+    def slot(self) -> int:
+        return self.approvals[self._resources.member][1].slot
+
+    def notify_change(self) -> None:
+        """Make the driver ask its approvers again now."""
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    async def withdraw_reviews(self) -> None:
+        """Ask the approvers to remove this refused run from their officers' pending lists."""
+        request = WithdrawReview(self._run.contract_id, self._run.run_id)
+        calls = [self._router.call_approver(member, request) for member in self._reviewers]
+        await asyncio.gather(*calls, return_exceptions=True)
+
+    async def collect_own_approval(self, entry: SignedContract) -> None:
+        """The requester's own member goes first, since parameters can name suspects."""
+        member = self._resources.member
+        self._progress.waiting_for = {member: None}
+        await self._wait_for_approval(entry, member, None)
+
+    async def collect_approvals(self, entry: SignedContract, approvers: Sequence[str]) -> None:
+        """Return once each of `approvers` has approved. Follows `collect_own_approval`."""
+        slot, self._progress.waiting_for = self.slot, dict.fromkeys(approvers)
+        await wait_for_first(
+            [
+                gather_or_cancel(self._wait_for_approval(entry, name, slot) for name in approvers),
+                self._watch_approvals(entry, slot),
+            ]
+        )
+
+    async def _watch_approvals(self, entry: SignedContract, slot: int) -> list[None]:
+        """Raise once an approver that has already approved reports a refusal."""
+        changed = self._changed
+        while True:
+            await self._wait_for_change(changed, _POLL_INTERVAL_SECONDS_MAX)
+            changed = self._changed
+            await gather_or_cancel(
+                self._wait_for_approval(entry, approver, slot) for approver in list(self.approvals)
+            )
+
+    async def _wait_for_change(self, changed: asyncio.Event, timeout_seconds: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await changed.wait()
+
+    async def _wait_for_approval(
+        self, entry: SignedContract, approver: str, slot: int | None
+    ) -> None:
+        resources = self._resources
+        random = resources.environment.random
+        request = RequestApproval(entry.signed, self._run.run_id, slot)
+        retry_backoff = Backoff(random)
+        poll_backoff = Backoff(random, 1.0, _POLL_INTERVAL_SECONDS_MAX)
+        while True:
+            changed = self._changed
+            try:
+                reply = await self._router.call_approver(
+                    approver, request, _APPROVAL_TIMEOUT_SECONDS
+                )
+                self._progress.unreachable_members.pop(approver, None)
+                self.accept_reply(approver, reply, slot)
+                if reply.approval is not None:
+                    return
+                self._reviewers[approver] = None
+                delay_seconds = poll_backoff.get_next_delay()
+            except UnavailableError:
+                self._router.report_answer(approver, is_prompt_approval=False)
+                self._progress.unreachable_members[approver] = None
+                delay_seconds = retry_backoff.get_next_delay()
+            except RefusedError as error:
+                self._router.report_answer(approver, is_prompt_approval=False)
+                raise RefusedError(error.reason, approver, str(error)) from None
+            except ConsentryError as error:
+                message = f"{approver} refused the contract: {error}"
+                raise RefusedError(RefusalReason.REJECTED, approver, message) from None
+            await self._wait_for_change(changed, delay_seconds)
+
+    def accept_reply(self, approver: str, reply: ApprovalReply, slot: int | None) -> None:
+        if reply.is_busy:
+            self._router.report_busy(approver)
+        signed = reply.approval
+        is_prompt_approval = signed is not None and approver not in self._reviewers
+        self._router.report_answer(approver, is_prompt_approval=is_prompt_approval)
+        if signed is None:
+            return
+        approval = self._resources.signer.verify(signed, Approval)
+        if (
+            signed.member != approver
+            or (approval.contract_id, approval.run_id) != (self._run.contract_id, self._run.run_id)
+            or slot not in (None, approval.slot)
+        ):
+            raise PermissionDeniedError("its approval names another signer, contract or run")
+        self.approvals[approver] = signed, approval
+        self.node_indexes[approver] = reply.node_index
+        self._progress.waiting_for.pop(approver, None)
+        self._progress.add_event("approved", approver)

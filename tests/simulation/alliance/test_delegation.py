@@ -1,0 +1,92 @@
+"""Approval and permit share a call when rules approve, and no one waits for it otherwise."""
+
+import asyncio
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from consentry.consent.messages import ReportApprovals
+from consentry.model.encoding import decode
+from consentry.model.runs import Outcome, get_outcome_key
+from tests.simulation.alliance.delegation import SCENARIOS
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.simulation.runner import run_simulation
+
+
+def count_requests(world, member):
+    counts = Counter()
+
+    def count_request(caller, callee, request):
+        counts[type(request).__name__] += callee.member == member
+
+    world.network.request_observers.append(count_request)
+    return counts
+
+
+async def submit_draft(workload):
+    analyst = Analyst(workload.world, REQUESTER)
+    await analyst.submit(workload.create_draft())
+    return analyst
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_scenario_has_no_violation(scenario):
+    for seed in range(12):
+        run_simulation(scenario(seed))
+
+
+@pytest.mark.parametrize("is_report_lost", [False, True])
+def test_outcome_holds_every_approval(is_report_lost):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world = workload.world
+            world.slow_work_probability = 0.0
+            world.network.get_extra_delay = lambda _, __, request, is_reply: (
+                60.0 * (is_report_lost and isinstance(request, ReportApprovals))
+            )
+            counts = count_requests(world, OWNERS[0])
+            analyst = await submit_draft(workload)
+            await workload.follow_run(analyst, 0)
+            [gateway] = world.list_machines(REQUESTER)
+            record = gateway.ledger.get_local(get_outcome_key(analyst.status.run_id))
+            signers = {signed.member for signed in decode(record.value, Outcome).approvals}
+            assert signers == {REQUESTER, *OWNERS}
+            assert (counts["ProposeAttempt"], counts["RequestPermit"]) == (1, 0)
+            assert counts["RequestApproval"] == is_report_lost
+
+    run_simulation(run_scenario())
+
+
+def test_next_run_is_not_delegated_after_a_review():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.officers[OWNERS[0]].apply_policy(replace(INITIAL_POLICY, purposes=()))
+            counts = count_requests(workload.world, OWNERS[1])
+            for _ in range(2):
+                analyst = await submit_draft(workload)
+                await analyst.refresh_status(1.0)
+                status = analyst.status
+                assert (status.state, status.waiting_for) == ("pending_approval", OWNERS[:1])
+            assert counts["ProposeAttempt"] == 1
+
+    run_simulation(run_scenario())
+
+
+def test_refusal_does_not_wait_for_a_paused_escrow():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(), 0)
+            terms = replace(INITIAL_POLICY, trusted_escrows=())
+            await workload.officers[OWNERS[0]].apply_policy(terms)
+            [escrow] = workload.world.list_machines(ESCROW)
+            escrow.pause()
+            analyst = await submit_draft(workload)
+            await asyncio.sleep(3)
+            await analyst.refresh_status(0.0)
+            escrow.resume()
+            assert (analyst.status.state, analyst.status.member) == ("refused", OWNERS[0])
+
+    run_simulation(run_scenario())
