@@ -8,7 +8,7 @@ from pathlib import Path
 from consentry.devtools.alliance import LocalAlliance
 from tests.faults.checker.history import History
 from tests.faults.checker.report import create_report
-from tests.faults.harness.fault_run import run_with_faults, run_without_faults
+from tests.faults.harness.fault_run import Load, run_with_faults, run_without_faults
 from tests.faults.harness.recorder import Recorder, read_history
 from tests.faults.harness.testbed import Testbed
 
@@ -28,6 +28,7 @@ def parse_arguments():
     add("--duration", type=float, default=60, help="seconds of load (default: 60)")
     add("--seed", type=int, default=1, help="seed of the data, load and faults (default: 1)")
     add("--rate", type=float, default=5, help="analyses per second (default: 5)")
+    add("--wave", type=int, default=300, help="analyses at once, every 150 s (default: 300)")
     add("--banks", type=int, default=6, help="banks of 5 nodes (default: 6)")
     add("--fault-seconds", type=float, default=10, help="longest fault (default: 10)")
     add("--output", type=Path, help="new directory for the history and the alliance")
@@ -55,14 +56,14 @@ def record_history(arguments):
     directory.mkdir(parents=True, exist_ok=arguments.output is None)
     recorder = Recorder(directory / "history.jsonl")
     print(f"seed {arguments.seed}; history in {recorder.path}", flush=True)
-    load = recorder, arguments.seed, arguments.duration, arguments.rate
+    load = Load(arguments.seed, arguments.duration, arguments.rate, arguments.wave)
     if arguments.alliance:
         alliance = LocalAlliance(arguments.alliance)
-        run_without_faults(alliance, *load)
+        run_without_faults(alliance, recorder, load)
         alliance.close_clients()
     else:
         with Testbed(directory / "alliance", arguments.banks) as testbed:
-            run_with_faults(testbed, *load, arguments.fault_seconds)
+            run_with_faults(testbed, recorder, load, arguments.fault_seconds)
     return recorder.path
 
 

@@ -7,103 +7,11 @@ from pathlib import Path
 import pytest
 
 from tests.faults.checker.availability import measure_availability
-from tests.faults.checker.dataset import PooledTables
+from tests.faults.checker.coverage import count_features, measure_peak_concurrency
 from tests.faults.checker.history import History
-from tests.faults.checker.promises import check_promises
+from tests.faults.script import Script
 
-BANKS = ("a", "b", "e")
-CONTRACT_SCOPE = {"bank": "b", "kind": "contract", "name": "contract_first"}
 PURPOSE_SCOPE = {"bank": "b", "kind": "purpose", "name": "fraud"}
-
-
-class Script:
-    """`a` requests, `b` owns, and `e` is the escrow. Times are seconds."""
-
-    def __init__(self):
-        self.entries, self.transfers = [], []
-        self.records = {bank: [] for bank in BANKS}
-        for bank in BANKS:
-            self.add_call("apply_policy", 0, bank=bank, actions={"fraud": "approve"})
-            self.add_call("read_audit", 1000, bank=bank, records=self.records[bank])
-        self.add_call("read_transfers", 999, transfers=self.transfers)
-        self.add_load("holders", 0, 0)
-        self.add_load("payments", 0, 0)
-        self.add_load("payments", 1, 2)
-        self.add_load("payments", 2, 900)
-        self.first = self.add_analysis("first", 10, is_saved=True)
-        self.reusing = self.add_analysis("reusing", 20, origin="first")
-        self.outage = self.add_call("outage", 30, 40, bank="b", requested_at=29, recovered_at=41)
-        self.stalled_fetch = self.add_call("fetch", 31, 36, key="first", outcome="unknown")
-        self.revocation = self.add_revocation(50, CONTRACT_SCOPE)
-        self.read = self.add_call("get_revocation", 52, **CONTRACT_SCOPE, state="acknowledged")
-        refusal = {"outcome": "refused", "reason": "revoked", "message": ""}
-        self.add_call("fetch", 60, key="first", **refusal)
-
-    def add_call(self, op, start, end=None, **fields):
-        entry = {"op": op, "start": start, "end": end or start + 1, "outcome": "ok", **fields}
-        self.entries.append(entry)
-        return entry
-
-    def add_record(self, bank, kind, time, **fields):
-        record = {"kind": kind, "time": time, "key": f"{kind}/{time}", **fields}
-        self.records[bank].append(record)
-        return record
-
-    def add_load(self, table, batch, start):
-        self.add_call("load", start, bank="b", table=table, batch=batch, row_count=600, seed=1)
-
-    def add_revocation(self, start, scope):
-        self.add_call("revoke", start, **scope, generation=0)
-        details = {"scope": f"{scope['kind']} {scope['name']}", "generation": 0}
-        return self.add_record(scope["bank"], "revocation", start, details=details)
-
-    def add_release(self, key, time, table="payments"):
-        details = {"sender": "b/0", "receiver": "e/0", "is_complete": True, "closed_at": time + 1}
-        flow = {"table": table, "columns": ["account_id"], "destination": "e", "byte_count": 9000}
-        return self.add_record(
-            "b", "release", time, contract_id=f"contract_{key}", details=details, **flow
-        )
-
-    def add_transfer(self, start, end, byte_count=9000):
-        ends = {"sender": "b/0", "receiver": "e/0"}
-        self.transfers.append({**ends, "start": start, "end": end, "byte_count": byte_count})
-        return self.transfers[-1]
-
-    def add_fetch(self, key, start, end=None, last_batch=1, **fields):
-        pooled = PooledTables([entry for entry in self.entries if entry["op"] == "load"])
-        result = pooled.compute_summary("join", 0, {"b": last_batch})
-        return self.add_call("fetch", start, end, key=key, result=result, **fields)
-
-    def add_status(self, op, key, start, state, reason=None, **fields):
-        names = {"key": key, "run_id": f"run_{key}", "contract_id": f"contract_{key}"}
-        fields = {**names, "state": state, "reason": reason, "reused_steps": [], **fields}
-        return self.add_call(op, start, **fields)
-
-    def add_analysis(self, key, start, origin=None, last_batch=1, **terms):
-        """Add a run that delivers within 6 seconds, and return its entries by name."""
-        parties = {"owners": ["b"], "escrows": ["e"], "purpose": "fraud", "is_saved": False}
-        terms = {**parties, "template": "join", "min_amount": 0, "step": key, **terms}
-        self.add_status("submit", key, start, "running", bank="a", terms=terms)
-        entries = {"terms": terms}
-        for bank in "ab":
-            entries[bank] = self.add_record(bank, "approval", start, contract_id=f"contract_{key}")
-        if origin is None:
-            entries["release"] = self.add_release(key, start + 2)
-            entries["transfer"] = self.add_transfer(start + 2.1, start + 2.2)
-            self.add_release(key, start + 0.5, "holders")
-        steps = [origin] if origin else []
-        entries["status"] = self.add_status("status", key, start + 3, "ready", reused_steps=steps)
-        entries["fetch"] = self.add_fetch(key, start + 5, last_batch=last_batch)
-        return entries
-
-    def add_reviewed_analysis(self, op, decided_at):
-        self.add_call("approve", 100, bank="a", key="reviewed")
-        self.add_call(op, decided_at, bank="b", key="reviewed")
-        self.add_record("b", "rejection", 100, contract_id="contract_reviewed")
-        return self.add_analysis("reviewed", 100, purpose="review")
-
-    def get_states(self):
-        return {name: v.state for name, v in check_promises(History(self.entries)).items()}
 
 
 def add_unclosed_release(script, key, start, end):
@@ -126,8 +34,42 @@ def add_transitive_reuse(script):
 
 
 def add_fetch_under_a_rejecting_policy(script):
-    script.add_call("apply_policy", 42, bank="b", actions={"fraud": "reject"})
+    script.add_policy("b", 42, fraud="reject")
     script.add_fetch("first", 45)
+
+
+def add_reuse_for_an_admitted_purpose(script):
+    script.first["terms"].update(reuse_purposes=["fraud", "other"])
+    script.reusing["terms"].update(purpose="other")
+
+
+def add_fetch_whose_origin_the_policy_rejects(script):
+    add_reuse_for_an_admitted_purpose(script)
+    script.add_policy("b", 42, fraud="reject", other="approve")
+    script.add_fetch("reusing", 45)
+
+
+def add_endorsement(script, time, **outcome):
+    script.add_call("approve", 100, bank="b", key="first", **outcome)
+    script.add_record("b", "endorsement", time, contract_id="contract_first", user="officer")
+
+
+def add_fetch_during_a_removal(script, faulty_node=None):
+    script.add_removal(42, 48)
+    script.add_fetch("first", 44)
+    if faulty_node:
+        script.add_call("fault", 41, 43, nodes=[faulty_node])
+
+
+def add_transfer_during_a_removal(script):
+    script.add_removal(42, 48)
+    script.add_transfer(44, 45).update(receiver="a/0")
+
+
+def add_failed_precondition(script):
+    terms = {**script.first["terms"], "condition": "false_precondition", "step": "unused"}
+    script.add_status("submit", "small", 100, "refused", "precondition", bank="a", terms=terms)
+    script.add_release("small", 101)
 
 
 VIOLATIONS = {
@@ -145,6 +87,16 @@ VIOLATIONS = {
         "result_without_a_release": lambda s: s.reusing["status"].update(reused_steps=[]),
         "reuse_for_another_purpose": lambda s: s.first["terms"].update(purpose="other"),
         "reuse_of_an_unsaved_step": lambda s: s.first["terms"].update(is_saved=False),
+        "reuse_without_an_approver": lambda s: s.first["terms"].update(approvers=["e"]),
+        "reuse_without_a_condition": lambda s: s.first["terms"].update(condition="true_conditions"),
+        "reuse_after_the_retention": lambda s: s.first["terms"].update(retention_seconds=2),
+        "policy_rejects_the_origin": add_fetch_whose_origin_the_policy_rejects,
+        "column_of_another_table": lambda s: s.first["release"].update(columns=["region"]),
+        "unlisted_function": lambda s: s.add_analysis("model", 100, function="add_nonce"),
+        "failed_approval_applies": lambda s: add_endorsement(s, 100.5, outcome="failed"),
+        "refused_approval_applies_later": lambda s: add_endorsement(
+            s, 102, outcome="refused", reason="revoked"
+        ),
     },
     "P2": {
         "fetch": lambda s: s.add_fetch("first", 70),
@@ -172,6 +124,8 @@ VIOLATIONS = {
         "revocation_not_found": lambda s: s.read.update(outcome="failed", state=None),
         "lost_used_approval": lambda s: s.records["b"].remove(s.first["b"]),
         "lost_rejection": lambda s: s.add_call("reject", 70, bank="e", key="first"),
+        "lost_policy": lambda s: s.remove_record("a", "policy", 0),
+        "lost_load": lambda s: s.remove_record("b", "table_load", 2),
     },
     "P4": {
         "wrong_rows": lambda s: s.first["fetch"]["result"].update(digest="1"),
@@ -187,12 +141,49 @@ VIOLATIONS = {
         "fetch": lambda s: s.add_fetch("first", 32),
         "run": lambda s: s.add_analysis("during", 31),
         "reuse": lambda s: s.add_analysis("during", 31, origin="first"),
+        "release_without_a_permit": lambda s: s.remove_record("a", "permit", 10.2),
+        "release_before_its_permits": lambda s: s.first["release"].update(time=10.1),
+        "reuse_without_a_permit": lambda s: s.remove_record("b", "permit", 20.2),
+        "further_approver_not_asked": lambda s: s.reusing["terms"].update(approvers=["e"]),
+        "fetch_with_earlier_permits": lambda s: s.first["fetch"].update(start=15.5),
+        "two_fetches_with_one_permit": lambda s: s.entries.append({**s.first["fetch"]}),
+        "fetch_without_a_delivery_record": lambda s: s.remove_record("e", "delivery", 15),
+    },
+    "terms": {
+        "false_condition": lambda s: s.reusing["terms"].update(condition="false_row_limit"),
+        "false_condition_of_an_officer": lambda s: s.add_reviewed_analysis(
+            "approve", 100, "false_row_limit"
+        ),
+        "release_despite_a_precondition": add_failed_precondition,
+        "read_outside_the_contract": lambda s: s.reusing["terms"].update(function="read_outside"),
+        "fetch_after_expiry": lambda s: s.first["terms"].update(valid_seconds=3),
+        "second_run_is_ready": lambda s: s.add_status("start_run", "first", 42, "ready"),
+        "release_for_a_second_run": lambda s: s.first["release"].update(run_id="other"),
+        "non_recipient": lambda s: s.add_call("foreign_fetch", 42, bank="b", key="first"),
+    },
+    "operations": {
+        "lost_removal": lambda s: (
+            s.add_removal(42, 48),
+            s.remove_record("b", "roster_change", 42),
+        ),
+        "fetch_by_a_removed_member": add_fetch_during_a_removal,
+        "fetch_while_another_bank_is_faulty": lambda s: add_fetch_during_a_removal(s, "a/0"),
+        "transfer_to_a_removed_member": add_transfer_during_a_removal,
+        "export_does_not_verify": lambda s: s.add_call("verify_audit", 999, bank="b", problem="?"),
     },
 }
 
 # Each of these resembles a violation.
 PERMITTED = {
     "nothing": lambda s: None,
+    "reuse_for_an_admitted_purpose": add_reuse_for_an_admitted_purpose,
+    "listed_function": lambda s: s.add_analysis(
+        "model", 100, function="add_nonce", purpose="fraud_2"
+    ),
+    "approval_overtaken_by_a_revocation": lambda s: add_endorsement(
+        s, 100.5, outcome="refused", reason="revoked"
+    ),
+    "removal_that_a_faulty_node_missed": lambda s: add_fetch_during_a_removal(s, "b/0"),
     "officers_approve_in_time": lambda s: s.add_reviewed_analysis("approve", 100),
     "buffered_bytes_read_late": lambda s: s.add_fetch("first", 45, 70, last_arrival_after=46),
     "stream_stopped_in_time": lambda s: add_unclosed_release(s, "first", 45, 50.5),
@@ -253,12 +244,29 @@ def test_availability_counts_only_what_nothing_was_entitled_to_stop():
     script.add_status("submit", "during_an_outage", 35, "running", bank="a", terms=terms)
     script.add_status("submit", "never_delivered", 100, "running", bank="a", terms=terms)
     script.add_status("submit", "refused_without_cause", 200, **refusal)
+    for key, changes in {
+        "false": {"condition": "false_row_limit"},
+        "brief": {"valid_seconds": 4},
+    }.items():
+        script.add_status("submit", key, 210, "running", bank="a", terms={**terms, **changes})
+    script.add_status("submit", "cancelled", 220, "running", bank="a", terms=terms)
+    script.add_call("status", 221, key="cancelled", outcome="unknown", is_cancellation=True)
     script.add_revocation(300, PURPOSE_SCOPE)
     script.add_status("submit", "revoked", 310, **refusal)
     availability = measure_availability(History(script.entries))
     assert availability.latencies == [6, 6]
     failed_keys = [failure.split()[0] for failure in availability.failures]
     assert failed_keys == ["never_delivered", "refused_without_cause"]
+
+
+def test_coverage_counts_features_and_concurrency():
+    script = Script()
+    add_reuse_for_an_admitted_purpose(script)
+    script.add_analysis("concurrent", 12, condition="true_conditions")
+    history = History(script.entries)
+    expected = {"reuses": 1, "reuses for another purpose": 1, "with conditions": 1}
+    assert count_features(history) == expected
+    assert measure_peak_concurrency(history) == 2
 
 
 def test_checker_imports_nothing_of_the_product():

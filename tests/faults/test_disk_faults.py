@@ -6,7 +6,8 @@ from contextlib import ExitStack
 import pytest
 
 from tests.faults.harness.injector import record_outage
-from tests.faults.harness.users import REVIEW_PURPOSE, repeat_call
+from tests.faults.harness.proposal import REVIEW_PURPOSE
+from tests.faults.harness.users import repeat_call
 from tests.faults.scenarios import (
     OWNERS,
     REQUESTER,

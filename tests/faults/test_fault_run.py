@@ -2,7 +2,7 @@
 
 from tests.faults.checker.history import History
 from tests.faults.checker.report import create_report
-from tests.faults.harness.fault_run import run_with_faults
+from tests.faults.harness.fault_run import Load, run_with_faults
 from tests.faults.harness.recorder import Recorder, read_history
 from tests.faults.harness.testbed import Testbed
 
@@ -10,6 +10,7 @@ from tests.faults.harness.testbed import Testbed
 def test_promises_hold_under_random_faults(tmp_path):
     recorder = Recorder(tmp_path / "history.jsonl")
     with Testbed(tmp_path / "alliance", bank_count=5) as testbed:
-        run_with_faults(testbed, recorder, seed=1, duration_seconds=30, rate=2, fault_seconds_max=2)
+        load = Load(seed=1, duration_seconds=30, analyses_per_second=2, wave_size=20)
+        run_with_faults(testbed, recorder, load, fault_seconds_max=2)
     report, has_passed = create_report(History(read_history(recorder.path)))
     assert has_passed, report

@@ -11,7 +11,8 @@ import pytest
 from consentry import connect
 from consentry.client.profile import load_profile
 from consentry.model.errors import NotFoundError
-from tests.faults.harness.users import REVIEW_PURPOSE, repeat_call
+from tests.faults.harness.proposal import REVIEW_PURPOSE
+from tests.faults.harness.users import repeat_call
 from tests.faults.scenarios import (
     OWNERS,
     REQUESTER,

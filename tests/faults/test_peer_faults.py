@@ -12,8 +12,8 @@ import psutil
 import pytest
 
 from consentry.model.errors import InvalidPolicyError
+from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.testbed import split_node
-from tests.faults.harness.users import REVIEW_PURPOSE
 from tests.faults.scenarios import (
     ESCROW,
     OWNERS,
@@ -85,7 +85,7 @@ def test_approval_whose_notification_is_lost_still_takes_effect(testbed, users):
 
 
 def test_restart_repeats_no_finished_work(testbed, users):
-    ready = submit_analysis(users, "function", purpose=REVIEW_PURPOSE)
+    ready = submit_analysis(users, function="add_nonce", purpose=REVIEW_PURPOSE)
     approve_contract(users, ready, ready.approvers)
     result = assert_delivered(users, ready)
     with hold_transfers(testbed, OWNER):
@@ -122,7 +122,7 @@ def test_worker_does_not_outlive_its_node(testbed, users):
 def test_expired_contract_is_not_agreed(testbed, users):
     """The contract expires while one owner is paused, and reaches that owner only afterwards."""
     with testbed.pause_nodes(testbed.list_nodes(OWNER)):
-        proposal = submit_analysis(users, valid_for="3s")
+        proposal = submit_analysis(users, valid_seconds=3)
         assert_refused(users, proposal, "expired")
     time.sleep(STALL_SECONDS)
     assert list_records(users, OWNER, proposal, "approval") == []

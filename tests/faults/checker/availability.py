@@ -1,5 +1,6 @@
 """The share of approvable analyses that deliver while each of their banks keeps a majority."""
 
+import math
 from dataclasses import dataclass, field
 
 DELIVERY_TIMEOUT_SECONDS = 60.0
@@ -22,12 +23,14 @@ class Availability:
 
 def measure_availability(history):
     availability, removals = Availability(), history.list_removals()
+    statuses = history.list_entries("status")
+    cancelled_at = {e["key"]: e["start"] for e in statuses if e.get("is_cancellation")}
     for analysis in history.analyses.values():
         deadline = analysis.submitted_at + DELIVERY_TIMEOUT_SECONDS
         deliveries = [e for e in analysis.fetches if e["outcome"] == "ok" and e["end"] <= deadline]
         refusals = [e for e in analysis.statuses + analysis.fetches if e.get("reason")]
         end = min([deadline, *(entry["end"] for entry in deliveries + refusals)])
-        if not _is_approvable(history, removals, analysis, end):
+        if not _is_approvable(history, removals, cancelled_at, analysis, end):
             continue
         if deliveries:
             latency = min(entry["end"] for entry in deliveries) - analysis.submitted_at
@@ -38,13 +41,23 @@ def measure_availability(history):
     return availability
 
 
-def _is_approvable(history, removals, analysis, end):
-    """Return whether nothing that officers or outages did before `end` can have stopped it."""
-    start, purpose, parties = analysis.submitted_at, analysis.terms["purpose"], analysis.parties
+def _is_approvable(history, removals, cancelled_at, analysis, end):
+    """Return whether neither its terms, nor users or outages before `end`, can have stopped it."""
+    start, parties = analysis.submitted_at, analysis.parties
     return not (
-        history.is_possibly_rejected(analysis)
+        analysis.must_fail
+        or start + analysis.terms["valid_seconds"] < end
+        or cancelled_at.get(analysis.key, math.inf) < end
         or any(
-            "reject" in history.list_possible_actions(bank, purpose, source.submitted_at, end)
+            history.list_decisions("reject", bank, analysis)
+            or any(e["condition"] for e in history.list_decisions("approve", bank, analysis))
+            for bank in analysis.approvers
+        )
+        or any(
+            "reject"
+            in history.list_possible_actions(
+                bank, source.terms["purpose"], source.submitted_at, end
+            )
             or any(item.requested_at < end for item in history.list_revocations(source))
             for source in history.list_lineage(analysis)
             for bank in source.approvers

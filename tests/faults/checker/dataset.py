@@ -4,44 +4,81 @@ Each bank's `payments` grows by numbered batches, and every analysis reports by 
 A result therefore names the snapshots that it was computed from.
 """
 
+from typing import NamedTuple
+
 import duckdb
 
 ACCOUNT_COUNT = 600
 APPENDED_ROW_COUNT = 200
+FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
+FUNCTION_PURPOSE = "fraud_2"
+
+
+class Template(NamedTuple):
+    sql: str  # `{step}` is the name of the CTE that a contract may save
+    columns: dict  # By table, the columns that may be released
+
 
 _JOIN_SQL = """
     WITH {step} AS (
       SELECT p._owner AS owner, p.batch, p.amount, h.region
       FROM alliance.payments p JOIN alliance.holders h ON h.account_id = p.account_id
       WHERE p.amount >= $min_amount)"""
-_MEDIANS_SQL = """
-    SELECT _owner AS owner, batch, count(DISTINCT payment_id) AS payment_count,
-           quantile_disc(amount, 0.5) AS median_amount
-    FROM alliance.payments WHERE amount >= $min_amount GROUP BY ALL"""
+_JOIN_COLUMNS = {"payments": ("batch", "amount", "account_id"), "holders": ("account_id", "region")}
 
-# `{step}` is the name of the CTE that a contract may save.
 TEMPLATES = {
-    "totals": """
-        SELECT _owner AS owner, batch, count(*) AS payment_count, sum(amount)::BIGINT AS total
+    "totals": Template(
+        """SELECT _owner AS owner, batch, count(*) AS payment_count, sum(amount)::BIGINT AS total
         FROM alliance.payments WHERE amount >= $min_amount GROUP BY ALL""",
-    "medians": _MEDIANS_SQL,
-    "function": _MEDIANS_SQL,
-    "rows": """
-        SELECT _owner AS owner, batch, payment_id, amount, note
+        {"payments": ("batch", "amount")},
+    ),
+    "medians": Template(
+        """SELECT _owner AS owner, batch, count(DISTINCT payment_id) AS payment_count,
+               quantile_disc(amount, 0.5) AS median_amount
+        FROM alliance.payments WHERE amount >= $min_amount GROUP BY ALL""",
+        {"payments": ("batch", "amount", "payment_id")},
+    ),
+    "rows": Template(
+        """SELECT _owner AS owner, batch, payment_id, amount, note
         FROM alliance.payments WHERE amount >= $min_amount""",
-    "join": f"""{_JOIN_SQL}
+        {"payments": ("batch", "amount", "payment_id", "note")},
+    ),
+    "join": Template(
+        f"""{_JOIN_SQL}
         SELECT owner, batch, region, sum(amount)::BIGINT AS total FROM {{step}} GROUP BY ALL""",
-    "join_counts": f"""{_JOIN_SQL}
+        _JOIN_COLUMNS,
+    ),
+    "join_counts": Template(
+        f"""{_JOIN_SQL}
         SELECT owner, batch, count(*) AS pair_count, max(region) AS region
         FROM {{step}} GROUP BY ALL""",
-    "join_one_account": """
-        SELECT p._owner AS owner, p.batch, p.amount, h.region
+        _JOIN_COLUMNS,
+    ),
+    "join_one_account": Template(
+        """SELECT p._owner AS owner, p.batch, p.amount, h.region
         FROM alliance.payments p JOIN alliance.holders h ON h.account_id = p.account_id
         WHERE h.account_id = 7 AND p.amount >= $min_amount""",
-    "endless": """
-        SELECT _owner AS owner, batch, count(*) AS match_count
+        _JOIN_COLUMNS,
+    ),
+    "endless": Template(
+        """SELECT _owner AS owner, batch, count(*) AS match_count
         FROM alliance.payments, range(100000000000) AS numbers(n)
         WHERE amount >= $min_amount AND hash(n, payment_id) = 1 GROUP BY ALL""",
+        {"payments": ("batch", "amount", "payment_id")},
+    ),
+}
+
+# No result of a template meets a condition whose name starts with `false`.
+CONDITIONS = {
+    "true_conditions": {
+        "pre": ["input.row_count >= 1"],
+        "max_result_rows": 10_000_000,
+        "post": ["SELECT count(*) >= 2 FROM result"],
+    },
+    "false_precondition": {"pre": ["input.row_count < 1"]},
+    "false_row_limit": {"max_result_rows": 1},
+    "false_group_size": {"min_group_size": 100_000_000},
+    "false_postcondition": {"post": ["SELECT count(*) < 2 FROM result"]},
 }
 
 # The nonce differs between executions, so a result that was computed twice is detected.
@@ -57,13 +94,26 @@ import consentry
 def add_nonce(context):
     table = context.read()
     return table.append_column("nonce", pyarrow.array([os.urandom(8).hex()] * table.num_rows))
+
+
+@consentry.contract_function
+def read_outside(context):
+    return context.read("payments")
 """
 
 _database = duckdb.connect(config={"threads": 1, "async_threads": 0})
 
 
 def list_tables(template):
-    return ["payments", "holders"] if template.startswith("join") else ["payments"]
+    return list(TEMPLATES[template].columns)
+
+
+def find_rule(terms):
+    """Return the name of the only rule that can approve a contract with `terms`, or None."""
+    purpose, function = terms["purpose"], terms["function"]
+    if function is None:
+        return purpose  # Each rule is named after the purpose that it approves
+    return FUNCTION_RULE if (purpose, function) == (FUNCTION_PURPOSE, "add_nonce") else None
 
 
 def create_rows(table, bank, batch, row_count, seed):
@@ -117,7 +167,7 @@ class PooledTables:
             owners = ", ".join(f"'{owner}'" for owner in last_batches)
             sql = (
                 TEMPLATES[template]
-                .format(step="step")
+                .sql.format(step="step")
                 .replace("alliance.payments", f"(FROM payments WHERE {in_snapshot})")
                 .replace("alliance.holders", f"(FROM holders WHERE _owner IN ({owners}))")
             )

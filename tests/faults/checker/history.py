@@ -8,7 +8,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from tests.faults.checker.dataset import list_tables
+from tests.faults.checker.dataset import find_rule, list_tables
 
 
 @dataclass(eq=False)
@@ -21,7 +21,9 @@ class Analysis:
     submitted_at: float  # The start of the first `submit`
     statuses: list = field(default_factory=list)  # Entries that returned a status
     fetches: list = field(default_factory=list)
-    releases: list = field(default_factory=list)  # Audit records
+    releases: list = field(default_factory=list)  # Audit records, as are the next two
+    deliveries: list = field(default_factory=list)
+    permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
 
     @property
@@ -30,11 +32,20 @@ class Analysis:
 
     @property
     def approvers(self):
-        return {self.requester, *self.terms["owners"]}
+        return {self.requester, *self.terms["owners"], *self.terms["approvers"]}
 
     @property
     def parties(self):
         return {*self.approvers, *self.terms["escrows"]}
+
+    @property
+    def rule(self):
+        return find_rule(self.terms)
+
+    @property
+    def must_fail(self):
+        is_condition_false = (self.terms["condition"] or "").startswith("false")
+        return is_condition_false or self.terms["function"] == "read_outside"
 
     @property
     def reused_steps(self):
@@ -50,6 +61,9 @@ class Analysis:
         times = [status["end"] for status in self.statuses if status["state"] == "ready"]
         times += [fetch["end"] for fetch in self.fetches if has_received_bytes(fetch)]
         return min(times, default=math.inf)
+
+    def list_permits(self, attempt_kind):
+        return [item for item in self.permits if item["details"]["attempt_kind"] == attempt_kind]
 
 
 @dataclass(frozen=True)
@@ -70,7 +84,7 @@ class Revocation:
         names = {
             "contract": [analysis.contract_id],
             "purpose": [terms["purpose"]],
-            "rule": [terms["purpose"]],  # Each rule is named after the purpose that it approves
+            "rule": [analysis.rule],
             "table": list_tables(terms["template"]) if self.bank in terms["owners"] else [],
             "counterparty": analysis.parties,
             "escrow": terms["escrows"],
@@ -99,15 +113,15 @@ class History:
         self.revocations = [*map(self._create_revocation, self.list_effective("revoke"))]
         self._revocations_by_key = {}
         self._policies = self.group_entries(self.list_effective("apply_policy"), "bank")
-        self._approvals = self.group_entries(self.list_effective("approve"), "bank", "key")
-        self._rejections = self.group_entries(self.list_effective("reject"), "bank", "key")
+        officer_calls = self.list_entries("approve", "reject")
+        self._officer_calls = self.group_entries(officer_calls, "op", "bank", "key")
 
     def list_entries(self, *ops):
         return [entry for op in ops for entry in self._entries[op]]
 
     def list_effective(self, op):
         """Return the calls that did or may take effect."""
-        return [entry for entry in self._entries[op] if entry["outcome"] in ("ok", "unknown")]
+        return list(filter(_may_take_effect, self._entries[op]))
 
     def list_confirmed(self, *ops):
         return [entry for entry in self.list_entries(*ops) if entry["outcome"] == "ok"]
@@ -122,6 +136,13 @@ class History:
             groups[tuple(entry[name] for name in names)].append(entry)
         return groups
 
+    def list_officer_calls(self, op, bank, analysis):
+        return self._officer_calls.get((op, bank, analysis.key), [])
+
+    def list_decisions(self, op, bank, analysis):
+        """Return the `approve` or `reject` calls that did or may take effect."""
+        return list(filter(_may_take_effect, self.list_officer_calls(op, bank, analysis)))
+
     def list_origins(self, analysis):
         """Return the analyses that saved the steps that `analysis` reused; None if unknown."""
         return [self._by_step.get(step) for step in analysis.reused_steps]
@@ -135,32 +156,28 @@ class History:
                 lineage += [o for o in self.list_origins(item) if o and o not in lineage]
         return lineage
 
-    def list_possible_actions(self, bank, purpose, start, end):
-        """Return the actions of the policies that `bank` may have had between the two times."""
+    def list_possible_actions(self, bank, rule, start, end):
+        """Return the actions that `rule` of `bank` may have had between the two times."""
         policies = [entry for entry in self._policies[bank,] if entry["start"] <= end]
         applied = [e for e in policies if e["outcome"] == "ok" and e["end"] < start]
         earliest_start = applied[-1]["start"] if applied else -math.inf
         return {
-            entry["actions"].get(purpose, "review")
+            entry["actions"].get(rule, "review")
             for entry in policies
             if entry["start"] >= earliest_start
         }
 
     def list_unapproving_banks(self, analysis, start, end):
         """Return the approvers that certainly had no approval at any time in the interval."""
-        purpose = analysis.terms["purpose"]
         return [
             bank
             for bank in sorted(analysis.approvers)
-            if any(e["outcome"] == "ok" for e in self._rejections[bank, analysis.key])
+            if any(e["outcome"] == "ok" for e in self.list_decisions("reject", bank, analysis))
             or not (
-                "approve" in self.list_possible_actions(bank, purpose, start, end)
-                or any(entry["start"] <= end for entry in self._approvals[bank, analysis.key])
+                "approve" in self.list_possible_actions(bank, analysis.rule, start, end)
+                or any(e["start"] <= end for e in self.list_decisions("approve", bank, analysis))
             )
         ]
-
-    def is_possibly_rejected(self, analysis):
-        return any(self._rejections[bank, analysis.key] for bank in analysis.approvers)
 
     def list_revocations(self, analysis):
         if analysis.key not in self._revocations_by_key:
@@ -187,12 +204,16 @@ class History:
 
     def list_removals(self):
         """Return (bank, member, start, end) while `bank` may have lacked `member` in its roster."""
-        additions = self.group_entries(self.list_confirmed("add_member"), "bank", "member")
         return [
-            (bank, member, entry["start"], _find_next(additions[bank, member], entry, "end"))
+            (entry["bank"], entry["member"], entry["start"], self.find_next_addition(entry, "end"))
             for entry in self.list_effective("remove_member")
-            for bank, member in [(entry["bank"], entry["member"])]
         ]
+
+    def find_next_addition(self, removal, time_name):
+        """Return when the next addition was requested (`start`) or acknowledged (`end`)."""
+        list_calls = self.list_effective if time_name == "start" else self.list_confirmed
+        additions = self.group_entries(list_calls("add_member"), "bank", "member")
+        return _find_next(additions[removal["bank"], removal["member"]], removal, time_name)
 
     def _expand_observations(self):
         """Add `audit` and `transfer` entries from the last read of each source."""
@@ -217,12 +238,13 @@ class History:
             self.analyses[entry["key"]].fetches.append(entry)
 
     def _index_audit_records(self):
-        for record in self.list_audit_records("release", "approval"):
+        list_names = {"release": "releases", "delivery": "deliveries", "permit": "permits"}
+        for record in self.list_audit_records("approval", *list_names):
             analysis = self.by_contract.get(record["contract_id"])
-            if analysis is not None and record["kind"] == "release":
-                analysis.releases.append(record)
-            elif analysis is not None:
+            if analysis is not None and record["kind"] == "approval":
                 analysis.approved_at.setdefault(record["bank"], record["start"])
+            elif analysis is not None:
+                getattr(analysis, list_names[record["kind"]]).append(record)
 
     def _create_revocation(self, entry):
         scope = entry["bank"], entry["kind"], entry["name"]
@@ -239,6 +261,10 @@ class History:
             reinstatement_requested_at=_find_next(reinstatements, entry, "start"),
             reinstated_at=_find_next(confirmed, entry, "end"),
         )
+
+
+def _may_take_effect(call):
+    return call["outcome"] in ("ok", "unknown")
 
 
 def _find_next(entries, earlier_entry, time_name):

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from tests.faults.checker.availability import TARGET_SHARE, measure_availability
+from tests.faults.checker.coverage import count_features, measure_peak_concurrency
 from tests.faults.checker.promises import check_promises
 
 _EXAMPLE_COUNT = 10
@@ -11,7 +12,8 @@ _EXAMPLE_COUNT = 10
 def create_report(history):
     """Return the text, and whether every promise is valid and the availability target is met."""
     lines = [
-        f"analyses: {len(history.analyses)}",
+        f"analyses: {len(history.analyses)}, at most {measure_peak_concurrency(history)} at once",
+        f"features: {_format_counts(count_features(history))}",
         f"faults: {_format_counts(Counter(e['kind'] for e in history.list_entries('fault')))}",
         "revocations: "
         + _format_counts(Counter(entry["kind"] for entry in history.list_confirmed("revoke"))),

@@ -1,12 +1,14 @@
-"""Downloads a result as a browser or curl does: from one node, with no receipt and no failover."""
+"""Downloads a result from one node, with no failover, as curl or the console does."""
 
 import http.client
 import json
+import math
+import secrets
 import socket
 import ssl
 import struct
 import time
-from contextlib import closing
+from contextlib import suppress
 from urllib.parse import quote, urlsplit
 
 from consentry.model.errors import ConsentryError, ErrorInfo
@@ -17,25 +19,32 @@ _TIMEOUT_SECONDS = 30
 _BYTES_RECEIVED = struct.Struct("=128xQ")  # `tcpi_bytes_received` in struct tcp_info
 
 
-def download_result(profile, url, run_id, entry, wait_between_reads):
-    """Return the body, and keep `byte_count` and `last_arrival_after` of `entry` current.
+class Downloader(http.client.HTTPConnection):
+    """Keeps its connection between requests, and connects again after it was closed."""
 
-    `last_arrival_after` is a time after which the kernel still received bytes. The time of a read
-    would prove nothing, since its bytes may have been in the socket's buffer for long.
-    """
-    address = urlsplit(url)
-    context = ssl.create_default_context(cadata=profile.ca_certificate)
-    with closing(http.client.HTTPConnection(address.netloc)) as connection:
+    def __init__(self, profile, node_index, wait_between_reads):
+        super().__init__(urlsplit(profile.urls[node_index]).netloc)
+        self._context = ssl.create_default_context(cadata=profile.ca_certificate)
+        self._headers = {"Authorization": f"Bearer {profile.token}"}
+        self._wait_between_reads = wait_between_reads
+
+    def connect(self):
         with socket.socket() as tcp_socket:
             tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
             tcp_socket.settimeout(_TIMEOUT_SECONDS)
-            tcp_socket.connect((address.hostname, address.port))
-            connection.sock = context.wrap_socket(tcp_socket, server_hostname=address.hostname)
-        headers = {"Authorization": f"Bearer {profile.token}"}
-        connection.request("GET", f"/v1/runs/{quote(run_id)}/result", headers=headers)
-        with connection.sock.makefile("rb"):  # Keeps the socket open after the last byte
-            arrivals = _ArrivalClock(connection.sock, entry)
-            response = connection.getresponse()
+            tcp_socket.connect((self.host, self.port))
+            self.sock = self._context.wrap_socket(tcp_socket, server_hostname=self.host)
+
+    def read_result(self, run_id, entry, query="", byte_count_max=math.inf):
+        """Return the body, and keep `byte_count` and `last_arrival_after` of `entry` current.
+
+        `last_arrival_after` is a time after which the kernel still received bytes. The time of a
+        read would prove nothing, since its bytes may have been in the socket's buffer for long.
+        """
+        self.request("GET", f"/v1/runs/{quote(run_id)}/result{query}", headers=self._headers)
+        with self.sock.makefile("rb"):  # Keeps the socket open after the last byte
+            arrivals = _ArrivalClock(self.sock, entry)
+            response = self.getresponse()
             if response.status != http.HTTPStatus.OK:
                 raise ConsentryError.from_info(ErrorInfo(**json.load(response)["error"]))
             body = bytearray()
@@ -43,9 +52,30 @@ def download_result(profile, url, run_id, entry, wait_between_reads):
                 body += data
                 entry["byte_count"] = len(body)
                 arrivals.take_sample()
-                wait_between_reads()
+                if len(body) > byte_count_max:
+                    raise ConnectionAbortedError(f"the preview ends after {len(body)} bytes")
+                self._wait_between_reads()
                 arrivals.take_sample()
             return body
+
+    def read_result_with_receipt(self, run_id, entry, byte_count_max):
+        """Send the requests of `fetchOnce` in the console's `results/delivery.js`."""
+        fetch_id = secrets.token_hex(16)
+        query = f"?fetch_id={fetch_id}&wait_seconds=10"
+        try:
+            return self.read_result(run_id, entry, query, byte_count_max)
+        except (OSError, http.client.HTTPException):
+            self.close()  # A browser closes the connection of an aborted HTTP/1.1 response.
+            raise
+        finally:
+            self._send_receipt(fetch_id)
+
+    def _send_receipt(self, fetch_id):
+        with suppress(OSError, http.client.HTTPException):
+            self.request("POST", f"/v1/fetches/{fetch_id}/receipt", headers=self._headers)
+            self.getresponse().read()
+            return
+        self.close()
 
 
 class _ArrivalClock:

@@ -1,34 +1,44 @@
 """Runs the workload, with or without injected faults, and records everything for the checker."""
 
 import time
+from typing import NamedTuple
 
 from tests.faults.harness.injector import Injector
-from tests.faults.harness.users import Users
+from tests.faults.harness.users import Users, map_in_threads
 from tests.faults.harness.workload import Workload
 
 ROW_COUNT = 6000
 
 
-def run_with_faults(testbed, recorder, seed, duration_seconds, rate, fault_seconds_max):
-    """Start `testbed`, and inject faults under a load of `rate` analyses per second."""
+class Load(NamedTuple):
+    seed: int
+    duration_seconds: float
+    analyses_per_second: float
+    wave_size: int  # Analyses that are submitted at once, every few minutes
+
+
+def run_with_faults(testbed, recorder, load, fault_seconds_max):
+    """Start `testbed`, and inject faults under `load`."""
     for bank in testbed.banks:
         testbed.mount_tmpfs(f"{bank}/0")
     testbed.start()
-    users = Users(testbed.alliance, recorder, seed)
+    users = Users(testbed.alliance, recorder, load.seed)
     users.set_up_banks(ROW_COUNT)
-    with Workload(users, seed, rate), Injector(testbed, recorder, seed, fault_seconds_max):
-        time.sleep(duration_seconds)
+    with Workload(users, load), Injector(testbed, recorder, load.seed, fault_seconds_max):
+        time.sleep(load.duration_seconds)
     record_observations(testbed, users)
+    map_in_threads(users.verify_audit_export, users.banks)
 
 
-def run_without_faults(alliance, recorder, seed, duration_seconds, rate):
-    """Load a running alliance. Faults from elsewhere must end before `duration_seconds` does."""
-    users = Users(alliance, recorder, seed)
+def run_without_faults(alliance, recorder, load):
+    """Load a running alliance. Faults from elsewhere must end before the load does."""
+    users = Users(alliance, recorder, load.seed)
     users.set_up_banks(ROW_COUNT)
     print(f"load started at {time.time():.3f}", flush=True)
-    with Workload(users, seed, rate):
-        time.sleep(duration_seconds)
+    with Workload(users, load):
+        time.sleep(load.duration_seconds)
     users.record_final_state()
+    map_in_threads(users.verify_audit_export, users.banks)
 
 
 def record_observations(testbed, users):

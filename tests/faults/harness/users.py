@@ -1,52 +1,29 @@
 """What analysts, officers, admins and auditors do. Each call is recorded and returns its entry."""
 
 import itertools
+import math
 import secrets
+import subprocess
+import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from contextlib import closing
 
 import msgspec
 import pyarrow
 
 from tests.faults.checker import dataset
-from tests.faults.harness.download import download_result
+from tests.faults.harness.download import Downloader
+from tests.faults.harness.proposal import DEFAULT_TERMS, RULE_PURPOSES, Proposal
 
 TIMEOUT_SECONDS = 60
 RETRY_SECONDS = 180
-# Each of these purposes has a rule of the same name. Officers review all other purposes.
-RULE_PURPOSES = ("fraud_0", "fraud_1", "fraud_2", "trial")
-REVIEW_PURPOSE = "review"
 
 _RETRY_INTERVAL_SECONDS = 0.1
+_CONSOLE_ATTEMPT_COUNT = 3
+_COMMAND_LINE_SOURCE = "from consentry.cli.main import main; main()"
 _SCOPE_ARGUMENTS = {"contract": "contract_id"}
-
-
-@dataclass
-class Proposal:
-    key: str
-    bank: str
-    terms: dict
-    run: object = None  # Set once a submit has succeeded
-
-    @property
-    def approvers(self):
-        return list(dict.fromkeys([self.bank, *self.terms["owners"]]))
-
-    def create_contract(self):
-        terms = self.terms
-        contract = {
-            "title": self.key,
-            "parameters": {"min_amount": terms["min_amount"]},
-            "sql": dataset.TEMPLATES[terms["template"]].format(step=terms["step"]),
-            **{name: terms[name] for name in ("purpose", "owners", "escrows", "valid_for")},
-        }
-        if terms["is_saved"]:
-            contract["reuse"] = {"save": [terms["step"]]}
-        if terms["template"] == "function":
-            contract["function"] = {"name": "add_nonce", "source": dataset.FUNCTION_SOURCE}
-        return contract
 
 
 def repeat_call(call, is_final=lambda entry: entry["outcome"] == "ok"):
@@ -74,6 +51,7 @@ class Users:
         self.recorder = recorder
         self.banks = alliance.banks
         self.proposals = {}
+        self._alliance = alliance
         self._connect = alliance.connect
         self._seed = seed
         self._prefix = secrets.token_hex(3)  # The alliance may hold the runs of an earlier history
@@ -81,6 +59,9 @@ class Users:
         self._numbers = itertools.count()
         self._batch_counts = Counter()
         self._roster = self._connect(self.banks[0], "admin").get_roster()
+        function = {"name": "add_nonce", "source": dataset.FUNCTION_SOURCE}
+        contract = {"purpose": "hashing", "owners": self.banks[:1], "function": function}
+        self._function_hash = self._connect(self.banks[0]).explain(contract).function_hash
 
     def get_node_count(self, bank):
         return len(self._connect(bank).profile.urls)
@@ -95,14 +76,8 @@ class Users:
 
     def create_proposal(self, bank, owners, escrows, template="medians", **terms):
         key = f"{self._prefix}_{next(self._numbers)}"
-        defaults = {
-            "purpose": RULE_PURPOSES[0],
-            "min_amount": 0,
-            "is_saved": False,
-            "valid_for": "15m",
-        }
         parties = {"owners": list(owners), "escrows": list(escrows)}
-        terms = {**defaults, **parties, "template": template, "step": f"step_{key}", **terms}
+        terms = {**DEFAULT_TERMS, **parties, "template": template, "step": f"step_{key}", **terms}
         proposal = self.proposals[key] = Proposal(key, bank, terms)
         return proposal
 
@@ -124,27 +99,52 @@ class Users:
             entry.update(_describe_status(proposal.run.cancel()))
         return entry
 
+    def start_second_run(self, proposal):
+        proposal.has_second_run = True
+        with self._record_analyst_call("start_run", proposal) as entry:
+            run = self._connect(proposal.bank).start_run(proposal.run.contract_id)
+            entry.update(_describe_status(run.wait(TIMEOUT_SECONDS)))
+        return entry
+
     def fetch(self, proposal, timeout_seconds=TIMEOUT_SECONDS):
         with self._record_analyst_call("fetch", proposal) as entry:
             table = proposal.run.fetch_result(timeout_seconds)
             entry["result"] = dataset.summarize_result(table)
         return entry
 
-    def download(self, proposal, node_index, wait_between_reads=lambda: None):
-        profile = self._connect(proposal.bank).profile
-        with self._record_analyst_call("fetch", proposal, node_index=node_index) as entry:
-            url = profile.urls[node_index]
-            body = download_result(profile, url, proposal.run.run_id, entry, wait_between_reads)
-            try:
-                entry["result"] = dataset.summarize_result(pyarrow.ipc.open_stream(body).read_all())
-            except (pyarrow.ArrowException, OSError) as error:
-                entry["result"] = {"error": repr(error)}
+    def download(self, proposal, node_index, wait_between_reads=lambda: None, bank=None):
+        """Fetch as curl does, with no receipt. The analyst of another `bank` is no recipient."""
+        op, bank = "foreign_fetch" if bank else "fetch", bank or proposal.bank
+        fields = {"bank": bank, "key": proposal.key, "node_index": node_index, "client": "curl"}
+        with (
+            self.recorder.record_call(op, **fields) as entry,
+            self._create_downloader(bank, node_index, wait_between_reads) as downloader,
+        ):
+            entry["result"] = _summarize_body(downloader.read_result(proposal.run.run_id, entry))
         return entry
 
-    def decide(self, op, bank, proposal):
-        """`op` is `approve` or `reject`."""
-        with self.recorder.record_call(op, bank=bank, key=proposal.key) as entry:
-            getattr(self._connect(bank, "officer"), op)(proposal.run.contract_id)
+    def download_in_console(
+        self, proposal, node_index, wait_between_reads=lambda: None, preview_bytes=math.inf
+    ):
+        """Fetch as `fetchResult` in the console's `results/delivery.js` does."""
+        fields = {"node_index": node_index, "client": "console"}
+        with self._create_downloader(proposal.bank, node_index, wait_between_reads) as downloader:
+            for attempt in range(1, _CONSOLE_ATTEMPT_COUNT + 1):
+                with self._record_analyst_call("fetch", proposal, **fields) as entry:
+                    run_id = proposal.run.run_id
+                    body = downloader.read_result_with_receipt(run_id, entry, preview_bytes)
+                    entry["result"] = _summarize_body(body)
+                if is_determinate(entry) or entry.get("byte_count", 0) > preview_bytes:
+                    break
+                time.sleep(0.2 * attempt)
+        return entry
+
+    def decide(self, op, bank, proposal, condition=None):
+        """`op` is `approve` or `reject`. An approval may add a key of `dataset.CONDITIONS`."""
+        arguments = [dataset.CONDITIONS[condition]] if condition else []
+        fields = {"bank": bank, "key": proposal.key, "condition": condition}
+        with self.recorder.record_call(op, **fields) as entry:
+            getattr(self._connect(bank, "officer"), op)(proposal.run.contract_id, *arguments)
         return entry
 
     def call_scope(self, op, bank, kind, name, **options):
@@ -162,11 +162,20 @@ class Users:
             {"name": purpose, "when": f'contract.purpose == "{purpose}"', "action": action}
             for purpose, action in actions.items()
         ]
+        rules.append(
+            {
+                "name": dataset.FUNCTION_RULE,
+                "when": f'contract.purpose == "{dataset.FUNCTION_PURPOSE}"',
+                "action": "approve",
+                "function_hashes": [self._function_hash],
+            }
+        )
+        actions[dataset.FUNCTION_RULE] = "approve"
         policy = {"trusted_escrows": ["*"], "host_for": ["*"], "rules": rules}
 
         def apply():
             with self.recorder.record_call("apply_policy", bank=bank, actions=actions) as entry:
-                self._connect(bank, "officer").apply_policy(policy)
+                entry["version"] = self._connect(bank, "officer").apply_policy(policy)
             return entry
 
         repeat_call(apply)
@@ -182,7 +191,7 @@ class Users:
 
         def change_roster(op, change):
             with self.recorder.record_call(op, bank=bank, member=member) as entry:
-                change()
+                entry["version"] = change().version
             return entry
 
         repeat_call(
@@ -201,12 +210,31 @@ class Users:
         map_in_threads(self._record_runs, self.banks)
         map_in_threads(self._record_audit_trail, self.banks)
 
+    def verify_audit_export(self, bank):
+        """Record what `consentry audit export` or `consentry audit verify` objects to."""
+        path = self.recorder.path.with_name(f"audit_{bank}.jsonl")
+        profile = self._alliance.get_profile_path(bank, "auditor")
+        member_files = (self._alliance.directory / "members").iterdir()
+        commands = ["export", path, "--profile", profile], ["verify", path, *member_files]
+        with self.recorder.record_interval("verify_audit", bank=bank, problem=None) as entry:
+            for arguments in commands:
+                command = [sys.executable, "-c", _COMMAND_LINE_SOURCE, "audit", *arguments]
+                process = subprocess.run(command, capture_output=True, text=True)
+                if process.returncode:
+                    entry["problem"] = f"exit code {process.returncode}: {process.stderr[-2000:]}"
+                    return
+        path.unlink()
+
+    def _create_downloader(self, bank, node_index, wait_between_reads):
+        return closing(Downloader(self._connect(bank).profile, node_index, wait_between_reads))
+
     def _record_runs(self, bank):
         deadline = time.monotonic() + TIMEOUT_SECONDS
         with self.recorder.record_interval("list_runs", bank=bank) as listing:
             runs = self._connect(bank).list_runs()
         for run in runs:
-            if (proposal := self.proposals.get(run.status.title)) is not None:
+            proposal = self.proposals.get(run.status.title)
+            if proposal and (not proposal.has_second_run or run.run_id == proposal.run.run_id):
                 entry = {**listing, "op": "status", "key": proposal.key, "outcome": "ok"}
                 self.recorder.add_entries([{**entry, **_describe_status(run.status)}])
                 if not run.status.is_finished:
@@ -229,10 +257,19 @@ class Users:
 
         def load():
             with self.recorder.record_call("load", table=table, **fields) as entry:
-                self._connect(bank, "admin").load_table(table, rows, mode, idempotency_key=key)
+                admin = self._connect(bank, "admin")
+                info = admin.load_table(table, rows, mode, idempotency_key=key)
+                entry["snapshot_id"] = info.snapshot_id
             return entry
 
         repeat_call(load)
+
+
+def _summarize_body(body):
+    try:
+        return dataset.summarize_result(pyarrow.ipc.open_stream(body).read_all())
+    except (pyarrow.ArrowException, OSError) as error:
+        return {"error": repr(error)}
 
 
 def _describe_status(status):

@@ -1,5 +1,6 @@
 """The seeded load of a fault run: open-loop analyses, and what officers and admins do meanwhile."""
 
+import math
 import random
 import threading
 import time
@@ -7,35 +8,29 @@ from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from tests.faults.harness.users import (
-    REVIEW_PURPOSE,
-    RULE_PURPOSES,
-    TIMEOUT_SECONDS,
-    is_determinate,
-    repeat_call,
-)
+from tests.faults.checker.dataset import FUNCTION_RULE
+from tests.faults.harness.analyses import draw_proposal, draw_weighted
+from tests.faults.harness.proposal import RULE_PURPOSES
+from tests.faults.harness.users import TIMEOUT_SECONDS, is_determinate, repeat_call
 
-_THREAD_COUNT_MAX = 1000
+_THREAD_COUNT_MAX = 2000
 _RECENT_RUN_COUNT = 60
 _PROBE_COUNT = 3
-_TEMPLATE_WEIGHTS = {
-    "totals": 20,
-    "medians": 25,
-    "rows": 15,
-    "join": 15,
-    "join_counts": 20,
-    "function": 5,
-}
+_FIRST_WAVE_SECONDS = 15
+_WAVE_INTERVAL_SECONDS = 150
+_PREVIEW_BYTES = 100_000
+_DECISION_WEIGHTS = {("approve", None): 90, ("reject", None): 8, ("approve", "false_row_limit"): 2}
 _SCOPE_KINDS = ("table", "purpose", "counterparty", "escrow", "rule")
 
 
 class Workload:
     """The seed fixes each actor's choices. Their interleaving is the machine's."""
 
-    def __init__(self, users, seed, analyses_per_second):
+    def __init__(self, users, load):
         self._users = users
-        self._seed = seed
-        self._rate = analyses_per_second
+        self._seed = load.seed
+        self._rate = load.analyses_per_second
+        self._wave_size = load.wave_size
         self._executor = ThreadPoolExecutor(_THREAD_COUNT_MAX)
         self._stopped = threading.Event()
         self._ready_runs = deque(maxlen=_RECENT_RUN_COUNT)
@@ -52,6 +47,7 @@ class Workload:
         self._start_actor("rosters", 45, self._cycle_roster)
         for bank in users.banks:
             self._start_actor(bank, 30, lambda _, bank=bank: users.append_batch(bank))
+        self._start_task(self._start_waves)
         return self
 
     def __exit__(self, *_):
@@ -81,26 +77,20 @@ class Workload:
         self._start_task(run_actor)
 
     def _start_analysis(self, generator):
-        self._start_task(self._run_analysis, generator, self._create_proposal(generator))
+        self._start_task(self._run_analysis, generator, draw_proposal(generator, self._users))
 
-    def _create_proposal(self, generator):
-        banks = self._users.banks
-        (template,) = generator.choices(*zip(*_TEMPLATE_WEIGHTS.items(), strict=True))
-        purpose = generator.choice([*RULE_PURPOSES, *RULE_PURPOSES[:-1], REVIEW_PURPOSE])
-        requester = generator.choice(banks)
-        owners = generator.sample(banks, generator.randint(2, min(len(banks) - 2, 5)))
-        escrows = generator.sample([bank for bank in banks if bank not in owners], 2)
-        if template == "function":
-            purpose = REVIEW_PURPOSE
-        if template.startswith("join"):
-            # Few variants, so that later contracts find saved joins, under the same or other terms.
-            first = generator.randrange(2)
-            requester, *_ = owners = banks[first : first + 3]
-            escrows, purpose = banks[-2:][::-1], generator.choice(RULE_PURPOSES[:2])
-        terms = {"purpose": purpose, "min_amount": generator.choice([0, 250, 500])}
-        return self._users.create_proposal(
-            requester, owners, escrows, template, is_saved=template == "join", **terms
-        )
+    def _start_waves(self):
+        generator, delay_seconds = random.Random(f"{self._seed}/waves"), _FIRST_WAVE_SECONDS
+        while not self._stopped.wait(delay_seconds):
+            barrier = threading.Barrier(max(self._wave_size, 1))
+            for _ in range(self._wave_size):
+                self._start_task(self._join_wave, barrier, random.Random(generator.random()))
+            delay_seconds = _WAVE_INTERVAL_SECONDS
+
+    def _join_wave(self, barrier, generator):
+        proposal = draw_proposal(generator, self._users)
+        barrier.wait()
+        self._run_analysis(generator, proposal)
 
     def _run_analysis(self, generator, proposal):
         users = self._users
@@ -108,26 +98,27 @@ class Workload:
             self._start_task(users.submit, proposal)
         if repeat_call(partial(users.submit, proposal), is_determinate)["outcome"] != "ok":
             return
-        if proposal.terms["purpose"] == REVIEW_PURPOSE:
+        if proposal.needs_review:
             for bank in proposal.approvers:
-                op = "reject" if generator.random() < 0.08 else "approve"
-                self._start_task(self._review_contract, op, bank, proposal, generator.random())
+                op, condition = draw_weighted(generator, _DECISION_WEIGHTS)
+                decide = partial(users.decide, op, bank, proposal, condition)
+                self._start_task(self._review_contract, decide, proposal, generator.random())
         if generator.random() < 0.06:
             bank = generator.choice(proposal.approvers)
             self._start_task(self._revoke_contract, bank, proposal, generator.uniform(0, 0.6))
+        if generator.random() < 0.02:
+            self._start_task(_call_later, generator.uniform(0, 0.6), users.cancel, proposal)
         if users.wait_for_run(proposal).get("state") != "ready":
             return
         self._ready_runs.append(proposal)
         if generator.random() < 0.25 or proposal.terms["template"] == "rows":
             self._start_task(self._download_result, generator.random(), proposal)
+        if generator.random() < 0.02:
+            self._start_task(users.start_second_run, proposal)
         users.fetch(proposal)
 
-    def _review_contract(self, op, bank, proposal, delay_seconds):
+    def _review_contract(self, decide, proposal, delay_seconds):
         deadline = time.monotonic() + TIMEOUT_SECONDS
-
-        def decide():
-            time.sleep(delay_seconds)
-            return self._users.decide(op, bank, proposal)
 
         def is_final(entry):
             is_awaited = not proposal.run.status.is_finished and time.monotonic() < deadline
@@ -135,13 +126,20 @@ class Workload:
             is_early = entry.get("code") == "not_found" or entry["outcome"] == "refused"
             return is_determinate(entry) and not (is_early and is_awaited)
 
-        repeat_call(decide, is_final)
+        repeat_call(partial(_call_later, delay_seconds, decide), is_final)
 
     def _download_result(self, seed, proposal):
-        generator = random.Random(seed)
-        delay_seconds = generator.choice([0, 0.02, 0.1])
-        node_index = generator.randrange(self._users.get_node_count(proposal.bank))
-        self._users.download(proposal, node_index, partial(time.sleep, delay_seconds))
+        users, generator = self._users, random.Random(seed)
+        wait_between_reads = partial(time.sleep, generator.choice([0, 0.02, 0.1]))
+        arguments = proposal, generator.randrange(users.get_node_count(proposal.bank))
+        if generator.random() < 0.5:
+            preview_bytes = generator.choice([_PREVIEW_BYTES, math.inf, math.inf])
+            users.download_in_console(*arguments, wait_between_reads, preview_bytes)
+        else:
+            users.download(*arguments, wait_between_reads)
+        if generator.random() < 0.1:
+            other_bank = generator.choice([bank for bank in users.banks if bank != proposal.bank])
+            users.download(proposal, 0, bank=other_bank)
 
     def _start_refetch(self, generator):
         if runs := list(self._ready_runs):
@@ -173,8 +171,10 @@ class Workload:
             "table": generator.choice(["payments", "holders"]),
             "counterparty": other,
             "escrow": other,
+            "purpose": generator.choice(RULE_PURPOSES),
+            "rule": generator.choice([*RULE_PURPOSES, FUNCTION_RULE]),
         }
-        scope = bank, scope_kinds[0], names.get(scope_kinds[0], generator.choice(RULE_PURPOSES))
+        scope = bank, scope_kinds[0], names[scope_kinds[0]]
         if repeat_call(partial(users.call_scope, "revoke", *scope), is_determinate).get("state"):
             runs = [proposal for proposal in list(self._ready_runs) if bank in proposal.approvers]
             self._probe_runs(runs[::-1])
@@ -197,4 +197,19 @@ class Workload:
 
     def _cycle_roster(self, generator):
         bank, member = generator.sample(self._users.banks, 2)
-        self._users.cycle_member(bank, member, partial(self._stopped.wait, generator.uniform(0, 3)))
+
+        def probe_removal():
+            runs = [
+                proposal
+                for proposal in list(self._ready_runs)
+                if {bank, member} <= set(proposal.approvers) and proposal.bank in (bank, member)
+            ]
+            self._probe_runs(runs[::-1])
+            self._stopped.wait(generator.uniform(0, 3))
+
+        self._users.cycle_member(bank, member, probe_removal)
+
+
+def _call_later(delay_seconds, function, *arguments):
+    time.sleep(delay_seconds)
+    return function(*arguments)

@@ -1,0 +1,55 @@
+"""What docs/operator.md and docs/auditor.md promise of roster changes and audit exports."""
+
+from tests.faults.checker.history import has_received_bytes
+from tests.faults.checker.verdict import Verdict
+
+# A roster change waits this long for each of the member's nodes to apply it.
+_NOTIFICATION_TIMEOUT_SECONDS = 2.0
+
+
+def check_operations(history):
+    verdict = Verdict()
+    versions = {
+        (record["bank"], record["details"]["version"])
+        for record in history.list_audit_records("roster_change")
+    }
+    for entry in history.list_confirmed("remove_member", "add_member"):
+        verdict.evidence["roster changes"] += 1
+        if (entry["bank"], entry["version"]) not in versions:
+            verdict.violations.append(f"{entry['bank']} lost roster version {entry['version']}")
+    for removal in history.list_confirmed("remove_member"):
+        _check_removal(history, verdict, removal)
+    for entry in history.list_entries("verify_audit"):
+        verdict.evidence["verified exports"] += 1
+        if entry["problem"]:
+            verdict.violations.append(f"the export of {entry['bank']}: {entry['problem']}")
+    verdict.require_audit_trails(history)
+    return verdict
+
+
+def _check_removal(history, verdict, removal):
+    """A faulty node learns of a removal later, so only a removal by a healthy bank is checked."""
+    bank, member, start = removal["bank"], removal["member"], removal["end"]
+    end = history.find_next_addition(removal, "start")
+    if (
+        not history.list_entries("read_transfers")  # The faults were injected from outside
+        or start - removal["start"] >= _NOTIFICATION_TIMEOUT_SECONDS
+        or any(
+            fault["start"] < end and fault["end"] > removal["start"]
+            for fault in history.list_entries("fault")
+            if fault["nodes"][0].startswith(f"{bank}/")
+        )
+    ):
+        return
+    suffix = f"while {bank} had removed {member} from {start:.3f} to {end:.3f}"
+    for analysis in history.analyses.values():
+        if any({bank, member} == {analysis.requester, other} for other in analysis.approvers):
+            for fetch in analysis.fetches:
+                if start < fetch["start"] < end:
+                    verdict.evidence["fetches during a removal"] += 1
+                    if has_received_bytes(fetch) and fetch["end"] < end:
+                        verdict.violations.append(f"{analysis.key}: delivered {suffix}")
+    for transfer in history.list_entries("transfer"):
+        banks = {transfer[name].partition("/")[0] for name in ("sender", "receiver")}
+        if banks == {bank, member} and start < transfer["start"] < end:
+            verdict.violations.append(f"{transfer['sender']} began a transfer {suffix}")

@@ -1,0 +1,56 @@
+"""P4: one run per key, with one outcome: the pooled answer, or a refusal with a reason."""
+
+from tests.faults.checker.dataset import PooledTables
+from tests.faults.checker.verdict import Verdict
+
+
+def check_results(history):
+    verdict = Verdict()
+    loads = history.list_effective("load")
+    pooled = PooledTables(loads)
+    loads_by_table = history.group_entries(loads, "bank", "table")
+    for analysis in history.analyses.values():
+        key, statuses = analysis.key, analysis.statuses
+        if len({(status["run_id"], status["contract_id"]) for status in statuses}) > 1:
+            verdict.violations.append(f"{key}: one idempotency key named several runs")
+        finished = [status for status in statuses if status["state"] in ("ready", "refused")]
+        outcomes = {(status["state"], status["reason"]) for status in finished}
+        results = [fetch["result"] for fetch in analysis.fetches if fetch["outcome"] == "ok"]
+        if results:
+            outcomes.add(("ready", None))
+        if len(outcomes) > 1:
+            verdict.violations.append(f"{key}: several outcomes: {sorted(map(str, outcomes))}")
+        if ("refused", None) in outcomes:
+            verdict.violations.append(f"{key}: refused without a reason")
+        if statuses and not outcomes:
+            verdict.gaps.append(f"{key}: unfinished after the faults had ended")
+        if any(result != results[0] for result in results):
+            verdict.violations.append(f"{key}: fetches returned different results")
+        if results:
+            verdict.evidence["results compared with pooled DuckDB"] += 1
+            verdict.evidence["repeated fetches"] += len(results) - 1
+            verdict.violations += _check_result(pooled, loads_by_table, analysis, results[0])
+    verdict.require_evidence("results compared with pooled DuckDB")
+    return verdict
+
+
+def _check_result(pooled, loads_by_table, analysis, result):
+    if "error" in result:
+        return [f"{analysis.key}: a complete response was unreadable: {result['error']}"]
+    last_batches = {}
+    for owner in analysis.terms["owners"]:
+        loads = loads_by_table[owner, "payments"]
+        confirmed = [e for e in loads if e["outcome"] == "ok" and e["end"] < analysis.submitted_at]
+        lowest = max((entry["batch"] for entry in confirmed), default=0)
+        highest = max(entry["batch"] for entry in loads if entry["start"] < analysis.ready_at)
+        last_batches[owner] = max(result["batches"].get(owner, [-1]))
+        if not lowest <= last_batches[owner] <= highest:
+            return [
+                f"{analysis.key}: the snapshot of {owner} ends at batch {last_batches[owner]}; "
+                f"expected {lowest} to {highest}"
+            ]
+    terms = analysis.terms
+    expected = pooled.compute_summary(terms["template"], terms["min_amount"], last_batches)
+    if any(result[name] != expected[name] for name in ("row_count", "digest")):
+        return [f"{analysis.key}: got {result}, but pooled DuckDB gives {expected}"]
+    return []

@@ -1,0 +1,60 @@
+"""A contract that the load submits. Its terms are recorded for the checker."""
+
+from dataclasses import dataclass
+
+from tests.faults.checker import dataset
+
+# Each of these purposes has a rule of the same name. Officers review all other purposes.
+RULE_PURPOSES = ("fraud_0", "fraud_1", "fraud_2", "trial")
+REVIEW_PURPOSE = "review"
+
+DEFAULT_TERMS = {
+    "purpose": RULE_PURPOSES[0],
+    "min_amount": 0,
+    "valid_seconds": 900,
+    "approvers": [],  # Besides the requester and the owners
+    "function": None,  # A name in `dataset.FUNCTION_SOURCE`
+    "condition": None,  # A key of `dataset.CONDITIONS`
+    "is_saved": False,
+    "reuse_purposes": [],  # If empty, only the contract's own purpose
+    "retention_seconds": 900,
+}
+
+
+@dataclass
+class Proposal:
+    key: str
+    bank: str
+    terms: dict
+    run: object = None  # Set once a submit has succeeded
+    has_second_run: bool = False
+
+    @property
+    def approvers(self):
+        return list(dict.fromkeys([self.bank, *self.terms["owners"], *self.terms["approvers"]]))
+
+    @property
+    def needs_review(self):
+        return dataset.find_rule(self.terms) not in (*RULE_PURPOSES, dataset.FUNCTION_RULE)
+
+    def create_contract(self):
+        terms = self.terms
+        contract = {
+            "title": self.key,
+            "parameters": {"min_amount": terms["min_amount"]},
+            "sql": dataset.TEMPLATES[terms["template"]].sql.format(step=terms["step"]),
+            "valid_for": f"{terms['valid_seconds']}s",
+            **{name: terms[name] for name in ("purpose", "owners", "escrows", "approvers")},
+        }
+        if terms["is_saved"]:
+            contract["reuse"] = {
+                "save": [terms["step"]],
+                "retention": f"{terms['retention_seconds']}s",
+            }
+            if terms["reuse_purposes"]:
+                contract["reuse"]["purposes"] = terms["reuse_purposes"]
+        if terms["function"]:
+            contract["function"] = {"name": terms["function"], "source": dataset.FUNCTION_SOURCE}
+        if terms["condition"]:
+            contract["conditions"] = dataset.CONDITIONS[terms["condition"]]
+        return contract
