@@ -23,7 +23,7 @@ def describe_status(status: RunStatus) -> dict[str, str]:
 
 
 def draw_flows(flows: Sequence[Flow], escrows: Sequence[str], recipients: Sequence[str]) -> str:
-    """Draw each owner's tables joining in the escrow, and the result leaving it."""
+    """Draw each owner's tables joining in the escrow, and the keys and result that leave it."""
     tables: dict[str, dict[str, None]] = {}
     for flow in flows:
         tables.setdefault(flow.owner, {})[flow.table] = None
@@ -33,10 +33,16 @@ def draw_flows(flows: Sequence[Flow], escrows: Sequence[str], recipients: Sequen
         f"{source.ljust(width, '─')}{'┤' if index else '┐'}" for index, source in enumerate(sources)
     ]
     indent = " " * width
+    key_lines = dict.fromkeys(
+        f"{indent}      ├─▶ join keys {flow.table}.{keys.column}: {', '.join(keys.receivers)}"
+        for flow in flows
+        for keys in flow.shared_keys
+    )
     return "\n".join(
         [
             *lines,
             f"{indent}└─▶ escrow: {' or '.join(escrows)}",
+            *key_lines,
             f"{indent}      └─▶ result: {', '.join(recipients)}",
         ]
     )

@@ -4,9 +4,11 @@ from typing import Any
 
 from msgspec import Struct
 
-from consentry.model.plan import Fragment, Parameter, Plan, PlanRequest
+from consentry.model.plan import Fragment, KeyFlow, Parameter, Plan, PlanRequest
 
 CONTRACT_FORMAT_VERSION = 1
+# A node that predates key flows would ignore their fields, and approve flows that it does not show.
+KEY_FLOW_FORMAT_VERSION = 2
 
 
 class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -14,6 +16,10 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     min_group_size: int | None = None
     pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
     post: tuple[str, ...] = ()  # SQL over the relation `result`
+
+    @property
+    def allows_single_values(self) -> bool:
+        return (self.min_group_size or 1) <= 1
 
     def merge(self, other: "Conditions") -> "Conditions":
         """Return the strictest combination of both."""
@@ -69,6 +75,7 @@ class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     inputs: dict[str, str] = {}  # Named SELECT statements that `function` may read
     conditions: Conditions = Conditions()
     reuse: ReuseDraft | None = None
+    share_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
 
 
 class ReuseTerms(Struct, frozen=True):
@@ -117,6 +124,20 @@ class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
 
     def get_tables(self, member: str) -> list[str]:
         return sorted({fragment.table for fragment in self.get_fragments(member)})
+
+    def get_key_flows(self, member: str) -> list[KeyFlow]:
+        """Return the flows whose keys include values of `member`."""
+        names = {fragment.name for fragment in self.get_fragments(member)}
+        return [flow for flow in self.plan.key_flows if flow.source_fragment in names]
+
+    def get_key_receivers(self, *flows: KeyFlow) -> list[str]:
+        """Return the owners to which the escrow sends the keys of any of `flows`."""
+        owners = {self.plan.get_fragment(flow.target_fragment).owner for flow in flows}
+        return [owner for owner in self.owners if owner in owners or None in owners]
+
+
+def get_format_version(computation: PlanRequest) -> int:
+    return KEY_FLOW_FORMAT_VERSION if computation.shared_join_keys else CONTRACT_FORMAT_VERSION
 
 
 def is_recipient(recipient: str, recipients: tuple[str, ...]) -> bool:

@@ -9,8 +9,8 @@ from consentry.model.contract import Contract
 from consentry.model.durations import format_duration
 from consentry.model.hashes import get_function_hash
 from consentry.model.parameters import get_python_value
-from consentry.model.plan import RESULT_QUERY, Fragment
-from consentry.model.views import Flow
+from consentry.model.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Fragment, KeyFlow
+from consentry.model.views import Flow, SharedKeys
 
 # A longer value is referenced by name, because a filter may repeat it once for every owner.
 _INLINE_VALUE_LENGTH_MAX = 200
@@ -33,10 +33,11 @@ def describe_flows(contract: Contract) -> tuple[Flow, ...]:
 
 
 def summarize_contract(contract: Contract) -> tuple[str, ...]:
-    """Return sentences on everything except the flows: parties, retention and conditions."""
+    """Return sentences on everything except the fragments, such as parties and conditions."""
     return (
         *_describe_request(contract),
         *_describe_computation(contract),
+        *_describe_key_flows(contract),
         *_describe_retention(contract),
         *_describe_conditions(contract),
     )
@@ -98,6 +99,22 @@ def _describe_flow(
         f"From its table {fragment.table}, {owner} sends to the escrow "
         f"{_join_names(contract.escrows, 'or')} {content} {rows}."
     )
+    shared_keys, reduced_column = [], None
+    for flow in contract.plan.key_flows:
+        if flow.source_fragment == fragment.name:
+            keys = SharedKeys(flow.source_column.name, tuple(contract.get_key_receivers(flow)))
+            if keys not in shared_keys:
+                shared_keys.append(keys)
+                description += (
+                    f" The escrow passes their values of {keys.column} on to "
+                    f"{_join_names(keys.receivers)}, as join keys."
+                )
+        if flow.target_fragment == fragment.name:
+            reduced_column = flow.target_column
+            description += (
+                f" If {owner} receives the join keys {_name_keys(contract, flow)}, it leaves out "
+                f"the rows whose {reduced_column} is not among them."
+            )
     return Flow(
         owner=owner,
         table=fragment.table,
@@ -107,6 +124,8 @@ def _describe_flow(
         group_by=group_by,
         destinations=contract.escrows,
         description=description,
+        shared_keys=tuple(shared_keys),
+        reduced_column=reduced_column,
     )
 
 
@@ -151,6 +170,24 @@ def _describe_computation(contract: Contract) -> Iterator[str]:
             f"The Python function {contract.function.name} (hash {get_function_hash(contract)}) "
             "produces the result, which can contain anything that the function reads. "
             f"It goes only to {recipients}."
+        )
+
+
+def _name_keys(contract: Contract, flow: KeyFlow) -> str:
+    source = contract.plan.get_fragment(flow.source_fragment)
+    return f"{source.owner or 'alliance'}.{source.table}.{flow.source_column.name}"
+
+
+def _describe_key_flows(contract: Contract) -> Iterator[str]:
+    flows_by_name: dict[str, list[KeyFlow]] = {}
+    for flow in contract.plan.key_flows:
+        flows_by_name.setdefault(_name_keys(contract, flow), []).append(flow)
+    for name, flows in flows_by_name.items():
+        yield (
+            f"Before there is a result, the escrow sends the distinct values of {name} in the "
+            f"released rows, up to {JOIN_KEY_COUNT_MAX:,}, to "
+            f"{_join_names(contract.get_key_receivers(*flows))}. Their operators can read and keep "
+            "these join keys. No output condition covers them, and no revocation takes them back."
         )
 
 

@@ -9,11 +9,11 @@ import msgspec
 
 from consentry.model import validation
 from consentry.model.contract import (
-    CONTRACT_FORMAT_VERSION,
     Conditions,
     Contract,
     ContractDraft,
     Function,
+    get_format_version,
 )
 from consentry.model.conversion import convert_document, describe_value, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
@@ -26,7 +26,7 @@ from consentry.model.parameters import (
     resolve_type_tags,
 )
 from consentry.model.plan import RESULT_QUERY
-from consentry.model.validation import IDENTIFIER, LABEL, MEMBER, RECIPIENT, USER
+from consentry.model.validation import COLUMN, IDENTIFIER, LABEL, MEMBER, RECIPIENT, USER
 
 RUN_COUNT_MAX = 10_000
 QUERY_COUNT_MAX = 32
@@ -85,10 +85,10 @@ def validate_contract(contract: Contract) -> None:
 
     The caller still has to compare the times with its clock, and the plan with its own planner's.
     """
-    if contract.format_version != CONTRACT_FORMAT_VERSION:
+    if contract.format_version != (format_version := get_format_version(contract.computation)):
         raise InvalidContractError(
             f"unsupported contract format_version {contract.format_version}; "
-            f"this node supports {CONTRACT_FORMAT_VERSION}"
+            f"this node supports {format_version} for such a contract"
         )
     with reraise_as(InvalidContractError):
         _validate_terms(contract)
@@ -97,6 +97,8 @@ def validate_contract(contract: Contract) -> None:
         validation.check_length("nonce", contract.nonce)
         _validate_queries(contract.computation.queries, contract.function)
         _validate_computation(contract)
+        _validate_join_keys(contract.computation.shared_join_keys, contract)
+        _validate_key_flows(contract)
         if (reuse := contract.reuse) is not None:
             _validate_reuse(contract.computation.saved_steps, reuse.purposes, reuse.recipients)
             validation.check_duration("reuse.retention", reuse.retention_seconds)
@@ -146,6 +148,7 @@ def _validate_draft(draft: ContractDraft) -> None:
         raise InvalidContractError(f"inputs: the name {RESULT_QUERY!r} is reserved for `sql`")
     queries = [] if draft.sql is None else [(RESULT_QUERY, draft.sql)]
     _validate_queries([*queries, *draft.inputs.items()], draft.function)
+    _validate_join_keys(draft.share_join_keys, draft)
     if (reuse := draft.reuse) is not None:
         _validate_reuse(reuse.save, reuse.purposes, reuse.recipients)
         if reuse.retention is not None:
@@ -195,6 +198,29 @@ def _validate_reuse(
     IDENTIFIER.check_names("reuse.save", saved_steps, is_required=True)
     LABEL.check_names("reuse.purposes", purposes)
     RECIPIENT.check_names("reuse.recipients", recipients)
+
+
+def _validate_join_keys(names: Sequence[str], terms: ContractDraft | Contract) -> None:
+    validation.check_count("share_join_keys", names, QUERY_COUNT_MAX)
+    COLUMN.check_names("share_join_keys", names)
+    if names and terms.reuse is not None:
+        raise InvalidContractError(
+            "share_join_keys: cannot be combined with reuse, because a saved step needs all rows"
+        )
+    if names and not terms.conditions.allows_single_values:
+        raise InvalidContractError(
+            "share_join_keys: cannot be combined with min_group_size, because a key is the value "
+            "of a single row"
+        )
+
+
+def _validate_key_flows(contract: Contract) -> None:
+    names = {fragment.name for fragment in contract.plan.fragments}
+    for flow in contract.plan.key_flows:
+        if not contract.computation.shared_join_keys:
+            raise InvalidContractError("plan.key_flows requires computation.shared_join_keys")
+        if not names.issuperset([flow.source_fragment, flow.target_fragment]):
+            raise InvalidContractError("plan.key_flows: a flow names an unknown fragment")
 
 
 def _validate_parties(contract: Contract) -> None:

@@ -14,11 +14,12 @@ def get_function_hash(contract: Contract) -> str | None:
 
 
 def get_template_hash(contract: Contract) -> str:
-    """Return the hash of the statements, function and saved steps.
+    """Return the hash of the statements, function, saved steps and shared join keys.
 
     Parameter values, owners and whitespace around a statement do not affect it.
     """
     computation = contract.computation
+    key_names = [name.lower() for name in computation.shared_join_keys]
     return compute_digest(
         (
             "template",
@@ -26,5 +27,6 @@ def get_template_hash(contract: Contract) -> str:
             sorted((name, statement.strip(" \t\r\n")) for name, statement in computation.queries),
             get_function_hash(contract),
             sorted(computation.saved_steps),
+            *key_names,
         )
     )

@@ -56,6 +56,9 @@ IDENTIFIER = NameFormat(
     re.compile(r"[^\W\d]\w{0,62}"),
     "up to 63 letters, digits or underscores, not starting with a digit",
 )
+COLUMN = NameFormat(
+    re.compile(r"(?=.{,512}$)[^.]+\.[^\x00-\x1f]+"), "table.column, such as watchlist.account_id"
+)
 LABEL = NameFormat(
     re.compile(r"[A-Za-z0-9](?:[A-Za-z0-9_. -]{0,98}[A-Za-z0-9_.-])?"),
     "up to 100 ASCII letters, digits, spaces, underscores, hyphens or periods",

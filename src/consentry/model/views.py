@@ -45,6 +45,13 @@ class RunStatus(Struct, frozen=True, kw_only=True):
         return RunPendingError(f"run {self.run_id} continues: state {self.state}{members}")
 
 
+class SharedKeys(Struct, frozen=True):
+    """A column of a fragment whose distinct values the escrow sends to owners."""
+
+    column: str
+    receivers: tuple[str, ...]
+
+
 class Flow(Struct, frozen=True):
     """One fragment that leaves one owner."""
 
@@ -56,6 +63,8 @@ class Flow(Struct, frozen=True):
     group_by: tuple[str, ...]
     destinations: tuple[str, ...]  # The escrows, in order of preference
     description: str
+    shared_keys: tuple[SharedKeys, ...] = ()
+    reduced_column: str | None = None  # Only rows with a received join key in this column leave
 
 
 class ExpectedDecision(Struct, frozen=True):

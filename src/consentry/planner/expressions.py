@@ -108,6 +108,15 @@ def is_comparison(expression: Expression, operators: Sequence[str] = COMPARISONS
     return expression.kind == "function" and expression.name in operators
 
 
+def find_common_partition(calls: Sequence[Expression]) -> list[Expression]:
+    """Return the PARTITION BY keys that all window `calls` share. A generated call has none."""
+    first, *others = (
+        () if call.kind == "clause" else call.children[CallClause.PARTITION].children
+        for call in calls
+    )
+    return [key for key in first if all(key in other for other in others)]
+
+
 def iter_subexpressions(*roots: Expression) -> Iterator[Expression]:
     stack = list(roots)
     while stack:

@@ -42,6 +42,7 @@ _CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
 
 @dataclass(frozen=True)
 class PartialAggregation:
+    scan: Scan
     fragment: Fragment
     merge: Relation  # Reads `fragment` and has the output of the original aggregate
 
@@ -72,6 +73,12 @@ def find_partial_aggregations(
         ):
             results[splitter.aggregate] = splitter.split(get_fragment_name(len(results)))
     return results
+
+
+def get_key_column(fragment: Fragment) -> Column:
+    """Return the column in which a fragment of partial aggregates has its one key."""
+    (column,) = (column for column in fragment.columns if column.name.startswith("_key_"))
+    return column
 
 
 class _Splitter:
@@ -126,7 +133,7 @@ class _Splitter:
             (numbered,), (numbered.columns[-1], stored.columns[-1], *stored.columns[:-1])
         )
         return PartialAggregation(
-            fragment, Aggregate((source,), self._merged_keys, self._merged_calls)
+            scan, fragment, Aggregate((source,), self._merged_keys, self._merged_calls)
         )
 
     def _get_role(self, expression: Expression) -> str:

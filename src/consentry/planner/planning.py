@@ -26,6 +26,7 @@ from consentry.planner.database import RESERVED_PREFIX, format_identifier
 from consentry.planner.expressions import Expression
 from consentry.planner.fragments import ScanFragments, format_null_column, format_stored_column
 from consentry.planner.group_sizes import create_size_query, measure_groups
+from consentry.planner.key_flows import add_key_flows
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
 from consentry.planner.partitioning import PartitionPlanner
@@ -34,6 +35,7 @@ from consentry.planner.relations import (
     Aggregate,
     Relation,
     Saved,
+    Scan,
     Stored,
     get_readable_columns,
     list_relations,
@@ -62,7 +64,12 @@ class _Draft:
 def create_plan(request: PlanRequest) -> Plan:
     """Raises `InvalidContractError`."""
     planner = _Planner(request)
-    return planner.assemble_plan(planner.aggregated_drafts)
+    plan = planner.assemble_plan(planner.aggregated_drafts)
+    if not request.shared_join_keys:
+        return plan
+    roots = [draft.root for draft in planner.drafts]
+    names = {scan: planner.get_fragment_name(scan) for scan in list_scans(*roots)}
+    return add_key_flows(plan, request.shared_join_keys, roots, names)
 
 
 def create_reuse_plan(request: ReuseRequest) -> Plan | None:
@@ -120,6 +127,7 @@ class _Planner:
             self.demands,
         )
         self.merges = {aggregate: item.merge for aggregate, item in aggregations.items()}
+        self._aggregated_names = {item.scan: item.fragment.name for item in aggregations.values()}
         self.aggregated_drafts = [_apply_merges(draft, self.merges) for draft in self.drafts]
         scans = list_scans(*(draft.root for draft in self.aggregated_drafts))
         demands = _trace_drafts(self.aggregated_drafts)
@@ -128,6 +136,9 @@ class _Planner:
         )
         self.fragments = [item.fragment for item in aggregations.values()]
         self.fragments += self.scan_fragments.fragments
+
+    def get_fragment_name(self, scan: Scan) -> str:
+        return self._aggregated_names.get(scan) or self.scan_fragments.get_name(scan)
 
     def assemble_plan(
         self, drafts: Sequence[_Draft], reused_steps: tuple[ReusedStep, ...] = ()

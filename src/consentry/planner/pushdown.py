@@ -12,11 +12,11 @@ from dataclasses import replace
 from consentry.planner.expression_sql import has_sql_form
 from consentry.planner.expressions import (
     NOT_DISTINCT,
-    CallClause,
     Expression,
     UnsupportedError,
     combine_predicates,
     exceeds_size,
+    find_common_partition,
     get_column_indexes,
     has_exact_equality,
     is_comparison,
@@ -168,7 +168,7 @@ class _Pushdown:
             for predicate, conjuncts in predicates.items():
                 _add_predicates(own, [predicate], conjuncts)
             return own
-        columns = _find_separable_columns(relation)
+        columns = find_separable_columns(relation)
         predicates = self._select(
             predicates, lambda p: columns is not None and get_column_indexes(p) <= columns
         )
@@ -263,7 +263,7 @@ def _project_facts(facts: list[Expression], outputs: Sequence[Expression]) -> li
     ]
 
 
-def _find_separable_columns(relation: Relation) -> set[int] | None:
+def find_separable_columns(relation: Relation) -> set[int] | None:
     """Return the output columns on which a filter commutes with `relation`; None if none does."""
     match relation:
         case Sort() | Unnest() | Window(is_row_id=True):
@@ -275,8 +275,7 @@ def _find_separable_columns(relation: Relation) -> set[int] | None:
         case DistinctOn():
             keys = relation.keys
         case Window():
-            partitions = [e.children[CallClause.PARTITION].children for e in relation.expressions]
-            keys = tuple(key for key in partitions[0] if all(key in other for other in partitions))
+            keys = tuple(find_common_partition(relation.expressions))
         case _:
             return None
     return {key.index for key in keys if key.kind == "column" and has_exact_equality(key.type)}

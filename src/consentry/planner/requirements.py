@@ -7,9 +7,9 @@ from typing import Literal
 
 from consentry.planner.expressions import (
     NOT_DISTINCT,
-    CallClause,
     Expression,
     create_null,
+    find_common_partition,
     get_column_indexes,
     has_exact_equality,
     is_comparison,
@@ -96,19 +96,11 @@ def _list_common_requirements(
             width = len(relation.inputs[0].types)
             calls = [e for i, e in enumerate(relation.expressions, width) if i in demand]
             if isinstance(relation, Window) and calls:
-                return _require_whole_groups(requirement, _find_common_partition(calls))
+                return _require_whole_groups(requirement, find_common_partition(calls))
             if all(is_within(key, range(width)) for key in requirement.keys):
                 facts = (fact for fact in requirement.facts if is_within(fact, range(width)))
                 return [replace(requirement, facts=tuple(facts))]
     return []
-
-
-def _find_common_partition(calls: Sequence[Expression]) -> list[Expression]:
-    first, *others = (
-        call.children[CallClause.PARTITION].children if call.kind == "window" else ()
-        for call in calls
-    )
-    return [key for key in first if all(key in other for other in others)]
 
 
 def _require_whole_groups(

@@ -41,6 +41,7 @@ class Rule(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     function_hashes: tuple[str, ...] = ()  # If set, the rule matches only these functions
     conditions: Conditions = Conditions()
     message: str | None = None  # Shown to the requester and to officers
+    allow_join_keys: bool = False  # Lets an `approve` rule match a contract that shares join keys
 
 
 class Template(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

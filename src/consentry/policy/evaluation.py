@@ -50,6 +50,7 @@ def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluati
     tables = contract.get_tables(member)
     violations = _find_subject_violations(contract, member, policy, tables)
     violations += _find_column_violations(contract, member, policy)
+    violations += _find_key_flow_violations(contract, member, policy)
     if violations:
         return Evaluation("reject", "; ".join(violations), reason=RefusalReason.POLICY_VIOLATION)
     min_group_size = max(filter(None, map(policy.get_min_group_size, tables)), default=None)
@@ -117,12 +118,17 @@ class _Matcher:
         return self._matches_template(entry)
 
     def _matches_rule(self, rule: Rule) -> bool:
-        if rule.function_hashes:
-            return self._function_hash in rule.function_hashes and self._evaluate_when(rule)
+        if rule.function_hashes and self._function_hash not in rule.function_hashes:
+            return False
         if not self._evaluate_when(rule):
             return False
-        if rule.action == "approve" and self._function_hash is not None:
+        if rule.action != "approve":
+            return True
+        if self._function_hash is not None and not rule.function_hashes:
             self.notes.append(f"rule {rule.name!r} does not list the function in function_hashes")
+            return False
+        if self._contract.plan.key_flows and not rule.allow_join_keys:
+            self.notes.append(f"rule {rule.name!r} does not set allow_join_keys")
             return False
         return True
 
@@ -161,6 +167,16 @@ def _find_subject_violations(
         and schema.table in tables
         and (subject := policy.get_subject(schema.table)) is not None
         and subject != (schema.subject or "").lower()
+    ]
+
+
+def _find_key_flow_violations(contract: Contract, member: str, policy: Policy) -> list[str]:
+    return [
+        f"{member} sets min_group_size for table {table}, so its column "
+        f"{flow.source_column.name} cannot be in share_join_keys"
+        for flow in contract.get_key_flows(member)
+        for table in [contract.plan.get_fragment(flow.source_fragment).table]
+        if (policy.get_min_group_size(table) or 1) > 1
     ]
 
 

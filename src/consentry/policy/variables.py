@@ -33,6 +33,14 @@ def _get_qualified_uses(contract: Contract, member: str) -> dict[str, list[str]]
     return {".".join(name): uses for name, uses in get_column_uses(contract, member).items()}
 
 
+def _list_join_keys(contract: Contract, member: str) -> list[str]:
+    names = (
+        f"{contract.plan.get_fragment(flow.source_fragment).table}.{flow.source_column.name}"
+        for flow in contract.get_key_flows(member)
+    )
+    return list(dict.fromkeys(map(str.lower, names)))
+
+
 def _get_parameters(contract: Contract, _member: str) -> dict[str, Any]:
     return {item.name: _to_cel_value(get_python_value(item)) for item in contract.parameters}
 
@@ -92,6 +100,11 @@ VARIABLES: dict[str, tuple[str, Callable[[Contract, str], Any]]] = {
             recipient.partition("/")[0]
             for recipient in (contract.reuse.recipients if contract.reuse else ())
         ],
+    ),
+    "contract.join_keys": (_TEXT_LIST, _list_join_keys),
+    "contract.join_key_receivers": (
+        _TEXT_LIST,
+        lambda contract, member: contract.get_key_receivers(*contract.get_key_flows(member)),
     ),
     "contract.template_hash": (_TEXT, lambda contract, _: get_template_hash(contract)),
     "contract.function_hash": (_TEXT, lambda contract, _: get_function_hash(contract) or ""),

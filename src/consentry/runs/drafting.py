@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
 from consentry.consent.reviews import check_conditions
-from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
+from consentry.model.contract import Contract, ContractDraft, ReuseTerms, get_format_version
 from consentry.model.conversion import suggest_name
 from consentry.model.durations import parse_duration
 from consentry.model.encoding import compute_digest
@@ -52,12 +52,13 @@ class Drafter:
             tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
             tuple((parameter.name, parameter.type) for parameter in parameters),
             draft.reuse.save if draft.reuse else (),
+            draft.share_join_keys,
         )
         plan = await resources.engine.create_plan(computation)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
         now = resources.environment.get_time()
         contract = Contract(
-            format_version=CONTRACT_FORMAT_VERSION,
+            format_version=get_format_version(computation),
             title=draft.title,
             purpose=draft.purpose,
             case_reference=draft.case_reference,

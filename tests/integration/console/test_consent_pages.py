@@ -1,6 +1,7 @@
 import pyarrow
 from playwright.sync_api import expect
 
+from consentry.devtools.demo import approve_when_pending
 from tests.integration.console.actions import click, download_file, submit_contract
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>bold</b>'
@@ -185,3 +186,23 @@ def test_revocation_progress_and_reinstatement(alliance, open_console, save_scre
     click(page, "Reinstate…")
     click(page, "Reinstate")
     expect(row).to_contain_text("Reinstated")
+
+
+def test_officer_sees_which_join_keys_leave(alliance, open_console, save_screenshot):
+    run = alliance.connect("bank_01").submit(
+        {
+            "purpose": "case_review",
+            "owners": ["bank_01", "bank_02", "bank_03"],
+            "share_join_keys": "accounts.account_id",
+            "parameters": {"min_amount": 100},
+            "sql": SQL,
+        }
+    )
+    approve_when_pending(alliance.connect("bank_01", "officer"), run.contract_id)
+    officer = open_console("bank_01", "officer", f"#/contracts/{run.contract_id}")
+    diagram = officer.get_by_label("Data flow")
+    expect(diagram).to_contain_text("account_id goes on to bank_01, bank_02, bank_03")
+    expect(diagram).to_contain_text("Reduced to rows whose counterparty_account_id is a join key")
+    expect(officer.get_by_role("row", name="Sent to other owners")).to_have_count(1)
+    save_screenshot(officer, "join_keys")
+    run.cancel()

@@ -2,9 +2,11 @@
 
 import duckdb
 import pyarrow
+from msgspec import structs
 
 from consentry.model.parameters import create_parameters, get_python_value
 from consentry.model.plan import (
+    JOIN_KEYS_RELATION,
     STAGED_ROW_ID,
     Column,
     PlanRequest,
@@ -72,14 +74,14 @@ class Alliance:
             rows = self.pooled.execute(f"DESCRIBE {owners[0]}.{table}").fetchall()
             self.columns[table] = tuple(Column(row[0], row[1]) for row in rows)
 
-    def create_request(self, sql, values=None, save=(), subjects=None):
+    def create_request(self, sql, values=None, save=(), subjects=None, share=()):
         queries = (("sql", sql),)
         tables = tuple(
             TableSchema(owner, table, self.columns[table], (subjects or {}).get(table))
             for owner, table in find_tables(queries)
         )
         types = tuple((item.name, item.type) for item in create_parameters(values or {}))
-        return PlanRequest(queries, tables, types, tuple(save))
+        return PlanRequest(queries, tables, types, tuple(save), tuple(share))
 
     def plan(self, sql, values=None, **options):
         return create_plan(self.create_request(sql, values, **options))
@@ -98,6 +100,18 @@ class Alliance:
         assert columns == fragment.columns
         self.pooled.execute("RESET arrow_lossless_conversion")
         return table
+
+    def reduce_fragments(self, plan, values=None):
+        """Return `plan` with the target of each key flow restricted to that flow's keys."""
+        reduced = {}
+        for flow in plan.key_flows:
+            self.stage(plan.create_key_plan(flow), values)
+            name = f"keys_of{flow.target_fragment}"
+            self.pooled.register(name, self.escrow.sql(flow.keys_sql).to_arrow_table())
+            sql = f"WITH {JOIN_KEYS_RELATION} AS (FROM {name}) FROM ({flow.reduced_sql})"
+            reduced[flow.target_fragment] = sql
+        fragments = (structs.replace(f, sql=reduced.get(f.name, f.sql)) for f in plan.fragments)
+        return structs.replace(plan, fragments=tuple(fragments))
 
     def stage_partials(self, partition_plan, partition_count, values=None):
         """Run each partition, and create the relation that the merge reads."""

@@ -1,11 +1,14 @@
 """Builds contracts with a handwritten plan, so that these tests need no DuckDB."""
 
-from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract
+from msgspec.structs import replace
+
+from consentry.model.contract import CONTRACT_FORMAT_VERSION, KEY_FLOW_FORMAT_VERSION, Contract
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
     Column,
     ColumnUsage,
     Fragment,
+    KeyFlow,
     Plan,
     PlanRequest,
     Query,
@@ -72,6 +75,22 @@ def create_contract(
         "nonce": "0" * 32,
     }
     return Contract(**defaults | fields)
+
+
+def create_key_flow_contract(**fields):
+    """Return a contract that sends the account ids of bank_02 to bank_03."""
+    contract = create_contract(
+        uses={"account_id": ("join", "output")}, table_owner="bank_02", **fields
+    )
+    (source,) = contract.plan.fragments
+    target = replace(source, name="_fragment_1", owner="bank_03")
+    flow = KeyFlow(source.name, source.columns[0], target.name, "account_id", "", "")
+    return replace(
+        contract,
+        format_version=KEY_FLOW_FORMAT_VERSION,
+        computation=replace(contract.computation, shared_join_keys=("transactions.account_id",)),
+        plan=replace(contract.plan, fragments=(source, target), key_flows=(flow,)),
+    )
 
 
 FULL_POLICY = f"""

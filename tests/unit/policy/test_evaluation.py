@@ -108,6 +108,8 @@ def test_every_variable_has_its_documented_value():
         "retention_seconds": "60",
         "reuse_purposes": "['audit']",
         "reuse_recipients": "['bank_09']",
+        "join_keys": "[]",
+        "join_key_receivers": "[]",
         "template_hash": repr(get_template_hash(contract)),
         "function_hash": repr(FUNCTION_HASH),
     }

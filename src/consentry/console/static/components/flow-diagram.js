@@ -3,7 +3,7 @@
 import { tags } from "../core/dom.js";
 import { formatCount } from "../core/format.js";
 import { session } from "../core/session.js";
-import { createChips, createSubtext } from "./widgets.js";
+import { createBadge, createChips, createSubtext } from "./widgets.js";
 
 const { code, div, p, strong } = tags;
 
@@ -20,6 +20,8 @@ function groupOwners(flows) {
             flow.row_filter,
             flow.aggregates,
             flow.group_by,
+            flow.shared_keys,
+            flow.reduced_column,
           ]),
         ),
   );
@@ -40,6 +42,14 @@ function createFlowSummary(flow) {
     div(
       values.length ? code(values.join(", ")) : "Row count only",
       createSubtext(flow.row_filter ? ["Rows where ", code(flow.row_filter)] : "All rows"),
+      flow.reduced_column &&
+        createSubtext(["Reduced to rows whose ", code(flow.reduced_column), " is a join key"]),
+      flow.shared_keys.map(({ column, receivers }) =>
+        div(
+          createBadge("review", "Shared join keys"),
+          createSubtext([code(column), ` goes on to ${receivers.join(", ")}`]),
+        ),
+      ),
     ),
   );
 }

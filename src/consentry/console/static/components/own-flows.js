@@ -15,7 +15,7 @@ const USE_LABELS = {
   aggregate: "Summarized",
 };
 
-function createUseBadges(contract, table, column) {
+function createUseBadges(contract, table, column, flows) {
   const uses = contract.plan.column_usage
     .filter(
       (usage) =>
@@ -28,8 +28,10 @@ function createUseBadges(contract, table, column) {
   const shownUses = Object.keys(USE_LABELS).filter(
     (use) => uses.includes(use) && !(use === "group" && uses.includes("output")),
   );
+  const isShared = flows.some((flow) => flow.shared_keys.some((keys) => keys.column === column));
   return div(
     { class: "row" },
+    isShared && createBadge("review", "Sent to other owners as join keys"),
     shownUses.map((use) =>
       createBadge(use === "output" || use === "group" ? "review" : use, USE_LABELS[use]),
     ),
@@ -44,7 +46,7 @@ function createTableSection(contract, table, flows, tableInfo) {
     .filter((name) => !sentKeys.has(name.toLowerCase()));
   const columns = [
     ["Column that leaves", (name) => code(name)],
-    ["Use in the analysis", (name) => createUseBadges(contract, table, name)],
+    ["Use in the analysis", (name) => createUseBadges(contract, table, name, flows)],
   ];
   return div(
     { class: "stack compact" },
