@@ -6,6 +6,7 @@ Each copy has its own contract, run, attempts, times and signatures, so its audi
 import hashlib
 import sqlite3
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import NodeEntry
+from consentry.ledger.database import open_database
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.store import compute_checksum
 from consentry.model.consent import Attempt, Permit
@@ -52,6 +54,10 @@ class _Template:
 def write_history(alliance: LocalAlliance, history: History) -> None:
     """The alliance must be stopped, and its replicas must agree."""
     nodes = alliance.nodes
+    node_counts = Counter(node.member for node in nodes)
+    for node in nodes:
+        with closing(open_database(_get_path(node), node_counts[node.member])) as database:
+            database.apply_log()
     templates = {
         bank: [
             _load_template(alliance, history.member, bank, contract_id)
@@ -81,8 +87,12 @@ def write_history(alliance: LocalAlliance, history: History) -> None:
             )
 
 
+def _get_path(node: NodeEntry) -> Path:
+    return Path(node.data_directory) / LEDGER_FILE_NAME
+
+
 def _connect(node: NodeEntry) -> sqlite3.Connection:
-    return sqlite3.connect(Path(node.data_directory) / LEDGER_FILE_NAME)
+    return sqlite3.connect(_get_path(node))
 
 
 def _read_records(node: NodeEntry) -> list[Record]:

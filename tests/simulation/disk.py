@@ -1,58 +1,115 @@
-"""A ledger disk: the production SQL runs on an in-memory database, and only syncs persist."""
+"""A ledger disk. The production SQL and log format run in memory, and only syncs persist."""
 
 import asyncio
+import errno
 import sqlite3
+from contextlib import closing
 from functools import cache
+from typing import NamedTuple
 
-from consentry.ledger.database import mark_initialized, prepare_schema
+from consentry.ledger.redo_log import BLOCK_BYTES, RedoLog
+from consentry.ledger.schema import Table, apply_changes, prepare_schema
+
+_SECTOR_BYTES = 512
+_CHECKPOINT_SYNC_COUNT = 4  # A checkpoint takes this many times as long as a sync
+
+
+class DiskImage(NamedTuple):
+    database: bytes
+    log_files: tuple[bytes, bytes] = (b"", b"")
+
+    def connect(self):
+        connection = sqlite3.connect(":memory:", isolation_level=None)
+        connection.deserialize(self.database)
+        return connection
+
+    def list_keys(self, prefix):
+        """Return the record keys under `prefix` that a boot from this image would find."""
+        with closing(self.connect()) as connection:
+            keys = {key for (key,) in connection.execute("SELECT key FROM records")}
+            keys.update(RedoLog(connection, self.log_files).pending_rows[Table.RECORDS])
+        return sorted(key for key in keys if key.startswith(prefix))
 
 
 @cache
 def create_image(node_count, is_initialized):
     connection = sqlite3.connect(":memory:", isolation_level=None)
     connection.execute("PRAGMA page_size = 1024")
-    prepare_schema(connection, node_count)
-    if is_initialized:
-        mark_initialized(connection)
-    return connection.serialize()
-
-
-class _Connection(sqlite3.Connection):
-    """Fails commits as SQLite does when the write-ahead log cannot grow."""
-
-    def execute(self, statement, parameters=(), /):
-        if self.disk.is_full and statement == "COMMIT":
-            raise sqlite3.OperationalError("database or disk is full")
-        return sqlite3.Connection.execute(self, statement, parameters)
+    prepare_schema(connection, node_count, first_frame_id=1)
+    connection.execute("UPDATE replica SET is_initialized = ?", (is_initialized,))
+    return DiskImage(connection.serialize())
 
 
 class SimulatedDisk:
-    def __init__(self, node_count, get_sync_delay):
+    def __init__(self, node_count, random, get_sync_delay):
         self.image = create_image(node_count, True)
         self.is_full = False
         self.get_sync_delay = get_sync_delay
+        self.checkpoint_bytes = random.choice([1, 4, 16]) * BLOCK_BYTES
+        self.unsynced_writes = []  # (file index, offset, frame)
         self._node_count = node_count
+        self._random = random
 
     def wipe(self):
         self.image = create_image(self._node_count, False)
 
+    def sync_writes(self):
+        while self.unsynced_writes:
+            self._write_bytes(*self.unsynced_writes.pop(0))
+
+    def interrupt_writes(self):
+        """Persist none, some or all sectors of each unsynced write."""
+        while self.unsynced_writes:
+            file_index, offset, frame = self.unsynced_writes.pop(0)
+            probability = self._random.choice([0, 0, 0.5, 1, 1])
+            for start in range(0, len(frame), _SECTOR_BYTES):
+                if self._random.random() < probability:
+                    sector = frame[start : start + _SECTOR_BYTES]
+                    self._write_bytes(file_index, offset + start, sector)
+
+    def _write_bytes(self, file_index, offset, data):
+        files = list(self.image.log_files)
+        old = files[file_index]
+        files[file_index] = old[:offset].ljust(offset, b"\0") + data + old[offset + len(data) :]
+        self.image = self.image._replace(log_files=tuple(files))
+
 
 class SimulatedDatabase:
-    """Implements `Database`. A killed process never runs the callback that completes a sync."""
+    """Implements `Database`. A killed process never runs the callback that completes a write."""
 
     def __init__(self, disk):
-        self.connection = sqlite3.connect(":memory:", isolation_level=None, factory=_Connection)
-        self.connection.disk = disk
-        self.connection.deserialize(disk.image)
+        self.connection = disk.image.connect()
+        self.checkpoint_bytes = disk.checkpoint_bytes
         self._disk = disk
 
-    def sync(self, callback):
-        image, delay = self.connection.serialize(), self._disk.get_sync_delay()
-        asyncio.get_running_loop().call_later(delay, self._persist, image, callback)
+    def read_log(self):
+        return RedoLog(self.connection, self._disk.image.log_files)
+
+    def write_log(self, file_index, offset, frame, callback):
+        self._disk.unsynced_writes.append((file_index, offset, frame))
+        delay = self._disk.get_sync_delay()
+        asyncio.get_running_loop().call_later(delay, self._finish_log_write, callback)
+
+    def write_checkpoint(self, checkpoint, callback):
+        delay = _CHECKPOINT_SYNC_COUNT * self._disk.get_sync_delay()
+        asyncio.get_running_loop().call_later(delay, self._commit, checkpoint, callback)
 
     def close(self):
         self.connection.close()
 
-    def _persist(self, image, callback):
-        self._disk.image = image
-        callback(None)
+    def _finish_log_write(self, callback):
+        if self._disk.is_full:
+            self._disk.interrupt_writes()
+            callback(OSError(errno.ENOSPC, "the disk is full"))
+        else:
+            self._disk.sync_writes()
+            callback(None)
+
+    def _commit(self, checkpoint, callback):
+        if self._disk.is_full:
+            callback(sqlite3.OperationalError("database or disk is full"))
+            return
+        apply_changes(self.connection, checkpoint.changed_rows, checkpoint.frame_id)
+        self._disk.image = self._disk.image._replace(database=self.connection.serialize())
+        # Reads see the commit before the checkpoint's thread reports it.
+        asyncio.get_running_loop().call_later(self._disk.get_sync_delay(), callback, None)

@@ -26,7 +26,7 @@ class Machine:
     def __init__(self, world, node, node_count):
         self.world = world
         self.node = node
-        self.disk = SimulatedDisk(node_count, world.draw_sync_delay)
+        self.disk = SimulatedDisk(node_count, world.random, world.draw_sync_delay)
         self.backups = [self.disk.image]
         self.clock_offset = self.clock_offset_min = self.clock_offset_max = EPOCH_SECONDS
         self.has_lost_data = False  # From a rollback until the next completed recovery
@@ -56,16 +56,17 @@ class Machine:
         self.process = Process(world.loop, self.node)
         self.transport = SimulatedTransport(world.network, self.environment, self.process)
         database = SimulatedDatabase(self.disk)
-        self.ledger = ReplicatedLedger(self.environment, self.transport, database)
+        self.ledger = self.process.run(ReplicatedLedger, self.environment, self.transport, database)
         self.process.run(self.ledger.start)
         self.process.create_task(self._finish_boot())
 
     def crash(self, is_power_loss=False):
-        """Lose all unsynced writes. After a power loss, peers get no connection reset."""
+        """Lose or tear the unsynced writes. After a power loss, peers get no connection reset."""
         if not self.is_up:
             return
         self.world.loop.trace("crash", self.node)
         self.process.is_alive = self.process.is_paused = False
+        self.disk.interrupt_writes()
         self.world.network.reset_connections(self.transport, is_power_loss)
         self.world.network.report_change()
         self.handle_crash()

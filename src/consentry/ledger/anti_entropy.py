@@ -49,10 +49,9 @@ class AntiEntropy:
 
     async def handle_notify(self, peer: Peer, request: LedgerNotify) -> None:
         self._replica.verify_active()
-        rollback_count = self._store.commits.rollback_count
         await self._clients[peer.node].catch_up(request)
         # The caller stops notifying after this reply, so a full disk must fail it.
-        await self._store.commits.wait_until_synced(rollback_count)
+        await self._store.commits.resolve_when_synced()
 
     def _handle_record(self, record: Record, is_new_key: bool) -> None:
         if len(self._notifiers) < len(self._clients):

@@ -1,143 +1,148 @@
-"""The ledger's SQLite schema, and the database file that production nodes use."""
+"""The files of a replica: a SQLite database, and the redo log that precedes it."""
 
 import asyncio
 import os
-import queue
-import random
+import secrets
 import sqlite3
-import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
-from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
-
-SCHEMA_VERSION = 1
-NODE_COUNTS = (1, 3, 5)
+from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
+from consentry.ledger.schema import apply_changes, prepare_schema
+from consentry.model.errors import ConflictError, UnavailableError
 
 _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
-# A checkpoint blocks the event loop. A random threshold keeps replicas from blocking together.
-_CHECKPOINT_PAGE_COUNTS = range(1500, 2500)
+# Files grow in steps of zeros, because a sync that changes a file's size also writes metadata.
+_GROWTH_BYTES = 256 << 10
 
-_SyncRequest = tuple[asyncio.AbstractEventLoop, Callable[[OSError | None], None]]
+StorageCallback = Callable[[BaseException | None], None]
 
-_SCHEMA = """
-CREATE TABLE replica (node_count INTEGER, is_initialized INTEGER, boot_hash INTEGER);
--- The log. `value` is last, so that reading the other columns touches no overflow page.
-CREATE TABLE records (
-    sequence INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, checksum INTEGER, time REAL,
-    group_name TEXT, topic TEXT, subject TEXT, value BLOB
-);
-CREATE INDEX records_by_topic ON records (topic, time, key) WHERE topic != '';
-CREATE INDEX records_by_subject ON records (subject, topic, time, key) WHERE subject != '';
-CREATE TABLE open_records (
-    group_name TEXT, sequence INTEGER, PRIMARY KEY (group_name, sequence)
-) WITHOUT ROWID;
-CREATE TABLE registers (key TEXT PRIMARY KEY, register BLOB);
--- The boots that wrote this log. `last_sequence` is NULL for the latest one.
-CREATE TABLE boots (boot_id TEXT PRIMARY KEY, last_sequence INTEGER) WITHOUT ROWID;
-CREATE INDEX latest_boot ON boots (last_sequence) WHERE last_sequence IS NULL;
-CREATE TABLE cursors (node_index INTEGER PRIMARY KEY, boot_id TEXT, sequence INTEGER);
-"""
+
+class SyncError(OSError):
+    """A sync failed, after which the kernel may have dropped the dirty pages."""
 
 
 class Database(Protocol):
-    """A connection in autocommit mode whose commits are not durable until `sync`."""
+    """Each callback runs on the event loop, with the error if there was one."""
 
-    connection: sqlite3.Connection
+    connection: sqlite3.Connection  # For reads. It sees each checkpoint atomically
+    checkpoint_bytes: int  # The size of a log file at which a checkpoint starts
 
-    def sync(self, callback: Callable[[OSError | None], None]) -> None:
-        """Make all earlier commits durable, then call `callback` on the running loop."""
+    def read_log(self) -> RedoLog: ...
+
+    def write_log(
+        self, file_index: int, offset: int, frame: bytes, callback: StorageCallback
+    ) -> None:
+        """Write and sync `frame`. `callback` may run before this returns."""
+
+    def write_checkpoint(self, checkpoint: Checkpoint, callback: StorageCallback) -> None:
+        """Commit `checkpoint` durably, in the background."""
 
     def close(self) -> None: ...
 
 
-def prepare_schema(connection: sqlite3.Connection, node_count: int) -> None:
-    """Create the schema of a blank replica, or verify that of an existing one."""
-    if node_count not in NODE_COUNTS:
-        raise InvalidRequestError(f"node_count must be one of {NODE_COUNTS}, not {node_count}")
-    (version,) = connection.execute("PRAGMA user_version").fetchone()
-    if version == 0:
-        connection.executescript(
-            f"BEGIN; {_SCHEMA} INSERT INTO replica VALUES ({node_count:d}, 0, 0);"
-            f"PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
-        )
-    elif version != SCHEMA_VERSION:
-        raise ConflictError(
-            f"the ledger has schema version {version}; this release reads version {SCHEMA_VERSION}"
-        )
-    (stored_count,) = connection.execute("SELECT node_count FROM replica").fetchone()
-    if stored_count != node_count:
-        raise ConflictError(
-            f"the ledger was created for {stored_count} nodes, but the member has {node_count}"
-        )
-
-
-def mark_initialized(connection: sqlite3.Connection) -> None:
-    """Declare that a blank replica belongs to a new member and has therefore lost nothing."""
-    connection.execute("UPDATE replica SET is_initialized = 1")
-
-
-def mark_restored(connection: sqlite3.Connection) -> None:
-    """Declare that a replica is a backup, which counts like a blank one during recovery."""
-    connection.execute("UPDATE replica SET is_initialized = 0")
-
-
 class FileDatabase:
-    """A database file in write-ahead log mode.
+    """Only a sync of a fast disk blocks the event loop. All other writes run on threads."""
 
-    `synchronous = NORMAL` differs from `FULL` only by omitting the sync of the write-ahead log
-    after each commit. `sync` performs that one, on a thread unless the disk is fast.
-    """
+    checkpoint_bytes = 1 << 20
 
     def __init__(self, path: Path, node_count: int) -> None:
-        self.connection = sqlite3.connect(path, isolation_level=None, timeout=0)
-        try:
+        with ExitStack() as stack:
+            # Its statements differ in their row counts, so they are not cached.
+            self._writer = stack.enter_context(closing(_connect(path, cached_statements=0)))
             path.chmod(0o600)
-            self.connection.executescript(
-                # Most commits change a few bytes of many index pages, and write each one whole.
-                "PRAGMA page_size = 2048; PRAGMA locking_mode = EXCLUSIVE;"
-                "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
-                f"PRAGMA wal_autocheckpoint = {random.choice(_CHECKPOINT_PAGE_COUNTS)};"
+            self._writer.executescript(
+                # A checkpoint changes a few bytes of many index pages, and writes each one whole.
+                "PRAGMA page_size = 2048; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                "PRAGMA wal_autocheckpoint = 2000; PRAGMA temp_store = MEMORY;"
             )
-            prepare_schema(self.connection, node_count)
+            prepare_schema(self._writer, node_count, secrets.randbelow(FRAME_ID_LIMIT))
+            self.connection = stack.enter_context(closing(_connect(path, cached_statements=128)))
+            self._log_paths = [Path(f"{path}-redo{index}") for index in range(FILE_COUNT)]
+            self._descriptors = []
+            for log_path in self._log_paths:
+                self._descriptors.append(os.open(log_path, os.O_RDWR | os.O_CREAT, 0o600))
+                stack.callback(os.close, self._descriptors[-1])
+                os.fsync(self._descriptors[-1])  # A killed process may have left an unsynced frame
             _sync_directory(path.parent)
-            self._log_descriptor = os.open(f"{path}-wal", os.O_RDWR)
-        except BaseException:
-            self.connection.close()
-            raise
+            self._executor = stack.enter_context(ThreadPoolExecutor(2, "ledger"))
+            self._resources = stack.pop_all()
+        self._file_sizes = [log_path.stat().st_size for log_path in self._log_paths]
         self._sync_seconds = 0.0  # Moving average
-        self._requests: queue.SimpleQueue[_SyncRequest | None] = queue.SimpleQueue()
-        self._thread = threading.Thread(target=self._serve_syncs, name="ledger-sync", daemon=True)
-        self._thread.start()
 
-    def sync(self, callback: Callable[[OSError | None], None]) -> None:
-        loop = asyncio.get_running_loop()
+    def read_log(self) -> RedoLog:
+        return RedoLog(self.connection, [path.read_bytes() for path in self._log_paths])
+
+    def write_log(
+        self, file_index: int, offset: int, frame: bytes, callback: StorageCallback
+    ) -> None:
         if self._sync_seconds < _INLINE_SYNC_SECONDS_MAX:
-            loop.call_soon(lambda: callback(self._sync_log()))
+            callback(self._write_frame(file_index, offset, frame))
         else:
-            self._requests.put((loop, callback))
+            self._run_on_thread(callback, self._write_frame, file_index, offset, frame)
 
-    def _sync_log(self) -> OSError | None:
+    def write_checkpoint(self, checkpoint: Checkpoint, callback: StorageCallback) -> None:
+        self._run_on_thread(callback, self._commit_checkpoint, checkpoint)
+
+    def apply_log(self) -> None:
+        """Move the whole redo log into SQLite. No ledger may be running on this database."""
+        log = self.read_log()
+        apply_changes(self._writer, log.pending_rows, log.frame_id)
+
+    def set_initialized(self, is_initialized: bool) -> None:
+        """Declare whether the replica can have lost nothing. No ledger may be running on it."""
+        self.apply_log()
+        self._writer.execute("UPDATE replica SET is_initialized = ?", (is_initialized,))
+
+    def close(self) -> None:
+        self._resources.close()
+
+    def _run_on_thread(
+        self, callback: StorageCallback, function: Callable[..., OSError | None], *arguments: Any
+    ) -> None:
+        def report_outcome(future: "asyncio.Future[OSError | None]") -> None:
+            callback(future.exception() or future.result())
+
+        loop = asyncio.get_running_loop()
+        loop.run_in_executor(self._executor, function, *arguments).add_done_callback(report_outcome)
+
+    def _write_frame(self, file_index: int, offset: int, frame: bytes) -> OSError | None:
         started_at = time.monotonic()
+        descriptor = self._descriptors[file_index]
+        if offset + len(frame) > self._file_sizes[file_index]:
+            frame += bytes(-(offset + len(frame)) % _GROWTH_BYTES)
         try:
-            os.fdatasync(self._log_descriptor)
+            while frame:
+                written_bytes = os.pwrite(descriptor, frame, offset)
+                frame, offset = frame[written_bytes:], offset + written_bytes
         except OSError as error:
             return error
+        try:
+            os.fdatasync(descriptor)
+        except OSError as error:
+            return SyncError(*error.args)
+        self._file_sizes[file_index] = max(self._file_sizes[file_index], offset)
         self._sync_seconds += (time.monotonic() - started_at - self._sync_seconds) / 4
         return None
 
-    def _serve_syncs(self) -> None:
-        while (request := self._requests.get()) is not None:
-            loop, callback = request
-            loop.call_soon_threadsafe(callback, self._sync_log())
+    def _commit_checkpoint(self, checkpoint: Checkpoint) -> None:
+        apply_changes(self._writer, checkpoint.changed_rows, checkpoint.frame_id)
 
-    def close(self) -> None:
-        self._requests.put(None)
-        self._thread.join()
-        os.close(self._log_descriptor)
-        self.connection.close()
+
+def _connect(path: Path, cached_statements: int) -> sqlite3.Connection:
+    # `unix-excl` locks out other processes, and lets this one's connections share the file.
+    return sqlite3.connect(
+        f"{path.absolute().as_uri()}?vfs=unix-excl",
+        uri=True,
+        timeout=0,
+        isolation_level=None,
+        check_same_thread=False,
+        cached_statements=cached_statements,
+    )
 
 
 def _sync_directory(path: Path) -> None:
@@ -152,7 +157,7 @@ def open_database(path: Path, node_count: int) -> FileDatabase:
     """Open the replica at `path`. A missing file becomes a blank replica."""
     try:
         return FileDatabase(path, node_count)
-    except sqlite3.Error as error:
+    except (sqlite3.Error, OSError) as error:
         raise UnavailableError(f"cannot open the ledger {path}: {error}") from error
 
 
@@ -160,8 +165,5 @@ def initialize_database(path: Path, node_count: int) -> None:
     """Create the replica of one node of a new member."""
     if path.exists():
         raise ConflictError(f"the ledger {path} already exists")
-    database = open_database(path, node_count)
-    try:
-        mark_initialized(database.connection)
-    finally:
-        database.close()  # Closing checkpoints and syncs the database.
+    with closing(open_database(path, node_count)) as database:
+        database.set_initialized(True)

@@ -1,16 +1,25 @@
-"""One open transaction that all writes share, committed and synced on demand."""
+"""Collects all writes in memory, logs them with one sync, and moves them to SQLite in batches."""
 
 import asyncio
 import logging
 import sqlite3
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
-from consentry.ledger.database import Database
+from consentry.ledger.database import Database, SyncError
+from consentry.ledger.redo_log import encode_frame
+from consentry.ledger.schema import TABLE_LAYOUTS, Change, Row, RowKey, Table
 from consentry.model.errors import UnavailableError
 
-# Writes that no reply depends on are committed after this delay at the latest.
-IDLE_COMMIT_SECONDS = 1.0
+# Writes that no reply depends on are synced after this delay, or once they are this many.
+IDLE_COMMIT_SECONDS = 5.0
+_IDLE_CHANGE_COUNT_MAX = 256
+_RETRY_SECONDS = 0.5
+# Writes are refused beyond this many unsynced changes, which bounds memory on a stalled disk.
+UNSYNCED_CHANGE_COUNT_MAX = 50_000
+# Syncs wait for a slow checkpoint once the log is this many times its usual size.
+_LOG_GROWTH_MAX = 16
 
 SyncCallback = Callable[[UnavailableError | None], None]
 
@@ -18,52 +27,74 @@ _logger = logging.getLogger(__name__)
 
 
 class GroupCommit:
-    """Executes statements, and reports when the writes so far are durable.
+    """Reports when the writes so far are durable.
 
-    A failed statement or commit rolls back all uncommitted writes and fails their callbacks.
-    A failed sync is permanent for this boot, because the kernel may have dropped the dirty pages.
+    A reader must combine the result of `read` with `pending_rows`, which take precedence.
+    After a failed write its changes stay in memory, and new ones are refused until a retry
+    succeeds. A failed sync is permanent for this boot.
     """
 
-    def __init__(self, database: Database, on_rollback: Callable[[], None]) -> None:
+    def __init__(self, database: Database) -> None:
         self._database = database
         self._connection = database.connection
-        self._on_rollback = on_rollback
-        self._callbacks: list[SyncCallback] = []  # Wait for the open transaction
+        self._loop = asyncio.get_running_loop()
+        self._log = database.read_log()
+        self.pending_rows = self._log.pending_rows
+        self._changes: list[Change] = []  # Not yet in a frame
+        self._callbacks: list[SyncCallback] = []  # Wait for `_changes`
         self._syncing_callbacks: list[SyncCallback] | None = None  # None unless a sync is running
         self._is_sync_requested = False
+        self._is_checkpoint_running = False
+        self._checkpoint_waiter: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._is_broken = False
-        self.error: str | None = None
-        self.rollback_count = 0
-        # The end of the log. A rollback does not decrease it, because peers hold cursors.
-        self.last_sequence = 0
+        self._read_error: str | None = None  # Until a later sync succeeds
+        self._log_error: str | None = None
+        self._checkpoint_error: str | None = None
+        self.last_sequence = 0  # The end of the record log
         self.synced_sequence = 0  # Records up to this sequence are durable
-        self._syncing_sequence = 0
+        self._start_checkpoint()  # One that the previous boot did not finish
+
+    @property
+    def error(self) -> str | None:
+        return self._log_error or self._checkpoint_error or self._read_error
 
     def read(self, statement: str, parameters: Sequence[object] = ()) -> list[Any]:
         try:
             return self._connection.execute(statement, parameters).fetchall()
         except sqlite3.DatabaseError as error:
-            raise self._roll_back(error) from error
+            if not self._is_broken and self._read_error is None:
+                _logger.error("cannot read the ledger: %s", error)
+            self._read_error = str(error)
+            raise UnavailableError(f"ledger storage failed: {error}") from error
 
-    def write(self, statement: str, parameters: Sequence[object] = ()) -> None:
-        if self._is_broken:
+    def read_table(self, table: Table) -> list[Row]:
+        """Return all rows of a small table whose first column is its key."""
+        name, _, columns = TABLE_LAYOUTS[table]
+        rows = {row[0]: row for row in self.read(f"SELECT {columns} FROM {name}")}
+        return [row for row in (rows | self.pending_rows[table]).values() if row is not None]
+
+    def verify_writable(self) -> None:
+        """Must precede the `write` calls of one atomic step."""
+        if self._log_error or self._checkpoint_error:
             raise self._create_error()
-        try:
-            if not self._connection.in_transaction:
-                self._connection.execute("BEGIN")
-                if self._timer is None:
-                    loop = asyncio.get_running_loop()
-                    self._timer = loop.call_later(IDLE_COMMIT_SECONDS, self._commit_idle)
-            self._connection.execute(statement, parameters)
-        except sqlite3.DatabaseError as error:
-            raise self._roll_back(error) from error
+        if len(self._changes) > UNSYNCED_CHANGE_COUNT_MAX:
+            raise UnavailableError("ledger storage is too slow: too many writes wait for a sync")
+
+    def write(self, table: Table, key: RowKey, row: Row | None) -> None:
+        """Insert or replace a row, or delete it if `row` is None."""
+        self.pending_rows[table][key] = row
+        self._changes.append((table, key, row))
+        if self._timer is None:
+            self._timer = self._loop.call_later(IDLE_COMMIT_SECONDS, self._handle_timer)
+        if len(self._changes) == _IDLE_CHANGE_COUNT_MAX:
+            self._schedule_commit()
 
     def call_when_synced(self, callback: SyncCallback) -> None:
-        """Call `callback` once all writes so far are durable or lost. See `request_sync`."""
+        """Call `callback` once all writes so far are durable, or on failure. See `request_sync`."""
         if self._is_broken:
             callback(self._create_error())
-        elif self._connection.in_transaction:
+        elif self._changes:
             self._callbacks.append(callback)
         elif self._syncing_callbacks is not None:
             self._syncing_callbacks.append(callback)
@@ -71,92 +102,136 @@ class GroupCommit:
             callback(None)
 
     def request_sync(self) -> None:
-        """Commit in the next loop iteration, or after the running sync, if a callback waits."""
-        if self._callbacks and not self._is_sync_requested:
-            self._is_sync_requested = True
-            if self._syncing_callbacks is None:
-                asyncio.get_running_loop().call_soon(self._commit)
+        """Sync in the next loop iteration, or after the running sync, if a callback waits."""
+        if self._callbacks:
+            self._schedule_commit()
 
     def resolve_when_synced(self, result: Any = None) -> "asyncio.Future[Any]":
         """Request a sync, and return a future that yields `result` after it."""
-        future = asyncio.get_running_loop().create_future()
-
-        def resolve(error: UnavailableError | None) -> None:
-            if future.done():
-                return
-            if error is None:
-                future.set_result(result)
-            else:
-                future.set_exception(error)
-
-        self.call_when_synced(resolve)
+        future = self._loop.create_future()
+        self.call_when_synced(partial(_resolve_future, future, result))
         self.request_sync()
         return future
 
-    async def wait_until_synced(self, rollback_count: int) -> None:
-        """Sync, and raise if any write was rolled back since `rollback_count` was read."""
-        self.verify_no_rollback(rollback_count)
-        await self.resolve_when_synced()
-
-    def verify_no_rollback(self, rollback_count: int) -> None:
-        if self.rollback_count != rollback_count:
-            raise self._create_error()
-
     async def close(self) -> None:
+        """Sync, and move the log into SQLite, so that the next start has nothing to replay."""
         try:
             await self.resolve_when_synced()
         except UnavailableError:
             _logger.warning("closing the ledger without its last unacknowledged writes")
-        self._roll_back("the ledger is closed", is_permanent=True)
-        if self._timer is not None:
-            self._timer.cancel()
+        self._break("the ledger is closed")
+        await self._wait_for_checkpoint()
+        if self._log.checkpoint is None and not self._changes and self._syncing_callbacks is None:
+            self._log.switch_file()
+            self._start_checkpoint()
+            await self._wait_for_checkpoint()
         self._database.close()
 
-    def _commit_idle(self) -> None:
+    def _handle_timer(self) -> None:
         self._timer = None
-        self.call_when_synced(lambda error: None)
-        self.request_sync()
+        self._start_checkpoint()
+        self._schedule_commit()
+
+    def _schedule_commit(self) -> None:
+        if not self._is_sync_requested:
+            self._is_sync_requested = True
+            self._loop.call_soon(self._commit)
 
     def _commit(self) -> None:
+        log, checkpoint_bytes = self._log, self._database.checkpoint_bytes
+        is_log_full = log.offset >= checkpoint_bytes * _LOG_GROWTH_MAX
+        if self._syncing_callbacks is not None or (is_log_full and self._is_checkpoint_running):
+            return  # The end of that write calls this again.
         self._is_sync_requested = False
-        if not self._callbacks:
+        if not self._changes or self._is_broken:
             return
-        try:
-            self._connection.execute("COMMIT")
-        except sqlite3.DatabaseError as error:
-            self._roll_back(error)
-            return
+        # A failed write may have left a complete frame, which its retry must overwrite.
+        if log.offset >= checkpoint_bytes and log.checkpoint is None and self._log_error is None:
+            # The checkpoint includes the frame below, whose replay then changes nothing.
+            log.switch_file()
+            self._start_checkpoint()
+        changes, self._changes = self._changes, []
         self._syncing_callbacks, self._callbacks = self._callbacks, []
-        self._syncing_sequence = self.last_sequence
-        self._database.sync(self._finish_sync)
+        frame, next_frame_id = encode_frame(log.frame_id, changes)
+        finish = partial(self._finish_sync, changes, len(frame), next_frame_id, self.last_sequence)
+        self._database.write_log(log.file_index, log.offset, frame, finish)
 
-    def _finish_sync(self, cause: OSError | None) -> None:
+    def _finish_sync(
+        self,
+        changes: list[Change],
+        frame_bytes: int,
+        next_frame_id: int,
+        last_sequence: int,
+        cause: BaseException | None,
+    ) -> None:
         callbacks, self._syncing_callbacks = self._syncing_callbacks or [], None
-        error = None
-        if cause is not None:
-            error = self._roll_back(cause, is_permanent=True)
-        elif not self._is_broken:
-            self.synced_sequence = self._syncing_sequence
-            self.error = None
+        if cause is None:
+            self._log.offset += frame_bytes
+            self._log.frame_id = next_frame_id
+            self.synced_sequence = last_sequence
+            if not self._is_broken:
+                self._log_error = self._read_error = None
+        else:
+            self._changes[:0] = changes
+            self._log_error = self._report_failure(cause)
+            if isinstance(cause, SyncError):
+                self._break(str(cause))
+        for callback in callbacks:
+            callback(None if cause is None else self._create_error())
+        if self._is_sync_requested:
+            self._loop.call_soon(self._commit)
+
+    def _start_checkpoint(self) -> None:
+        if self._log.checkpoint is not None and not self._is_checkpoint_running:
+            self._is_checkpoint_running = True
+            self._database.write_checkpoint(self._log.checkpoint, self._finish_checkpoint)
+
+    def _finish_checkpoint(self, cause: BaseException | None) -> None:
+        self._is_checkpoint_running = False
+        if cause is None:
+            self._checkpoint_error = None
+            self._log.finish_checkpoint()
+        else:
+            self._checkpoint_error = self._report_failure(cause)
+        if self._checkpoint_waiter is not None:
+            _resolve_future(self._checkpoint_waiter, None, None)
         if self._is_sync_requested:
             self._commit()
-        for callback in callbacks:
-            callback(error)
 
-    def _roll_back(self, cause: object, *, is_permanent: bool = False) -> UnavailableError:
-        if self._is_broken:
-            return self._create_error()
-        if self.error is None and isinstance(cause, Exception):
+    async def _wait_for_checkpoint(self) -> None:
+        if self._is_checkpoint_running:
+            self._checkpoint_waiter = self._loop.create_future()
+            await self._checkpoint_waiter
+
+    def _report_failure(self, cause: BaseException) -> str:
+        """Schedule a retry, and return the error message."""
+        if self.error is None:
             _logger.error("ledger storage failed: %s", cause)
-        self.error = str(cause)
-        self._is_broken = is_permanent
-        self.rollback_count += 1
-        self._connection.rollback()
-        self._on_rollback()
+        if self._timer is not None:
+            self._timer.cancel()
+        if not self._is_broken:
+            self._timer = self._loop.call_later(_RETRY_SECONDS, self._handle_timer)
+        return str(cause) or type(cause).__name__
+
+    def _break(self, message: str) -> None:
+        self._is_broken = True
+        self._log_error = message
+        if self._timer is not None:
+            self._timer.cancel()
         callbacks, self._callbacks = self._callbacks, []
         for callback in callbacks:
             callback(self._create_error())
-        return self._create_error()
 
     def _create_error(self) -> UnavailableError:
         return UnavailableError(f"ledger storage failed: {self.error}")
+
+
+def _resolve_future(
+    future: "asyncio.Future[Any]", result: Any, error: UnavailableError | None
+) -> None:
+    if future.done():
+        return
+    if error is None:
+        future.set_result(result)
+    else:
+        future.set_exception(error)

@@ -15,6 +15,7 @@ from consentry.ledger.messages import (
     ReplicaState,
 )
 from consentry.ledger.replica import Replica
+from consentry.ledger.schema import Table
 from consentry.ledger.store import Store
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
@@ -31,16 +32,21 @@ class LogServer:
         self._replica = replica
         self._store = replica.store
         self._commits = replica.store.commits
-        self._sequence_at_boot = self._commits.last_sequence
+        # The sequence at which each boot's part of the log ends. It is None for this boot.
+        self._end_sequences: dict[str, int | None] = {}
+        for earlier_boot_id, sequence in self._commits.read_table(Table.BOOTS):
+            self._end_sequences[earlier_boot_id] = sequence
+            if sequence is None:
+                self._set_end_sequence(earlier_boot_id, self._commits.last_sequence)
+        self._set_end_sequence(boot_id, None)
         self._is_boot_recorded = False
 
+    def _set_end_sequence(self, boot_id: str, sequence: int | None) -> None:
+        self._end_sequences[boot_id] = sequence
+        self._commits.write(Table.BOOTS, boot_id, (boot_id, sequence))
+
     async def record_boot(self, boot: Record) -> None:
-        """Durably end the previous boot's part of the log. Nothing may be stored before this."""
-        self._commits.write(
-            "UPDATE boots SET last_sequence = ? WHERE last_sequence IS NULL",
-            (self._sequence_at_boot,),
-        )
-        self._commits.write("INSERT INTO boots VALUES (?, NULL)", (self._boot_id,))
+        """Store `boot`, and durably end the previous boot's part of the log."""
         self._store.store_records((boot,))
         await self._commits.resolve_when_synced()
         self._is_boot_recorded = True
@@ -54,14 +60,10 @@ class LogServer:
         store = self._store
         if request.boot is not None:
             store.store_records((request.boot,))
-        rows = self._commits.read(
-            "SELECT sequence, key, checksum FROM records WHERE sequence > ?"
-            " ORDER BY sequence LIMIT ?",
-            (self._resolve_cursor(request.cursor), PAGE_SIZE),
-        )
-        checksums = {key: checksum for _, key, checksum in rows}
-        if len(rows) == PAGE_SIZE:
-            return LogPage(checksums, Cursor(self._boot_id, rows[-1][0]), False, None)
+        entries = store.index.list_log(self._resolve_cursor(request.cursor), PAGE_SIZE)
+        checksums = {entry.key: entry.checksum for entry in entries}
+        if len(entries) == PAGE_SIZE:
+            return LogPage(checksums, Cursor(self._boot_id, entries[-1].sequence), False, None)
         cursor = Cursor(self._boot_id, self._commits.last_sequence)
         if request.boot is None:
             return LogPage(checksums, cursor, True, None)
@@ -72,20 +74,17 @@ class LogServer:
 
     def _resolve_cursor(self, cursor: Cursor) -> int:
         """Return the sequence up to which this log equals the one that `cursor` refers to."""
-        rows = self._commits.read(
-            "SELECT coalesce(min(last_sequence, ?1), ?1) FROM boots WHERE boot_id = ?2",
-            (cursor.sequence, cursor.boot_id),
-        )
-        return int(rows[0][0]) if rows else 0
+        end_sequence = self._end_sequences.get(cursor.boot_id, 0)
+        return cursor.sequence if end_sequence is None else min(cursor.sequence, end_sequence)
 
     def fetch_records(self, peer: Peer, request: LedgerFetch) -> list[Record]:
-        entries = self._store.find_entries(request.keys)
+        entries = self._store.index.find_entries(request.keys)
         if request.boot_id != self._boot_id or len(entries) != len(request.keys):
             raise UnavailableError("the ledger replica's log has changed since it was listed")
         records = []
         byte_count = 0
         for entry in entries:
-            records.append(self._store.load_record(entry))
+            records.append(self._store.index.load_record(entry))
             byte_count += len(records[-1].value)
             if byte_count >= MESSAGE_BYTES_MAX:
                 break
@@ -100,6 +99,8 @@ class LogClient:
         self._transport = transport
         self._store = store
         self._lock = asyncio.Lock()
+        cursors = {row[0]: Cursor(*row[1:]) for row in store.commits.read_table(Table.CURSORS)}
+        self._cursor = cursors.get(node.index, Cursor())
 
     async def pull(self, boot: Record | None = None) -> LogPage:
         """Store all records that the peer holds now, and return its last page."""
@@ -111,40 +112,34 @@ class LogClient:
     async def catch_up(self, request: LedgerNotify) -> None:
         """Skip the records whose fingerprints are known, and pull only if others remain."""
         async with self._lock:
-            start, cursor = request.start, self._get_cursor()
+            start, cursor = request.start, self._cursor
             end = start.sequence + self._store.fingerprints.count_merged(request.fingerprints)
             if cursor.boot_id == start.boot_id and start.sequence <= cursor.sequence < end:
                 self._store_cursor(cursor := Cursor(start.boot_id, end))
         if cursor.boot_id != start.boot_id or cursor.sequence < request.end_sequence:
             await self.pull()
 
-    def _get_cursor(self) -> Cursor:
-        rows = self._store.commits.read(
-            "SELECT boot_id, sequence FROM cursors WHERE node_index = ?", (self.node.index,)
-        )
-        return Cursor(*rows[0]) if rows else Cursor()
-
     def _store_cursor(self, cursor: Cursor) -> None:
-        # The cursor shares the database with the records, so a rollback takes both.
-        self._store.commits.write(
-            "INSERT OR REPLACE INTO cursors VALUES (?, ?, ?)",
-            (self.node.index, cursor.boot_id, cursor.sequence),
-        )
+        # The cursor follows its records in the redo log, so it never outlives them.
+        commits, index = self._store.commits, self.node.index
+        commits.verify_writable()
+        commits.write(Table.CURSORS, index, (index, cursor.boot_id, cursor.sequence))
+        self._cursor = cursor
 
     async def _pull_page(self, boot: Record | None) -> LogPage:
-        store, commits = self._store, self._store.commits
-        rollback_count = commits.rollback_count
-        cursor = self._get_cursor()
-        request = LedgerListLog(cursor, boot, store.boot_hash)
+        store = self._store
+        request = LedgerListLog(self._cursor, boot, store.boot_hash)
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
-        held = {entry.key: entry.checksum for entry in store.find_entries(list(page.checksums))}
+        entries = store.index.find_entries(list(page.checksums))
+        held = {entry.key: entry.checksum for entry in entries}
         keys = [key for key, checksum in page.checksums.items() if held.get(key) != checksum]
         while keys:
             fetch = LedgerFetch(page.cursor.boot_id, keys)
             records = await self._transport.call(self.node, fetch, CALL_TIMEOUT_SECONDS)
             store.store_records(records)
             keys = keys[len(records) :]
-        commits.verify_no_rollback(rollback_count)
-        if page.cursor != cursor:
+            if keys or not page.is_last:  # A long pull must not outrun the disk.
+                await store.commits.resolve_when_synced()
+        if page.cursor != self._cursor:
             self._store_cursor(page.cursor)
         return page

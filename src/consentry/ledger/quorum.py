@@ -62,7 +62,7 @@ class Quorum:
         round_ = self._create_round(query, needs_all=False)
         try:
             entries, needs_sync = self._replica.select_entries(query)
-            records = [self._store.load_record(entry) for entry in entries]
+            records = [self._store.index.load_record(entry) for entry in entries]
         except UnavailableError:
             query.known, records = {}, []
             round_.add_failure()

@@ -27,7 +27,6 @@ class _Report:
 
     boot_id: str
     state: ReplicaState
-    rollback_count: int  # Of the local store; a later rollback may have dropped those records
 
 
 class Recovery:
@@ -108,18 +107,15 @@ class Recovery:
             await wakeup.wait()
             timer.cancel()
             delay = min(2 * delay, _RETRY_SECONDS_MAX)
-            if self._store.commits.error is not None:
-                await asyncio.sleep(delay)  # Each rolled-back boot record would wake this loop.
 
     async def _refresh_report(self, client: LogClient) -> None:
-        rollback_count = self._store.commits.rollback_count
         try:
             page = await client.pull(self._boot)
         except ConsentryError:
             self._reports.pop(client.node, None)
             return
         assert page.state is not None
-        self._reports[client.node] = _Report(page.cursor.boot_id, page.state, rollback_count)
+        self._reports[client.node] = _Report(page.cursor.boot_id, page.state)
         self._has_news.set()
 
     async def _try_finish(self) -> bool:
@@ -131,7 +127,7 @@ class Recovery:
             sources = [dict(store.registers), *(state.registers for state in states)]
             for key in dict.fromkeys(key for source in sources for key in source):
                 merged = merge_registers(source[key] for source in sources if key in source)
-                if merged != store.registers.get(key) and not store.find_entries((key,)):
+                if merged != store.registers.get(key) and not store.index.find_entries((key,)):
                     store.store_register(key, merged)
             store.mark_initialized()
             await store.commits.resolve_when_synced()
@@ -144,15 +140,14 @@ class Recovery:
         """Return the states of a set of peers with equal boot hashes that suffices, if any."""
         states_by_hash: dict[int, list[ReplicaState]] = {}
         for report in self._reports.values():
-            if report.rollback_count == self._store.commits.rollback_count:
-                states_by_hash.setdefault(report.state.boot_hash, []).append(report.state)
+            states_by_hash.setdefault(report.state.boot_hash, []).append(report.state)
         candidates = list(states_by_hash.values()) or [[]]
         return next((states for states in candidates if self._is_sufficient(states)), None)
 
     def _is_sufficient(self, states: list[ReplicaState]) -> bool:
         if sum(state.is_active for state in states) >= self._majority:
             return True
-        if self._store.find_entries((WAIVER_PREFIX + self._environment.boot_id,)):
+        if self._store.index.find_entries((WAIVER_PREFIX + self._environment.boot_id,)):
             return len(states) + 1 >= self._majority
         # A majority of blank disks may have lost every copy of a record, or be a mistaken restore.
         initialized_count = self._store.is_initialized + sum(s.is_initialized for s in states)

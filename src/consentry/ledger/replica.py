@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from consentry.ledger.index import Entry
 from consentry.ledger.messages import (
     FAST_BALLOT,
     Accept,
@@ -18,7 +19,7 @@ from consentry.ledger.messages import (
     Register,
     Rejection,
 )
-from consentry.ledger.store import Entry, Store
+from consentry.ledger.store import Store
 from consentry.model.errors import UnavailableError
 
 
@@ -48,13 +49,13 @@ class Replica:
         if isinstance(query, ListOpen):
             if query.revocation is not None:
                 store.store_records((query.revocation,))
-            return store.find_open_entries(query.group), True
+            return store.index.find_open_entries(query.group), True
         if isinstance(query, ReadKeys):
-            entries = store.find_entries(query.keys)
+            entries = store.index.find_entries(query.keys)
         elif isinstance(query, ReadLast):
-            entries = store.find_last_entries(query.prefixes)
+            entries = store.index.find_last_entries(query.prefixes)
         else:
-            entries = store.find_topic_entries(query)
+            entries = store.index.find_topic_entries(query)
         synced_sequence = store.commits.synced_sequence
         return entries, any(entry.sequence > synced_sequence for entry in entries)
 
@@ -64,7 +65,7 @@ class Replica:
             return None
         return Difference(
             [
-                self.store.load_record(item)
+                self.store.index.load_record(item)
                 for item in entries
                 if known.get(item.key) != item.checksum
             ],
@@ -97,7 +98,7 @@ class Replica:
         if ballot < register.promised or is_second_fast_vote:
             return Rejection([], register.promised)
         keys = operation.dependency_keys
-        if keys and len(self.store.find_entries(keys)) < len(keys):
+        if keys and len(self.store.index.find_entries(keys)) < len(keys):
             return Rejection([], register.promised)
         self.store.store_register(proposal.key, Register(ballot, ballot, proposal, keys))
         return None

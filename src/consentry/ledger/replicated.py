@@ -196,7 +196,10 @@ class ReplicatedLedger:
         return self._store.get_last_record(prefix)
 
     def list_open_local(self, group: str) -> list[Record]:
-        return [self._store.load_record(entry) for entry in self._store.find_open_entries(group)]
+        return [
+            self._store.index.load_record(entry)
+            for entry in self._store.index.find_open_entries(group)
+        ]
 
     def add_listener(self, prefix: str, listener: Callable[[Record], None]) -> None:
         self._listeners.append((prefix, listener))

@@ -4,7 +4,7 @@ import shutil
 from contextlib import closing, nullcontext
 from pathlib import Path
 
-from consentry.ledger.database import mark_restored, open_database
+from consentry.ledger.database import open_database
 from consentry.model.errors import InvalidRequestError
 from consentry.model.files import sync_tree
 from consentry.node.config import (
@@ -35,7 +35,7 @@ def copy_node_directory(source: Path, destination: Path) -> None:
         shutil.copytree(source, destination, ignore=excluded, dirs_exist_ok=True)
     destination.chmod(0o700)
     with closing(open_database(destination / LEDGER_FILE_NAME, len(config.api_urls))) as database:
-        mark_restored(database.connection)
+        database.set_initialized(False)
     sync_tree(destination)
     # Last, so that an interrupted copy is not a node directory.
     shutil.copy(source / CONFIG_FILE_NAME, destination)

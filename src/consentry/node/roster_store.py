@@ -7,8 +7,8 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from consentry.ledger.database import NODE_COUNTS
 from consentry.ledger.interface import Ledger, Record
+from consentry.ledger.schema import NODE_COUNTS
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError

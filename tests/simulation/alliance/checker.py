@@ -1,6 +1,5 @@
 """Checks the five promises whenever bytes move, from observed traffic and users' calls."""
 
-import sqlite3
 from collections import Counter, defaultdict
 
 from consentry.consent.messages import RequestApproval, RequestPermit
@@ -252,13 +251,7 @@ class Checker:
         copies = Counter()
         for machine in machines:
             if not machine.has_lost_data:
-                connection = sqlite3.connect(":memory:")
-                connection.deserialize(machine.disk.image)
-                pattern = f"release/{attempt_id}/*"
-                copies.update(
-                    connection.execute("SELECT key FROM records WHERE key GLOB ?", (pattern,))
-                )
-                connection.close()
+                copies.update(machine.disk.image.list_keys(f"release/{attempt_id}/"))
         required = len(machines) // 2 + 1 - sum(machine.has_lost_data for machine in machines)
         logged_count = sum(count >= required for count in copies.values())
         is_logged = logged_count >= self._release_counts[member, attempt_id]

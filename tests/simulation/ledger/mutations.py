@@ -5,6 +5,7 @@ from tests.simulation.mutation import Edit, Mutation
 
 _APPEND = "ledger.replica:Replica._append"
 _ACCEPT = "ledger.replica:Replica._accept"
+_COMMITS = "ledger.group_commit:GroupCommit"
 _LEDGER = "ledger.replicated:ReplicatedLedger"
 _RECOVERY = "ledger.recovery:Recovery"
 
@@ -41,11 +42,23 @@ _EDITS = {
         )
     ],
     "failed_commit_acknowledged": [
-        Edit(
-            "ledger.group_commit:GroupCommit._roll_back",
-            "callback(self._create_error())",
-            "callback(None)",
-        )
+        Edit(f"{_COMMITS}._finish_sync", "None if cause is None else self._create_error()", "None")
+    ],
+    "frame_reported_before_sync": [
+        Edit(f"{_COMMITS}._commit", "frame, finish)", "frame, lambda _: None); finish(None)")
+    ],
+    "running_sync_not_awaited": [
+        Edit(f"{_COMMITS}.call_when_synced", "self._syncing_callbacks is not None", "False")
+    ],
+    "failed_frame_dropped": [Edit(f"{_COMMITS}._finish_sync", "self._changes[:0] = changes", "")],
+    "failed_frame_retried_in_other_file": [
+        Edit(f"{_COMMITS}._commit", "and self._log_error is None", "")
+    ],
+    "log_overwritten_before_checkpoint": [
+        Edit(f"{_COMMITS}._commit", "and log.checkpoint is None", "")
+    ],
+    "second_log_file_not_replayed": [
+        Edit("ledger.redo_log:RedoLog.__init__", "if self.offset and", "if False and")
     ],
     "no_write_back": [Edit(f"{_LEDGER}._write_back", "record.key in disputed_keys", "False")],
     "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised or", "")],

@@ -232,6 +232,24 @@ async def split_fast_votes(seed):
     await scenario.finish()
 
 
+async def interrupt_writes_of_single_node(seed):
+    """No peer can repair what one node loses to a full disk, a torn write or a slow checkpoint."""
+    scenario = await Scenario.start(seed, 1)
+    (machine,), history, random = scenario.machines, scenario.history, scenario.world.random
+    scenario.world.slow_sync_probability = random.choice([0, 0.05, 0.2])
+    for index in range(200):
+        scenario.start_operation(0, history.append, f"key/{index - random.randrange(2)}")
+        await asyncio.sleep(random.choice([0.0005, 0.003, 0.01]))
+        if machine.disk.is_full or random.random() < 0.15:
+            machine.disk.is_full = not machine.disk.is_full
+        elif random.random() < 0.15:
+            machine.crash(is_power_loss=True)
+            await scenario.world.boot_all()
+            assert await scenario.start_operation(0, history.read, sorted(history.attempted_keys))
+    machine.disk.is_full = False
+    await scenario.finish()
+
+
 # The scenario that detects each mutation, where random schedules are too slow to.
 SCENARIOS = {
     "recovering_replica_answers": return_with_old_disk_beside_uninformed_nodes,
@@ -246,4 +264,11 @@ SCENARIOS = {
     "fast_quorum_is_majority": split_fast_votes,
     "registers_not_recovered": restore_conflicting_fast_vote,
     "fast_votes_not_counted": restore_conflicting_fast_vote,
+    "failed_commit_acknowledged": interrupt_writes_of_single_node,
+    "frame_reported_before_sync": interrupt_writes_of_single_node,
+    "running_sync_not_awaited": interrupt_writes_of_single_node,
+    "failed_frame_dropped": interrupt_writes_of_single_node,
+    "failed_frame_retried_in_other_file": interrupt_writes_of_single_node,
+    "log_overwritten_before_checkpoint": interrupt_writes_of_single_node,
+    "second_log_file_not_replayed": interrupt_writes_of_single_node,
 }

@@ -1,14 +1,24 @@
-"""The ledger on a real SQLite file."""
+"""The ledger's storage on real files."""
 
 import asyncio
+import errno
 import os
+import random
 import sqlite3
+import subprocess
+import sys
+import threading
+from contextlib import closing
 
 import pytest
 
-from consentry.ledger.database import initialize_database, open_database
-from consentry.ledger.interface import Record
+from consentry.ledger import database as database_module
+from consentry.ledger.database import FileDatabase, initialize_database, open_database
+from consentry.ledger.group_commit import UNSYNCED_CHANGE_COUNT_MAX
+from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.messages import ListTopic
+from consentry.ledger.redo_log import BLOCK_BYTES, encode_frame
+from consentry.ledger.schema import Table, apply_changes
 from consentry.ledger.store import Store
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
 
@@ -35,6 +45,18 @@ async def store_record(store, key, value=b"value"):
     await store.commits.resolve_when_synced()
 
 
+async def list_keys(store):
+    return [entry.key for entry in store.index.list_log(0, 10_000)]
+
+
+def copy_files(path, directory):
+    """Return the path of a copy of the replica, as a killed process would leave it."""
+    directory.mkdir()
+    # Closing a descriptor of the database in this process would release SQLite's lock.
+    subprocess.run(["cp", *path.parent.glob("ledger.db*"), directory], check=True)
+    return directory / path.name
+
+
 def test_only_init_marks_a_replica_initialized(path):
     async def get_is_initialized(store):
         return store.is_initialized
@@ -51,9 +73,9 @@ def test_mismatched_database_is_refused(path):
     with pytest.raises(InvalidRequestError, match="node_count"):
         open_database(path, 2)
     connection = sqlite3.connect(path)
-    connection.execute("PRAGMA user_version = 2")
+    connection.execute("PRAGMA user_version = 3")
     connection.close()
-    with pytest.raises(ConflictError, match="schema version 2"):
+    with pytest.raises(ConflictError, match="schema version 3"):
         open_database(path, 3)
     path.write_bytes(b"not a database" * 100)
     with pytest.raises(UnavailableError, match="cannot open the ledger"):
@@ -61,47 +83,173 @@ def test_mismatched_database_is_refused(path):
 
 
 def test_second_process_cannot_open_the_replica(path):
-    database = open_database(path, 3)
-    with pytest.raises(UnavailableError, match="locked"):
-        open_database(path, 3)
-    database.close()
+    script = (
+        "import pathlib, sys; from consentry.ledger.database import open_database;"
+        "open_database(pathlib.Path(sys.argv[1]), 3)"
+    )
+    with closing(open_database(path, 3)):
+        result = subprocess.run([sys.executable, "-c", script, path], capture_output=True)
+    assert b"database is locked" in result.stderr
 
 
 def test_acknowledged_write_is_in_the_synced_files(path, tmp_path, monkeypatch):
-    copy_path = tmp_path / "copy"
-    copy_path.mkdir()
+    copy_paths = []
 
-    def copy_files(descriptor):
-        assert os.fstat(descriptor).st_ino == os.stat(f"{path}-wal").st_ino
-        for file in tmp_path.glob("ledger.db*"):
-            (copy_path / file.name).write_bytes(file.read_bytes())
+    def copy_at_sync(descriptor):
+        assert os.fstat(descriptor).st_ino == os.stat(f"{path}-redo0").st_ino
+        copy_paths.append(copy_files(path, tmp_path / "copy"))
 
-    async def get_record(store):
-        return store.get_record("key")
-
-    monkeypatch.setattr(os, "fdatasync", copy_files)
+    monkeypatch.setattr(os, "fdatasync", copy_at_sync)
     run_with_store(path, lambda store: store_record(store, "key"))
     monkeypatch.undo()
-    assert run_with_store(copy_path / "ledger.db", get_record).value == b"value"
+    assert run_with_store(copy_paths[0], list_keys) == ["key"]
 
 
-def test_full_database_rolls_back_and_resumes(path):
+def test_checkpoints_are_synced(path):
+    with closing(open_database(path, 3)) as database:
+        assert database._writer.execute("PRAGMA synchronous").fetchone() == (2,)  # FULL
+        assert database._writer.execute("PRAGMA journal_mode").fetchone() == ("wal",)
+
+
+@pytest.mark.parametrize("torn_offset", [0, 9, 17, 30, BLOCK_BYTES + 100])
+def test_replay_stops_at_a_torn_frame_and_never_resumes_behind_it(path, tmp_path, torn_offset):
+    async def write_frames(store):
+        for key in "abc":
+            await store_record(store, key, bytes(5000 if key == "b" else 1))
+        return copy_files(path, tmp_path / "torn")
+
+    async def overwrite_frame(store):
+        await store_record(store, "d", bytes(5000))
+        return copy_files(torn_path, tmp_path / "overwritten")
+
+    torn_path = run_with_store(path, write_frames)
+    with open(f"{torn_path}-redo0", "r+b") as file:
+        file.seek(BLOCK_BYTES + torn_offset)
+        (byte,) = file.read(1)
+        file.seek(-1, os.SEEK_CUR)
+        file.write(bytes([byte ^ 1]))
+    assert run_with_store(run_with_store(torn_path, overwrite_frame), list_keys) == ["a", "d"]
+
+
+def test_log_of_another_database_is_ignored(path):
+    run_with_store(path, lambda store: store_record(store, "key"))
+    path.unlink()
+    assert run_with_store(path, list_keys) == []
+
+
+def test_restored_mark_overrides_the_log(path):
+    with closing(open_database(path, 3)) as database:
+        frame, _ = encode_frame(database.read_log().frame_id, [(Table.REPLICA, 1, (1, 3, True, 7))])
+        database.write_log(0, 0, frame, lambda error: None)
+        database.set_initialized(False)
+
+    async def get_state(store):
+        return store.is_initialized, store.boot_hash
+
+    assert run_with_store(path, get_state) == (False, 7)
+
+
+def test_stalled_checkpoint_delays_no_write_or_read(path, tmp_path, monkeypatch):
+    is_resumed = threading.Event()
+    keys = [f"key/{index}" for index in range(10)]
+
+    def apply_when_resumed(*arguments):
+        is_resumed.wait()
+        apply_changes(*arguments)
+
+    async def write_records(store):
+        try:
+            for key in keys:
+                await store_record(store, key)
+            assert await list_keys(store) == keys
+            return copy_files(path, tmp_path / "copy")
+        finally:
+            is_resumed.set()
+
+    monkeypatch.setattr(FileDatabase, "checkpoint_bytes", 2 * BLOCK_BYTES)
+    monkeypatch.setattr(database_module, "apply_changes", apply_when_resumed)
+    assert run_with_store(run_with_store(path, write_records), list_keys) == keys
+
+
+def test_full_disk_refuses_writes_until_a_retry_succeeds(path, monkeypatch):
+    def fail(descriptor, data, offset):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
     async def fill(store):
         await store_record(store, "durable")
-        store.commits.read("PRAGMA max_page_count = 1")  # Clamped to the current size
-        store.store_records([Record("uncommitted", b"", 0.0)])
-        pending = store.commits.resolve_when_synced()
-        with pytest.raises(UnavailableError, match="full"):
-            await store_record(store, "large", bytes(100_000))
-        with pytest.raises(UnavailableError, match="full"):
-            await pending
-        store.commits.read("PRAGMA max_page_count = 1000")
-        await store_record(store, "later", bytes(100_000))
-        return [
-            entry.key for entry in store.find_entries(["durable", "uncommitted", "large", "later"])
-        ]
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "pwrite", fail)
+            for key in ("indeterminate", "refused"):
+                with pytest.raises(UnavailableError, match="No space"):
+                    await store_record(store, key)
+        await store.commits.resolve_when_synced()
+        await store_record(store, "later")
 
-    assert run_with_store(path, fill) == ["durable", "later"]
+    run_with_store(path, fill)
+    assert run_with_store(path, list_keys) == ["durable", "indeterminate", "later"]
+
+
+def test_unsynced_writes_are_bounded(path):
+    async def write_records(store):
+        store.store_records(
+            [Record(str(n), b"", 0.0) for n in range(UNSYNCED_CHANGE_COUNT_MAX + 1)]
+        )
+        with pytest.raises(UnavailableError, match="too slow"):
+            store.store_records([Record("refused", b"", 0.0)])
+
+    run_with_store(path, write_records)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_queries_agree_with_a_model_across_checkpoints_and_restarts(path, monkeypatch, seed):
+    generator = random.Random(seed)
+    model = {}
+
+    def draw_record():
+        key = generator.choice(["", "", CLOSED_PREFIX]) + f"{generator.choice('ab')}/"
+        group, topic, subject = (generator.choice(["", "x", "y"]) for _ in range(3))
+        time = float(generator.randrange(50))
+        return Record(key + str(generator.randrange(80)), b"", time, group, topic, subject)
+
+    def check_queries(store):
+        def load(entries):
+            return list(map(store.index.load_record, entries))
+
+        assert store.get_records(list(model)) == list(model.values())
+        for prefix in ("a/", "b/1", "c/"):
+            last_key = max((key for key in model if key.startswith(prefix)), default=None)
+            assert store.get_last_record(prefix) == model.get(last_key)
+        assert sorted(load(store.index.find_open_entries("x")), key=repr) == sorted(
+            (r for r in model.values() if r.group == "x" and CLOSED_PREFIX + r.key not in model),
+            key=repr,
+        )
+        subject, prefix = generator.choice([None, "y"]), generator.choice(["", "a/"])
+        cursor, is_descending = (25.0, "b"), generator.random() < 0.5
+        expected = [
+            record
+            for record in sorted(model.values(), key=lambda r: (r.time, r.key))
+            if record.topic == "x" and subject in (None, record.subject)
+            if record.key.startswith(prefix)
+            and ((record.time, record.key) < cursor) == is_descending
+        ]
+        query = ListTopic({}, "x", subject, prefix, cursor, 3, is_descending)
+        actual = load(store.index.find_topic_entries(query))
+        assert actual == (expected[::-1] if is_descending else expected)[:3]
+
+    async def write_and_check(store):
+        for _ in range(100):
+            records = [draw_record() for _ in range(3)]
+            store.store_records(records)
+            for record in records:
+                if record.key not in model or record.time < model[record.key].time:
+                    model[record.key] = record
+            check_queries(store)
+            await store.commits.resolve_when_synced()
+        assert set(await list_keys(store)) == set(model)
+
+    monkeypatch.setattr(FileDatabase, "checkpoint_bytes", 8 * BLOCK_BYTES)
+    for _ in range(3):
+        run_with_store(path, write_and_check)
 
 
 def test_failed_sync_is_permanent_until_restart(path, monkeypatch):
@@ -123,32 +271,48 @@ def test_failed_sync_is_permanent_until_restart(path, monkeypatch):
 def test_queries_use_indexes(path, subject):
     async def collect_plans(store):
         statements = []
-        store._connection.set_trace_callback(statements.append)
-        store.find_entries(["a", "b"])
-        store.find_last_entries(["a/"])
-        store.find_open_entries("group")
-        store.find_topic_entries(ListTopic({}, "topic", subject, "", (1.0, "a"), 10, True))
-        store._connection.set_trace_callback(None)
+        store.commits._connection.set_trace_callback(statements.append)
+        store.index.find_entries(["a", "b"])
+        store.index.find_last_entries(["a/"])
+        store.index.find_open_entries("group")
+        store.index.find_topic_entries(ListTopic({}, "topic", subject, "", (1.0, "a"), 10, True))
+        store.commits._connection.set_trace_callback(None)
         return [
             row[3] for sql in statements for row in store.commits.read(f"EXPLAIN QUERY PLAN {sql}")
         ]
 
     plans = run_with_store(path, collect_plans)
-    assert all(plan.startswith("SEARCH") for plan in plans), plans
+    assert all(plan.startswith("SEARCH") for plan in plans if "records" in plan), plans
     assert ("by_subject" if subject else "by_topic") in plans[-1]
 
 
+def test_checkpoint_scans_no_large_table(path):
+    changed_rows = [{} for _ in Table]
+    changed_rows[Table.OPEN_RECORDS] = {("group", 1): None, ("group", 2): None}
+    statements = []
+    with closing(open_database(path, 3)) as database:
+        connection = database.connection
+        connection.set_trace_callback(statements.append)
+        apply_changes(connection, changed_rows, 1)
+        plans = connection.execute(f"EXPLAIN QUERY PLAN {statements[1]}").fetchall()
+    searches = [plan[3] for plan in plans if "open_records" in plan[3]]
+    assert all("PRIMARY KEY (group_name=? AND sequence=?)" in plan for plan in searches), searches
+
+
 def test_rare_and_common_key_prefixes_read_few_rows(path):
-    async def count_steps(store):
+    async def write_records(store):
         records = [Record(f"common/{n:05d}", b"", float(n), topic="topic") for n in range(20_000)]
         store.store_records([*records, Record("rare/0", b"", 30_000.0, topic="topic")])
+
+    async def count_steps(store):
         steps = []
-        store._connection.set_progress_handler(lambda: steps.append(None), 1000)
+        store.commits._connection.set_progress_handler(lambda: steps.append(None), 1000)
         queries = [
             ListTopic({}, "topic", None, name, None, 1, False) for name in ("rare/", "common/")
         ]
-        return [store.find_topic_entries(query)[0].key for query in queries], len(steps)
+        return [store.index.find_topic_entries(query)[0].key for query in queries], len(steps)
 
+    run_with_store(path, write_records)
     keys, thousands_of_steps = run_with_store(path, count_steps)
     assert keys == ["rare/0", "common/00000"]
     assert thousands_of_steps < 20

@@ -107,8 +107,8 @@ async def test_server_refuses_a_misconfigured_client(tmp_path, defect):
     "data",
     [
         pytest.param(ECHO, id="no_hello"),
-        pytest.param(framing.encode_frame(framing.HELLO, 2, b"", b"\x01") + ECHO, id="version_2"),
-        pytest.param(framing.encode_frame(framing.HELLO, 1, b"", b"\x09") + ECHO, id="bad_lane"),
+        pytest.param(framing.encode_frame(framing.HELLO, 1, b"", b"\x01") + ECHO, id="version_1"),
+        pytest.param(HELLO[:-1] + b"\x09" + ECHO, id="bad_lane"),
         pytest.param(HELLO + HELLO + ECHO, id="second_hello"),
         pytest.param(HELLO + b"\xff" * 14, id="oversized_frame"),
     ],

@@ -1,0 +1,200 @@
+"""Finds a replica's records, among those in SQLite and those that are only in the redo log."""
+
+from bisect import bisect_left, insort
+from collections.abc import Iterable, Sequence
+from functools import cache
+from operator import itemgetter
+from typing import cast
+
+from msgspec import Struct
+
+from consentry.ledger.group_commit import GroupCommit
+from consentry.ledger.interface import Record
+from consentry.ledger.messages import ListTopic
+from consentry.ledger.schema import Row, Table
+
+CACHE_SIZE_MAX = 4096
+_LOOKUP_SIZE_MAX = 64
+_RARE_KEY_COUNT_MAX = 2000
+_ENTRY_COLUMNS = "sequence, key, checksum, time, records.group_name"  # The start of a row
+_LAST_CHARACTER = "\U0010ffff"
+
+
+class Entry(Struct, frozen=True, gc=False):
+    """A stored record without its value."""
+
+    sequence: int
+    key: str
+    checksum: int
+    time: float
+    group: str
+
+
+@cache
+def _get_lookup_statement(key_count: int) -> str:
+    # A join needs no temporary index, unlike `IN`.
+    values = ",".join(["(?)"] * key_count)
+    return f"SELECT {_ENTRY_COLUMNS} FROM (VALUES {values}) CROSS JOIN records ON key = column1"
+
+
+class RecordIndex:
+    """Every method is synchronous, and raises `UnavailableError` if the storage fails."""
+
+    def __init__(self, commits: GroupCommit) -> None:
+        self._commits = commits
+        self._read = commits.read
+        # Records are replaced, but never deleted.
+        self._pending_rows = cast("dict[str, Row]", commits.pending_rows[Table.RECORDS])
+        self._recent_keys = sorted(self._pending_rows)  # Includes every pending key
+        # Guards and `read_last` mostly repeat lookups of absent keys, so absence is cached too.
+        self.cached_entries: dict[str, Entry | None] = {}
+        self._last_entries: dict[str, Entry | None] = {}
+        sequences = [row[0] for row in self._pending_rows.values()]
+        sequences.append(self._read("SELECT max(sequence) FROM records")[0][0] or 0)
+        commits.last_sequence = commits.synced_sequence = max(sequences)
+
+    def insert_record(self, record: Record, checksum: int) -> int:
+        """Insert or replace `record`, and return its sequence."""
+        key, commits = record.key, self._commits
+        commits.last_sequence = sequence = commits.last_sequence + 1
+        columns = (sequence, key, checksum, record.time, record.group)
+        commits.write(Table.RECORDS, key, (*columns, record.topic, record.subject, record.value))
+        self.cached_entries[key] = Entry(*columns)
+        if len(self._recent_keys) > len(self._pending_rows) + 64:
+            self._recent_keys = sorted(self._pending_rows)
+        else:
+            insort(self._recent_keys, key)
+        end = 0
+        while end := key.find("/", end) + 1:
+            self._last_entries.pop(key[:end], None)
+        return sequence
+
+    def cache_entries(self, keys: Sequence[str]) -> None:
+        """Make `cached_entries` cover `keys`, until the next call."""
+        entries = self.cached_entries
+        if len(entries) > CACHE_SIZE_MAX:
+            entries.clear()
+        unknown = []
+        for key in keys:
+            if key not in entries:
+                if (row := self._pending_rows.get(key)) is None:
+                    unknown.append(key)
+                else:
+                    entries[key] = Entry(*row[:5])
+        for start in range(0, len(unknown), _LOOKUP_SIZE_MAX):
+            chunk = unknown[start : start + _LOOKUP_SIZE_MAX]
+            rows = self._read(_get_lookup_statement(len(chunk)), chunk)
+            entries.update(dict.fromkeys(chunk))
+            for row in rows:
+                entries[row[1]] = Entry(*row)
+
+    def find_entries(self, keys: Sequence[str]) -> list[Entry]:
+        """Return the entries of those `keys` that exist."""
+        self.cache_entries(keys)
+        return list(filter(None, map(self.cached_entries.__getitem__, keys)))
+
+    def find_last_entries(self, prefixes: Iterable[str]) -> list[Entry]:
+        """Return the entry with the greatest key under each of those `prefixes` that has one."""
+        cached = self._last_entries
+        if len(cached) > CACHE_SIZE_MAX:
+            cached.clear()
+        entries = [cached[name] if name in cached else self._find_last(name) for name in prefixes]
+        return [entry for entry in entries if entry is not None]
+
+    def _find_last(self, prefix: str) -> Entry | None:
+        rows = self._read(
+            f"SELECT {_ENTRY_COLUMNS} FROM records WHERE key >= ? AND key < ?"
+            " ORDER BY key DESC LIMIT 1",
+            (prefix, prefix + _LAST_CHARACTER),
+        )
+        entry = Entry(*rows[0]) if rows else None
+        end = bisect_left(self._recent_keys, prefix + _LAST_CHARACTER)
+        if end and (key := self._recent_keys[end - 1]) >= (entry.key if entry else prefix):
+            (entry,) = self.find_entries((key,))
+        if prefix.endswith("/"):  # `insert_record` invalidates only these
+            self._last_entries[prefix] = entry
+        return entry
+
+    def find_open_entries(self, group: str) -> list[Entry]:
+        changes = self._commits.pending_rows[Table.OPEN_RECORDS]
+        rows = self._read(
+            f"SELECT {_ENTRY_COLUMNS} FROM open_records"
+            " JOIN records USING (sequence) WHERE open_records.group_name = ? ORDER BY sequence",
+            (group,),
+        )
+        entries = [Entry(*row) for row in rows if (group, row[0]) not in changes]
+        opened = [row for row in self._pending_rows.values() if changes.get((group, row[0]))]
+        return entries + [Entry(*row[:5]) for row in sorted(opened)]
+
+    def find_topic_entries(self, query: ListTopic) -> list[Entry]:
+        statement, parameters = self._create_topic_statement(query)
+        pending_rows = self._pending_rows
+        limit = query.limit
+        while True:  # Pending rows replace stored ones, which must not shorten the page.
+            stored_rows = self._read(statement, [*parameters, limit])
+            rows = [row for row in stored_rows if row[1] not in pending_rows]
+            if len(rows) >= query.limit or len(stored_rows) < limit:
+                break
+            limit *= 2
+        rows += [
+            row for row in pending_rows.values() if row[5] == query.topic and _is_match(query, row)
+        ]
+        rows.sort(key=itemgetter(3, 1), reverse=query.is_descending)
+        return [Entry(*row[:5]) for row in rows[: query.limit]]
+
+    def list_log(self, start_sequence: int, limit: int) -> list[Entry]:
+        """Return the entries after `start_sequence`. One may precede its replacement."""
+        rows = self._read(
+            f"SELECT {_ENTRY_COLUMNS} FROM records WHERE sequence > ? ORDER BY sequence LIMIT ?",
+            (start_sequence, limit),
+        )
+        end_sequence = rows[-1][0] if rows else start_sequence
+        rows += sorted(row for row in self._pending_rows.values() if row[0] > end_sequence)
+        return [Entry(*row[:5]) for row in rows[:limit]]
+
+    def load_record(self, entry: Entry) -> Record:
+        if (row := self._pending_rows.get(entry.key)) is None:
+            statement = "SELECT topic, subject, value FROM records WHERE sequence = ?"
+            (row,) = self._read(statement, (entry.sequence,))
+        return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
+
+    def _create_topic_statement(self, query: ListTopic) -> tuple[str, list[object]]:
+        # The inequalities let SQLite use the partial indexes.
+        condition = "topic = ? AND topic != ''"
+        parameters: list[object] = [query.topic]
+        if query.subject is not None:
+            condition = "topic = ? AND subject = ? AND subject != ''"
+            parameters.append(query.subject)
+        elif query.key_prefix and self._is_rare(query.key_prefix):
+            # The unary plus makes SQLite search the key index instead of the whole topic.
+            condition = "+topic = ? AND key >= ? AND key < ?"
+            parameters += [query.key_prefix, query.key_prefix + _LAST_CHARACTER]
+        if query.key_prefix:
+            condition += " AND instr(key, ?) = 1"
+            parameters.append(query.key_prefix)
+        comparison, direction = ("<", "DESC") if query.is_descending else (">", "ASC")
+        if query.cursor is not None:
+            condition += f" AND (time, key) {comparison} (?, ?)"
+            parameters += query.cursor
+        return (
+            f"SELECT {_ENTRY_COLUMNS} FROM records WHERE {condition}"
+            f" ORDER BY time {direction}, key {direction} LIMIT ?",
+            parameters,
+        )
+
+    def _is_rare(self, key_prefix: str) -> bool:
+        return not self._read(
+            "SELECT 1 FROM records WHERE key >= ? AND key < ? LIMIT 1 OFFSET ?",
+            (key_prefix, key_prefix + _LAST_CHARACTER, _RARE_KEY_COUNT_MAX),
+        )
+
+
+def _is_match(query: ListTopic, row: Row) -> bool:
+    """Whether a row of the query's topic satisfies `_create_topic_statement`."""
+    _, key, _, time, _, topic, subject, _ = row
+    is_indexed = topic != "" if query.subject is None else subject == query.subject != ""
+    if not is_indexed or not key.startswith(query.key_prefix):
+        return False
+    if query.cursor is None:
+        return True
+    return (time, key) < query.cursor if query.is_descending else (time, key) > query.cursor
