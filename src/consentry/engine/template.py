@@ -24,6 +24,7 @@ _FIXED_VARIABLES = {
     # Keep freed batches mapped: a page fault costs more than filling the page.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+    "DUCKDB_JE_MALLOC_CONF": "dirty_decay_ms:120000",
 }
 
 

@@ -26,6 +26,7 @@ from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Query
 from consentry.model.sql import quote_identifier
 
+_SINGLE_THREAD_ROW_COUNT_MAX = 200_000
 _ROWS_PER_THREAD = 250_000
 _LARGE_ROW_COUNT = 4_000_000
 _INTERMEDIATE_BYTES_PER_ROW = 16
@@ -188,6 +189,8 @@ def _estimate_row_count(request: ComputeRequest) -> int:
 
 
 def _choose_thread_count(row_count: int, memory_bytes: int) -> int:
+    if row_count < _SINGLE_THREAD_ROW_COUNT_MAX:
+        return 1  # With a second thread, such jobs use more CPU time and finish later
     # A power of two, because a change of the thread count restarts DuckDB's threads.
     thread_count = 2 << (row_count // (2 * _ROWS_PER_THREAD)).bit_length()
     memory_limit = max(1, memory_bytes // _MEMORY_BYTES_PER_THREAD)
