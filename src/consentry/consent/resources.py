@@ -7,6 +7,7 @@ from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
+from consentry.model.scheduling import Scheduler
 from consentry.model.signing import Signer
 from consentry.model.tasks import TaskSet
 from consentry.tables.interface import BlobStore, Tables
@@ -26,6 +27,7 @@ class Resources:
     blobs: BlobStore
     tables: Tables
     tasks: TaskSet = field(default_factory=TaskSet)
+    scheduler: Scheduler = field(default_factory=Scheduler)
 
     @property
     def member(self) -> str:

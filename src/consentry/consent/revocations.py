@@ -77,33 +77,41 @@ class Revocations:
         user.require_role("officer")
         scope = _normalize_scope(scope)
         resources = self._resources
-        started: list[_Progress] = []
+        started: dict[ScopeGeneration, tuple[Record, _Progress]] = {}
+
+        def start_revocation(
+            target: ScopeGeneration, record: Record | None
+        ) -> tuple[Record, _Progress]:
+            if record is None or record.key != target.revocation_key:
+                value = ScopeRecord(target, user.name, reason)
+                record = self._create_record(target.revocation_key, value, REVOCATION_GROUP)
+            started[target] = record, self._resume(record)
+            return started[target]
 
         async def record_and_wait() -> RevocationStatus:
             await self._check_scope(scope)
             target, last_record = await self._read_scope(scope)
             if idempotency_key is not None:
+                if target.generation == 0:  # No reinstatement exists that this could undo.
+                    start_revocation(target, last_record)
                 # A delayed copy of the request must not undo a later reinstatement.
                 key = f"revocation_request/{compute_digest((scope, idempotency_key))}"
                 (chosen,) = await resources.ledger.decide([resources.create_record(key, target)])
                 if (first_target := decode(chosen.value, ScopeGeneration)) != target:
                     target = first_target
                     last_record = await resources.find_record(target.revocation_key)
-            if last_record is None or last_record.key != target.revocation_key:
-                last_record = self._create_record(
-                    target.revocation_key, ScopeRecord(target, user.name, reason), REVOCATION_GROUP
-                )
-            started.append(self._resume(last_record))
-            await asyncio.shield(started[-1].task)
-            return await self._describe(last_record)
+            record, progress = started.get(target) or start_revocation(target, last_record)
+            await asyncio.shield(progress.task)
+            return await self._describe(record)
 
         task = resources.tasks.start(
             retry_while_unavailable(resources.environment.random, record_and_wait)
         )
+        resources.scheduler.prioritize_task(task)
         await asyncio.wait([task], timeout=timeout_seconds)
         if task.done():
             return task.result()
-        progress = started[-1] if started else _Progress()
+        progress = started[max(started)][1] if started else _Progress()
         waiting_for = progress.waiting_for or (resources.member,)
         raise RevocationPendingError(progress.is_recorded, waiting_for)
 
