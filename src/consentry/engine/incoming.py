@@ -20,8 +20,7 @@ from consentry.model.errors import ConsentryError, ErrorInfo, NotFoundError, Una
 from consentry.model.identity import NodeId, Roster
 from consentry.transport.addresses import split_address
 
-_RECEIVER_COUNT_MAX = 8
-_STREAMS_PER_RECEIVER = 4
+_RECEIVER_COUNT_MAX = 16
 _SMALL_RECEIVER_COUNT = 2
 _STREAMS_PER_SMALL_RECEIVER = 16
 _IDLE_CONNECTIONS_PER_NODE = 8
@@ -46,7 +45,7 @@ class StreamClient:
         # Keyed by `is_large`. Small streams never wait behind large ones, and start few workers.
         self._receivers = {
             False: SharedPool(create_worker, _SMALL_RECEIVER_COUNT, _STREAMS_PER_SMALL_RECEIVER),
-            True: SharedPool(create_worker, receiver_count, _STREAMS_PER_RECEIVER),
+            True: SharedPool(create_worker, receiver_count, streams_per_worker=1),
         }
         self._connections: set[_Connection] = set()
         self._idle: dict[tuple[NodeId, bool], list[_Connection]] = {}
@@ -124,7 +123,10 @@ class StreamClient:
 
     def _take_idle_connection(self, node: NodeId, is_large: bool) -> _Connection | None:
         while idle := self._idle.get((node, is_large)):
-            connection = idle[-1]
+            connection = min(reversed(idle), key=lambda item: item.receiver.stream_count)
+            # One large stream can saturate a receiver, so sharing costs more than a handshake.
+            if is_large and self._receivers[is_large].has_better_worker(connection.receiver):
+                break
             if connection.receiver.has_failed or not is_idle_and_open(connection.tcp_socket):
                 self._close(connection)
                 continue
@@ -134,9 +136,10 @@ class StreamClient:
 
     def _release(self, connection: _Connection) -> None:
         idle = self._idle.setdefault((connection.node, connection.is_large), [])
-        if len(idle) >= _IDLE_CONNECTIONS_PER_NODE or connection not in self._connections:
-            self._close(connection)
+        if connection not in self._connections:
             return
+        if len(idle) >= _IDLE_CONNECTIONS_PER_NODE:
+            self._close(idle[0])
         idle.append(connection)
         connection.idle_timer = asyncio.get_running_loop().call_later(
             self._config.idle_timeout_seconds, self._close, connection

@@ -113,6 +113,13 @@ class SharedPool:
     def get_workers(self) -> list[Worker]:
         return [worker for entry in self._entries if (worker := entry.worker) is not None]
 
+    def has_better_worker(self, entry: SharedWorker) -> bool:
+        """Whether `entry` is busy, and `acquire` would return a less busy worker."""
+        return entry.stream_count >= self._streams_per_worker and (
+            len(self._entries) < self._size_max
+            or any(other.stream_count < entry.stream_count for other in self._entries)
+        )
+
     def acquire(self) -> SharedWorker:
         """Assign a new connection to the least busy worker, starting another if all are busy."""
         self._entries = [entry for entry in self._entries if not entry.has_failed]

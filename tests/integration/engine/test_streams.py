@@ -82,6 +82,19 @@ def test_stream_reports_peer_and_byte_count_and_reuses_its_connection(run_scenar
         assert len(list_workers("sender")[0].net_connections("tcp")) == 1
 
 
+def test_concurrent_large_streams_do_not_share_a_receiver(run_scenario, list_workers):
+    @run_scenario(owner_count=2)
+    async def _(escrow, *owners):
+        async with open_workspace(escrow) as workspace:
+            for owner in owners:  # Leaves two pooled connections in one receiver
+                await workspace.pull(owner.node, encode(SMALL_SCAN), is_large=True)
+            assert len(list_workers("receiver")) == 1
+            await asyncio.gather(
+                *(workspace.pull(owner.node, encode(SMALL_SCAN), is_large=True) for owner in owners)
+            )
+            assert len(list_workers("receiver")) == 2
+
+
 def test_handler_error_reaches_the_puller_and_keeps_the_connection_usable(run_scenario):
     async def refuse_or_send(stream, request):
         if request == b"refuse":
