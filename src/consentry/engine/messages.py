@@ -32,10 +32,11 @@ class Segment(Struct, frozen=True, array_like=True):
     row_count: int
     byte_count: int
     uncompressed_byte_count: int | None = None  # Set if the segment is a zstd frame
+    unpacked_byte_count: int | None = None  # Set if columns may have narrower types than declared
 
     @property
     def arrow_byte_count(self) -> int:
-        return self.uncompressed_byte_count or self.byte_count
+        return self.unpacked_byte_count or self.uncompressed_byte_count or self.byte_count
 
     @property
     def padded_byte_count(self) -> int:

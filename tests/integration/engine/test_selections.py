@@ -241,4 +241,4 @@ def test_large_part_is_sent_in_bounded_batches(tmp_path):
     scan = create_part_scan(tmp_path / "part", "FROM range(300001) t(id)")
     batches = read_batches(scan, ColumnCache(1 << 30))
     assert [len(batch) for batch in batches] == [122_880, 122_880, 54_240]
-    assert pyarrow.concat_batches(batches)["id"].equals(pyarrow.arange(1, 300_001))
+    assert read_ids(scan, ColumnCache(1 << 30)) == list(range(1, 300_001))

@@ -293,9 +293,9 @@ def test_unknown_protocol_version_is_named(run_scenario):
     @run_scenario()
     async def _(escrow, owner):
         with await asyncio.to_thread(connect_raw, escrow, owner) as tls_socket:
-            tls_socket.sendall(encode_frame(wire.StreamRequest(2, b"")))
+            tls_socket.sendall(encode_frame(wire.StreamRequest(1, b"")))
             reply = await asyncio.to_thread(tls_socket.recv, 1000)
-        assert "version 2 is not supported" in decode(reply[4:], wire.Failure).error.message
+        assert "version 1 is not supported" in decode(reply[4:], wire.Failure).error.message
 
 
 def test_removed_member_loses_its_pooled_connection(run_scenario):

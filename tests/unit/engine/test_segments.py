@@ -1,5 +1,6 @@
 import random
 import struct
+from decimal import Decimal
 
 import pyarrow
 import pytest
@@ -8,6 +9,7 @@ from consentry.engine.messages import Segment
 from consentry.engine.worker.segments import (
     decode_segment,
     encode_segment,
+    read_columns,
     split_batch,
 )
 from consentry.model.arrow import validate_batch
@@ -31,6 +33,46 @@ def test_segment_round_trip(is_compressed):
     segment, data = encode_batch(BATCH, is_compressed=is_compressed)
     assert decode_segment(segment, data).equals(BATCH)
     assert (segment.byte_count < segment.arrow_byte_count) == is_compressed
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_large_segment_is_packed_and_read_with_its_declared_types(is_compressed):
+    batch = pyarrow.record_batch(
+        {
+            "number": [-(2**31), None, 2**31 - 1] * 4000,
+            "wide": [2**31, None, 0] * 4000,
+            "amount": pyarrow.array([Decimal("1.25"), None, 0] * 4000, pyarrow.decimal64(12, 2)),
+            "category": ["a", None, ""] * 4000,
+            "long_text": ["a" * 3000, "", ""] + [""] * 11997,
+        }
+    ).slice(1)
+    segment, data = encode_batch(batch, is_compressed=is_compressed)
+    assert segment.byte_count < 0.8 * batch.nbytes
+    assert segment.arrow_byte_count == batch.nbytes
+    assert read_columns(segment, data, batch.schema.types, range(5)) == batch.columns
+    assert read_columns(segment, data, batch.schema.types, [3]) == [batch["category"]]
+
+
+def create_dictionary(index, value, row_count=10_000):
+    indexes = pyarrow.array([index] * row_count, pyarrow.int8())
+    return pyarrow.DictionaryArray.from_arrays(indexes, [value], safe=False)
+
+
+@pytest.mark.parametrize(
+    ("column", "column_type"),
+    [
+        pytest.param(create_dictionary(5, "a"), pyarrow.string(), id="index_out_of_range"),
+        pytest.param(create_dictionary(0, "a" * 100_000), pyarrow.string(), id="large_value"),
+        pytest.param(create_dictionary(0, "a", 200_000), pyarrow.string(), id="row_count"),
+        pytest.param(create_dictionary(0, "1"), pyarrow.int64(), id="text_for_integer"),
+        pytest.param(pyarrow.array([1] * 10_000), pyarrow.float64(), id="integer_for_float"),
+        pytest.param(pyarrow.array([2**40] * 10_000), pyarrow.int32(), id="wider_integer"),
+    ],
+)
+def test_invalid_packed_column_is_refused(column, column_type):
+    segment, data = encode_batch(pyarrow.record_batch([column], ["value"]))
+    with pytest.raises(ValueError, match=r"column types|out of bounds"):
+        read_columns(segment, data, [column_type], [0])
 
 
 def test_oversized_batch_is_split_in_order():

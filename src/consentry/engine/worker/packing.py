@@ -14,7 +14,7 @@ def pack_column(column: pyarrow.Array) -> pyarrow.Array:
     """Return `column` as narrower integers or as `DICTIONARY_TYPE` if possible, else unchanged."""
     if column.type == pyarrow.string():
         return _pack_strings(column)
-    if _is_stored_as_integer(column.type):
+    if is_stored_as_integer(column.type):
         return _pack_integers(column)
     return column
 
@@ -28,7 +28,7 @@ def unpack_column(column: pyarrow.Array, column_type: pyarrow.DataType) -> pyarr
     return column.cast(_INTEGER_TYPES[column_type.bit_width]).view(column_type)
 
 
-def _is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
+def is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
     types = pyarrow.types
     predicates = (types.is_signed_integer, types.is_decimal, types.is_temporal)
     return any(test(column_type) for test in predicates) and column_type.bit_width <= 64

@@ -9,6 +9,7 @@ import socket
 import tempfile
 
 from blake3 import blake3
+from msgspec.structs import astuple
 
 from consentry.engine.encryption import write_fully
 from consentry.engine.messages import Segment, SegmentFile
@@ -37,7 +38,7 @@ class _Staging:
         self.hasher = blake3()
 
     def start_segment(self, segment: Segment) -> None:
-        sizes = (segment.row_count, segment.byte_count, segment.arrow_byte_count)
+        sizes = [size for size in astuple(segment) if size is not None]
         if not all(0 < size <= wire.SEGMENT_BYTES_MAX for size in sizes):
             raise ValueError(f"a size of {segment} is not between 1 and {wire.SEGMENT_BYTES_MAX}")
         if len(self.segments) >= _SEGMENT_COUNT_MAX:

@@ -13,8 +13,7 @@ import pyarrow
 from duckdb._sources import ArrowScanSource
 
 from consentry.engine.messages import InputPart, Segment
-from consentry.engine.worker.segments import decode_segment
-from consentry.model.arrow import validate_batch
+from consentry.engine.worker.segments import read_columns
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
 from consentry.model.plan import STAGED_ROW_ID
 
@@ -115,7 +114,7 @@ def create_fragment_source(
             offset += segment.padded_byte_count
     is_expensive = (
         any(segment.uncompressed_byte_count for segment in segments)
-        or sum(segment.byte_count for segment in segments) > _PREFETCH_BYTES_MIN
+        or sum(segment.arrow_byte_count for segment in segments) > _PREFETCH_BYTES_MIN
     )
     return BatchSource(
         pyarrow.schema([*schema, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
@@ -134,10 +133,8 @@ def _load_segment(
     indexes: Sequence[int],
 ) -> list[pyarrow.Array]:
     try:
-        batch = decode_segment(segment, data)
-        if batch.schema.types != schema.types:
-            raise ValueError("unexpected column types")
-        validate_batch(batch.select([index for index in indexes if index < len(schema)]))
+        staged_indexes = [index for index in indexes if index < len(schema)]
+        columns = read_columns(segment, data, schema.types, staged_indexes)
     except (ValueError, OSError, pyarrow.ArrowException):
         raise RefusedError(
             RefusalReason.EXECUTION_FAILED,
@@ -147,10 +144,10 @@ def _load_segment(
 
     def get_column(index: int) -> pyarrow.Array:
         if index < len(schema):
-            return batch.column(index)
+            return columns[staged_indexes.index(index)]
         if index == len(schema):
-            return pyarrow.arange(first_row_id, first_row_id + batch.num_rows)
-        return _repeat_owner(owner, batch.num_rows)
+            return pyarrow.arange(first_row_id, first_row_id + segment.row_count)
+        return _repeat_owner(owner, segment.row_count)
 
     return [get_column(index) for index in indexes]
 

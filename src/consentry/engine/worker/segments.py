@@ -2,14 +2,24 @@
 
 import io
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow
 from pyarrow.compute import call_function
 
 from consentry.engine.messages import Segment
+from consentry.engine.worker.packing import (
+    DICTIONARY_TYPE,
+    is_stored_as_integer,
+    pack_column,
+    unpack_column,
+)
+from consentry.model.arrow import validate_batch
 
 _SEGMENT_BYTES_TARGET = 16 << 20
+# Packing does not pay below this range. Its end and the dictionary size bound the unpacked size.
+_PACKED_ROW_COUNTS = range(8192, 1 << 17)
+_DICTIONARY_BYTES_MAX = 2048
 _CODEC = pyarrow.Codec("zstd", compression_level=1)
 _WRITE_OPTIONS = pyarrow.ipc.IpcWriteOptions(use_threads=False)
 _READ_OPTIONS = pyarrow.ipc.IpcReadOptions(
@@ -100,14 +110,62 @@ class _BufferList(io.RawIOBase):
 
 
 def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSegment:
+    unpacked_byte_count = None
+    if batch.num_rows in _PACKED_ROW_COUNTS:
+        unpacked_byte_count = batch.nbytes
+        columns = list(map(_pack_column, batch.columns))
+        fields = (
+            field.with_type(item.type) for field, item in zip(batch.schema, columns, strict=True)
+        )
+        batch = pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields))
     sink = _BufferList()
     with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:
         writer.write_batch(batch)
     byte_count = sum(map(len, sink.buffers))
     if not is_compressed:
-        return Segment(batch.num_rows, byte_count), sink.buffers
+        return Segment(batch.num_rows, byte_count, None, unpacked_byte_count), sink.buffers
     data = memoryview(_CODEC.compress(b"".join(sink.buffers))).cast("B")
-    return Segment(batch.num_rows, len(data), byte_count), [data]
+    return Segment(batch.num_rows, len(data), byte_count, unpacked_byte_count), [data]
+
+
+def read_columns(
+    segment: Segment,
+    data: pyarrow.Buffer | bytes,
+    column_types: Sequence[pyarrow.DataType],
+    indexes: Sequence[int],
+) -> list[pyarrow.Array]:
+    """Return the columns `indexes` of an untrusted segment, validated and with `column_types`.
+
+    Raises `ValueError` or `OSError` if `data` is malformed.
+    """
+    batch = decode_segment(segment, data)
+    for column, column_type in zip(batch.columns, column_types, strict=True):
+        if column.type != column_type and not _is_packed_form(column, column_type):
+            raise ValueError("unexpected column types")
+    batch = batch.select(indexes)
+    validate_batch(batch)
+    return [
+        unpack_column(column, column_types[index])
+        for column, index in zip(batch.columns, indexes, strict=True)
+    ]
+
+
+def _pack_column(column: pyarrow.Array) -> pyarrow.Array:
+    packed = pack_column(column)
+    return packed if _is_packed_form(packed, column.type) else column
+
+
+def _is_packed_form(column: pyarrow.Array, column_type: pyarrow.DataType) -> bool:
+    if len(column) not in _PACKED_ROW_COUNTS:
+        return False
+    if column.type == DICTIONARY_TYPE:
+        byte_count = column.dictionary.get_total_buffer_size()
+        return bool(column_type == pyarrow.string() and byte_count <= _DICTIONARY_BYTES_MAX)
+    return bool(
+        pyarrow.types.is_signed_integer(column.type)
+        and is_stored_as_integer(column_type)
+        and column.type.bit_width < column_type.bit_width
+    )
 
 
 def decode_segment(segment: Segment, data: pyarrow.Buffer | bytes) -> pyarrow.RecordBatch:
