@@ -189,9 +189,12 @@ class _ReleaseVerifier:
         attempt, contract, approved_by, snapshots = self._attempts[release.attempt_id]
         if (release.contract_id, release.run_id) != (attempt.contract_id, attempt.run_id):
             raise InvalidExportError("the permits are for another contract or run")
-        if release.destination != attempt.holder:
-            raise InvalidExportError(f"{release.destination} does not hold the permits")
-        if release.kind == "release":
+        holder = release.sender if release.kind == "join_keys" else release.destination
+        if holder != attempt.holder:
+            raise InvalidExportError(f"{holder} does not hold the permits")
+        if release.kind == "join_keys":
+            self._verify_join_keys(release, attempt, contract)
+        elif release.kind == "release":
             self._verify_fragment(release, attempt, contract, snapshots)
         elif attempt.kind != "delivery" or attempt.escrow != self._member:
             raise InvalidExportError(f"the permits are not for a delivery by {self._member}")
@@ -255,6 +258,22 @@ class _ReleaseVerifier:
             )
         if release.snapshot_id != snapshots.get(release.table or ""):
             raise InvalidExportError("the permits are for another snapshot of the table")
+
+    def _verify_join_keys(
+        self, release: ReleaseRecord, attempt: Attempt, contract: Contract
+    ) -> None:
+        if attempt.kind != "execution" or attempt.escrow != self._member:
+            raise InvalidExportError(f"the permits are not for an execution at {self._member}")
+        if not any(
+            contract.plan.get_fragment(flow.source_fragment).table == release.table
+            and release.columns == (flow.source_column.name,)
+            and release.destination.member in contract.get_key_receivers(flow)
+            for flow in contract.plan.key_flows
+        ):
+            raise InvalidExportError(
+                f"no key flow of the contract covers table={release.table}, "
+                f"columns={list(release.columns)}, destination={release.destination.member}"
+            )
 
     def _get_evidence(self, key: str, value_type: type[ValueT]) -> ValueT:
         if key not in self._evidence:

@@ -38,10 +38,6 @@ class Execution:
         return reduce(Conditions.merge, added, contract.conditions)
 
     @property
-    def has_min_group_size(self) -> bool:
-        return (self.conditions.min_group_size or 1) > 1
-
-    @property
     def snapshots(self) -> Snapshots:
         return self.held.get_snapshots(self.entry.contract.owners)
 

@@ -24,6 +24,7 @@ from consentry.escrow.messages import (
     PreviewReuse,
 )
 from consentry.escrow.siblings import call_busy_node
+from consentry.escrow.task_index import TaskIndex
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.policy.document import matches_member
@@ -49,9 +50,9 @@ class Executions:
         self._policies = policies
         self._jobs = jobs
         self._intermediates = intermediates
-        self._requests: dict[tuple[str, str, bool], asyncio.Task[ExecutionReply]] = {}
+        self._requests = TaskIndex[ExecutionReply](resources.tasks)
         # These wait for no other request of the run, so any node may wait for them.
-        self._local_jobs: dict[tuple[str, str], asyncio.Task[ExecutionReply]] = {}
+        self._local_jobs = TaskIndex[ExecutionReply](resources.tasks)
 
     def start(self) -> None:
         self._resources.transport.register(ExecuteRun, self._handle_request)
@@ -64,14 +65,13 @@ class Executions:
         entry = self._contracts.verify_contract(request.contract, sender)
         # A forwarded request never waits for a job that may itself be waiting for the caller.
         key = entry.contract_id, request.run_id, request.is_forwarded
-        job = self._requests.get(key)
+        job = self._requests.get_task(key)
         if job is None:  # Otherwise this is a second driver, or a retry
-            job = self._requests[key] = self._resources.tasks.start(self._route_job(entry, request))
-            job.add_done_callback(lambda _: self._requests.pop(key))
+            job = self._requests.start_task(key, self._route_job(entry, request))
         return await asyncio.shield(job)
 
     async def _handle_wait(self, peer: Peer, request: AwaitJob) -> ExecutionReply | None:
-        job = self._local_jobs.get((request.contract_id, request.run_id))
+        job = self._local_jobs.get_task((request.contract_id, request.run_id))
         return await asyncio.shield(job) if job else None
 
     async def _handle_preview(self, peer: Peer, request: PreviewReuse) -> tuple[str, ...]:
@@ -139,12 +139,11 @@ class Executions:
             raise failure
         if (result := history.get_result()) is not None:
             return ExecutionReply(result)
-        if key in self._local_jobs:
-            return await asyncio.shield(self._local_jobs[key])
-        job = resources.tasks.start(self._compute_reply(entry, request, reuse, history))
-        job.add_done_callback(lambda _: self._local_jobs.pop(key))
-        self._local_jobs[key] = job
-        return await job
+        if (job := self._local_jobs.get_task(key)) is not None:
+            return await asyncio.shield(job)
+        return await self._local_jobs.start_task(
+            key, self._compute_reply(entry, request, reuse, history)
+        )
 
     async def _compute_reply(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory

@@ -122,6 +122,8 @@ class Jobs:
         if stored_bytes >= _PLACEMENT_BYTES_MIN:
             await history.record_placement()
         if flows := list_key_flows(execution, plan):
+            # The audit trail needs the contract behind a release, even if no result follows.
+            await resources.ledger.append([self._contracts.create_record(execution.entry)])
             memory_bytes = self._admission.job_bytes_min
             return await self._stager.stage_with_keys(execution, slices, flows, memory_bytes)
         if not may_partition:

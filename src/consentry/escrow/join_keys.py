@@ -22,7 +22,7 @@ class KeySet:
 
 def list_key_flows(execution: Execution, plan: Plan) -> Sequence[KeyFlow]:
     """Return none under a minimum group size, since a key is a value of a single row."""
-    return () if execution.has_min_group_size else plan.key_flows
+    return plan.key_flows if execution.conditions.allows_single_values else ()
 
 
 async def collect_key_set(

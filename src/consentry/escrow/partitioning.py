@@ -65,7 +65,7 @@ class SizeMonitor:
         if fragment_bytes is None or sum(fragment_bytes.values()) <= self._partition_bytes:
             return
         execution = self._execution
-        measures_groups = execution.has_min_group_size
+        measures_groups = not execution.conditions.allows_single_values
         async with self._planning_lock:  # Later calls find the plans memoized
             plans = await list_partition_plans(
                 self._engine, execution.entry.contract, measures_groups

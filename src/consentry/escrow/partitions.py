@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 
@@ -19,6 +19,7 @@ from consentry.escrow.retention import Retention
 from consentry.escrow.siblings import call_busy_node
 from consentry.escrow.slices import list_slices
 from consentry.escrow.staging import Stager
+from consentry.escrow.task_index import TaskIndex
 from consentry.model.consent import Partition, PartitionScheme
 from consentry.model.contract import Conditions
 from consentry.model.errors import DiskWriteError, NotFoundError, UnavailableError
@@ -61,6 +62,7 @@ class Partitions:
         self._runner = runner
         self._stager = stager
         self._retention = retention
+        self._jobs = TaskIndex[PartitionReply](resources.tasks)
 
     def start(self) -> None:
         self._resources.transport.register(ExecutePartition, self._handle_request)
@@ -74,7 +76,7 @@ class Partitions:
         node that fails gets no more, and only the partitions that it was computing are repeated.
         """
         nodes = self._resources.transport.rank_nodes(self._resources.member)
-        pending = deque(range(scheme.count))
+        pending = list(range(scheme.count))
         running: dict[asyncio.Task[PartialOutput], tuple[NodeId, int]] = {}
         outputs: dict[int, PartialOutput] = {}
         errors: dict[NodeId, UnavailableError] = {}
@@ -85,7 +87,9 @@ class Partitions:
                     (n for n in nodes if n not in errors), key=loads.__getitem__, default=None
                 )
                 if pending and node and loads[node] < _PARTITIONS_PER_NODE:
-                    index = pending.popleft()
+                    # A successor of this node then finds each partition where it is running.
+                    index = next((i for i in pending if i % len(nodes) == node.index), pending[-1])
+                    pending.remove(index)
                     call = self._request_output(node, request, Partition(scheme, index))
                     running[self._resources.tasks.start(call)] = node, index
                     continue
@@ -133,6 +137,15 @@ class Partitions:
     async def _handle_request(self, peer: Peer, request: ExecutePartition) -> PartitionReply:
         run, partition = request.run, request.partition
         entry = self._contracts.verify_contract(run.contract, run.contract.member)
+        key = entry.contract_id, run.run_id, partition
+        job = self._jobs.get_task(key)
+        if job is None:  # Otherwise the node that asked first has failed, or lost its connection
+            job = self._jobs.start_task(key, self._run_partition(entry, run, partition))
+        return await asyncio.shield(job)
+
+    async def _run_partition(
+        self, entry: SignedContract, run: ExecuteRun, partition: Partition
+    ) -> PartitionReply:
         plan = await resolve_scheme(self._resources.engine, entry.contract, partition.scheme)
         with self._admission.create_reservation(entry.contract.requester, True) as reservation:
             await reservation.reserve_link()

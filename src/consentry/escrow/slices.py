@@ -9,6 +9,7 @@ from consentry.escrow.attempts import Execution
 from consentry.model.plan import Fragment, Plan
 
 _SLICE_BYTES = 64 << 20
+_OWN_RECEIVER_BYTES = 16 << 20
 _SLICES_PER_FRAGMENT_MAX = 32
 _SLICES_PER_PARTITION_INPUT_MAX = 10
 _REDUCED_SLICES_MAX = 5
@@ -29,6 +30,10 @@ class Slice:
     @property
     def is_large(self) -> bool:
         return self.table_bytes >= _SLICE_BYTES
+
+    @property
+    def needs_own_receiver(self) -> bool:
+        return self.table_bytes >= _OWN_RECEIVER_BYTES
 
     @property
     def stored_bytes(self) -> int:

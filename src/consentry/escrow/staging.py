@@ -95,7 +95,7 @@ class Stager:
         payload = encode(request)
 
         async def pull_from_node(node: NodeId) -> StagedPart | DiskWriteError:
-            pull = partial(execution.workspace.pull, node, payload, item.is_large)
+            pull = partial(execution.workspace.pull, node, payload, item.needs_own_receiver)
             try:
                 if key_set is None:
                     return await pull()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 from collections import Counter
+from dataclasses import replace
 from unittest import mock
 
 from nacl.exceptions import BadSignatureError
@@ -12,6 +13,7 @@ from consentry.escrow.admission import EscrowLimits
 from consentry.model import signing
 from consentry.node.services import Services
 from tests.simulation.alliance.checker import Checker
+from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.engine import FakeEngine
 from tests.simulation.alliance.storage import FakeStorage, MemberStorage
 from tests.simulation.world import Machine, World, get_member_key
@@ -107,11 +109,19 @@ class Alliance(World):
             name: MemberStorage(random.choice([1000, 1000, 100 << 20])) for name in node_counts
         }
         self.limits = EscrowLimits(8 << 30, random.choice([1, 4]), 1 << 30, 8 << 30)
+        # Arrow sizes of each owner's tables. With two owners, they exceed the low partition limit.
+        self.staged_bytes = dict(zip(TABLES, (1200, random.choice([60, 1200])), strict=True))
+        self.engine_versions = {}  # By node, where it differs from the usual one
         self.slow_work_probability = random.choice([0.0, 0.1, 0.3])
         self.derived = {}  # By blob id
+        self.key_sets = {}  # By the text that stands for the keys
         self.counts = Counter()
         self.checker = Checker(self)
         self.event_listeners = []
+
+    def lower_partition_limit(self):
+        """Call this before the nodes boot."""
+        self.limits = replace(self.limits, partition_bytes=1500)
 
     def draw_work_delay(self):
         is_slow = self.random.random() < self.slow_work_probability

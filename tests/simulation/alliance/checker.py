@@ -9,8 +9,8 @@ from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.records import ScopeRecord
 from tests.simulation.alliance.consents import NEVER, MemberConsents
-from tests.simulation.alliance.data import get_result_id
-from tests.simulation.alliance.planner import create_plan
+from tests.simulation.alliance.data import get_result_id, is_exact_cover
+from tests.simulation.alliance.planner import create_plan, list_releasable_fragments
 
 
 def _includes(recipients, name):
@@ -29,6 +29,7 @@ class Checker:
         self._pins = {}  # (contract id, run id, approver) -> snapshots
         self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
         self._issuers = defaultdict(set)  # By attempt id
+        self._aggregate_attempt_ids = set()  # Those with a minimum group size
         self._unconfirmed_senders = defaultdict(set)  # By attempt id, from fence receipts
         self._release_counts = Counter()  # (member, attempt id) -> streams that have sent bytes
         self._deliveries = {}  # Stream key -> attempt id
@@ -55,6 +56,8 @@ class Checker:
             self._require(is_started, "P1", f"{key} names a run that its requester did not start")
         elif isinstance(document, Permit):
             self._issuers[document.attempt_id].add(signed.member)
+            if document.conditions.min_group_size:
+                self._aggregate_attempt_ids.add(document.attempt_id)
         elif isinstance(document, FenceReceipt):
             self._unconfirmed_senders[document.attempt_id].update(document.open_senders)
 
@@ -77,7 +80,7 @@ class Checker:
             return
         is_covered = (
             owner in contract.owners
-            and stream.fragment in create_plan(contract.computation).fragments
+            and stream.fragment in list_releasable_fragments(create_plan(contract.computation))
             and peer.member in contract.escrows
         )
         self._require(is_covered, "P1", f"{flow} is not a flow of the contract")
@@ -90,7 +93,28 @@ class Checker:
         self._check_logged(owner, attempt_id, flow)
         self._check_run_limit(contract_id, attempt.run_id)
 
-    def find_attempt(self, holder, parameters, start_step):
+    def observe_key_release(self, stream, keys):
+        """A pull's request, with join keys, leaves the escrow."""
+        holder, owner, attempt = stream.peer, stream.sender.node.member, stream.attempt
+        contract_id, derived = attempt.contract_id, self._world.key_sets[keys.data.decode()]
+        contract, flow = self.contracts[contract_id], f"join keys from {holder} to {owner}"
+        self._world.counts["key releases"] += 1
+        is_declared = (
+            (derived.contract_id, derived.run_id) == (contract_id, attempt.run_id)
+            and contract.computation.shared_join_keys
+            and owner in contract.owners
+            and attempt.attempt_id not in self._aggregate_attempt_ids
+        )
+        self._require(is_declared, "P1", f"{flow} are not a flow of the contract")
+        # The guard ran before the request was written, so the keys' collection bounds its time.
+        self._check_unrevoked(
+            contract_id, holder.member, flow, {holder.member: derived.created_step}
+        )
+        start_step = self._check_permits(attempt, holder, flow)
+        self._check_approved(contract_id, holder.member, start_step, flow)
+        self._check_logged(holder.member, attempt.attempt_id, flow)
+
+    def find_attempt(self, holder, parameters, start_step, run_ids):
         """Return the attempt of a workspace that was created at `start_step` and pulled nothing."""
         attempts = (
             attempt
@@ -98,15 +122,22 @@ class Checker:
             if step >= start_step
             and (attempt.kind, attempt.holder) == ("execution", holder)
             and self.contracts[attempt.contract_id].parameters == parameters
+            and attempt.partition is None
+            and (not run_ids or attempt.run_id in run_ids)
         )
         attempt = next(attempts, None)
         self._require(attempt is not None, "P5", f"{holder} computes without asking for permits")
         return attempt
 
-    def observe_computation(self, derived, sources, machine, start_step):
+    def observe_computation(self, derived, sources, partials, machine, start_step):
         contract, escrow = self.contracts[derived.contract_id], machine.node.member
         flow = f"computation of {derived.run_id}"
-        self._check_complete(derived, flow)
+        if not derived.is_partial:
+            self.check_complete(derived, flow, [item.table for item in contract.computation.tables])
+        is_own = all(item.run_id == derived.run_id for item in partials)
+        self._require(is_own, "P4", f"{flow} merges an output of another run")
+        self._world.counts["partitions"] += derived.is_partial
+        self._world.counts["merges"] += bool(partials)
         self._check_run_limit(derived.contract_id, derived.run_id)
         self._world.counts["computations"] += 1
         self._world.counts["computations with reuse"] += bool(sources)
@@ -164,6 +195,7 @@ class Checker:
         result_id = get_result_id(response.data)
         derived = self._world.derived[result_id]
         contract, flow = self.contracts[derived.contract_id], f"result chunk to {caller}"
+        self._require(not derived.is_partial, "P4", f"{flow} is the output of one partition")
         if response.stream_key not in self._deliveries:
             attempt = request.permit_set.attempt
             self._deliveries[response.stream_key] = attempt.attempt_id
@@ -263,21 +295,17 @@ class Checker:
         is_allowed = len(runs) <= self.contracts[contract_id].max_runs
         self._require(is_allowed, "P1", f"{sorted(runs)} exceed the contract's run limit")
 
-    def _check_complete(self, derived, flow):
-        """Require every slice of every pinned snapshot, exactly once."""
+    def check_complete(self, derived, flow, tables):
+        """Require every row of every pinned snapshot of `tables` exactly once, and no other."""
         contract = self.contracts[derived.contract_id]
         actual = defaultdict(list)
-        for item in sorted(derived.slices):
+        for item in derived.slices:
             actual[item.owner, item.table].append(item)
-        expected_keys = {
-            (owner, schema.table)
-            for owner in contract.owners
-            for schema in contract.computation.tables
-        }
+        expected_keys = {(owner, table) for owner in contract.owners for table in tables}
         self._require(set(actual) == expected_keys, "P4", f"{flow} reads {sorted(actual)}")
+        functions = {item.hash_share[0] for item in derived.slices}
+        self._require(len(functions) <= 1, "P4", f"{flow} mixes the hash functions {functions}")
         for (owner, table), slices in actual.items():
             pinned = self._pins.get((derived.contract_id, derived.run_id, owner), {}).get(table)
-            expected = [(pinned, index) for index in range(slices[0].count)]
-            is_complete = [(item.snapshot_id, item.index) for item in slices] == expected
-            is_allowed = is_complete or owner == self.dishonest_member
+            is_allowed = is_exact_cover(slices, pinned) or owner == self.dishonest_member
             self._require(is_allowed, "P4", f"{flow} reads {slices}, not all of {pinned}")

@@ -18,6 +18,7 @@ class Slice:
     snapshot_id: str
     index: int
     count: int
+    hash_share: tuple[str, int, int] = ("", 0, 1)  # Function, index and count of a hash partition
 
     @property
     def path(self):
@@ -31,7 +32,7 @@ class Slice:
 
 @dataclass(frozen=True)
 class Derived:
-    """A result or an intermediate."""
+    """A result, an intermediate, a partial output or a set of join keys."""
 
     contract_id: str
     run_id: str
@@ -39,6 +40,19 @@ class Derived:
     origin_ids: tuple[str, ...]  # The contracts of the intermediates that it read, transitively
     row_count: int
     created_at: float | None = None  # The loop time at which it was stored
+    is_partial: bool = False
+    created_step: int = 0  # Join keys only
+
+
+def is_exact_cover(slices, snapshot_id):
+    """Return whether `slices` hold every row of one owner's snapshot exactly once."""
+    function, _, hash_count = slices[0].hash_share
+    expected = [
+        (snapshot_id, index, slices[0].count, (function, hash_index, hash_count))
+        for index in range(slices[0].count)
+        for hash_index in range(hash_count)
+    ]
+    return [(s.snapshot_id, s.index, s.count, s.hash_share) for s in sorted(slices)] == expected
 
 
 def create_chunk(result_id, chunk_index):

@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import replace
 
-from consentry.engine.interface import JobOutput, StagedPart
+from consentry.engine.interface import JobOutput, JoinKeys, StagedPart
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.storage import Blob
 from tests.simulation.alliance import planner
@@ -18,48 +18,69 @@ from tests.simulation.alliance.streams import Stream
 
 class FakeWorkspace:
     def __init__(self, machine):
-        self._machine = machine
+        self.machine = machine
         self._member = machine.node.member
         self._engine = machine.engine
         self._world = machine.world
         self._start_step = self._world.loop.step_count
-        self._streams = []
+        self.streams = []
         self._slices = {}
         self._is_closed = False
 
     async def pull(self, node, request, is_large=False):
         self._verify_open()
-        stream = Stream(self._machine, self._world.machines[node], request)
-        self._streams.append(stream)
+        stream = Stream(self.machine, self._world.machines[node], request)
+        self.streams.append(stream)
         try:
             received = await stream.received
         except asyncio.CancelledError:  # A worker owns the socket, so the reset takes a while.
             self._world.loop.call_later(self._world.draw_work_delay(), stream.reset)
             raise
-        part_id = self._machine.environment.create_id()
+        part_id = self.machine.environment.create_id()
         self._slices[part_id] = received
-        return StagedPart(part_id, 1)
+        share_count = received.count * received.hash_share[2]
+        return StagedPart(part_id, self._world.staged_bytes[received.table] // share_count)
+
+    async def collect_keys(self, job):
+        self._verify_open()
+        world, attempt = self._world, self.streams[0].attempt
+        slices = tuple(self._slices[item.part.part_id] for item in job.inputs)
+        derived = Derived(attempt.contract_id, attempt.run_id, slices, (), 1)
+        world.checker.check_complete(derived, "join keys", [job.plan.fragments[0].table])
+        await world.sleep_in_worker()
+        self._verify_open()
+        if world.random.random() < 0.1:  # Too many keys
+            return None
+        world.report_event("keys", self.machine)
+        key_set_id = self.machine.environment.create_id()
+        world.key_sets[key_set_id] = replace(derived, created_step=world.loop.step_count)
+        return JoinKeys(key_set_id.encode(), 1)
 
     async def compute(self, job):
         self._verify_open()
         world, engine = self._world, self._engine
-        world.report_event("compute", self._machine)
+        world.report_event("compute", self.machine)
         if not all(map(engine.has_intermediate, job.intermediates.values())):
             raise UnavailableError("an intermediate is gone")
         sources = [world.derived[blob.blob_id] for blob in job.intermediates.values()]
+        partials = [world.derived[blob.blob_id] for blob in job.partials]
         slices = [self._slices[item.part.part_id] for item in job.inputs]
-        slices += [item for source in sources for item in source.slices]
+        slices += [item for source in (*sources, *partials) for item in source.slices]
         origin_ids = [key for source in sources for key in (*source.origin_ids, source.contract_id)]
         row_count = planner.get_row_count(job.plan)
-        if self._streams:
-            attempt = self._streams[0].attempt
+        if self.streams:
+            attempt = self.streams[0].attempt
         else:
-            node = self._machine.node
-            attempt = world.checker.find_attempt(node, job.parameters, self._start_step)
+            node, run_ids = self.machine.node, [item.run_id for item in partials]
+            attempt = world.checker.find_attempt(node, job.parameters, self._start_step, run_ids)
         derived = Derived(
             attempt.contract_id, attempt.run_id, tuple(slices), tuple(origin_ids), row_count
         )
-        world.checker.observe_computation(derived, sources, self._machine, self._start_step)
+        if job.is_partial:
+            derived = self._create_partial(derived, job.plan, attempt.partition.index)
+        world.checker.observe_computation(
+            derived, sources, partials, self.machine, self._start_step
+        )
         await world.sleep_in_worker()
         self._verify_open()
         if job.function == FAILING_FUNCTION:
@@ -73,11 +94,19 @@ class FakeWorkspace:
     async def close(self):
         self._is_closed = True
         await self._world.sleep_in_worker()
-        for stream in self._streams:
+        for stream in self.streams:
             stream.reset()
 
+    def _create_partial(self, derived, plan, partition_index):
+        """Every partition needs all rows of a broadcast table. The first accounts for them."""
+        tables = planner.list_broadcast_tables(plan)
+        copies = [item for item in derived.slices if item.table in tables]
+        self._world.checker.check_complete(replace(derived, slices=copies), "a broadcast", tables)
+        slices = [item for item in derived.slices if partition_index == 0 or item not in copies]
+        return replace(derived, slices=tuple(slices), is_partial=True)
+
     def _store(self, derived):
-        blob = Blob(self._machine.environment.create_id(), 1, "")
+        blob = Blob(self.machine.environment.create_id(), 1, "")
         self._world.derived[blob.blob_id] = replace(derived, created_at=self._world.loop.now)
         return blob
 
@@ -102,6 +131,11 @@ class FakeEngine:
     async def create_reuse_plan(self, request):
         await self._machine.world.sleep_in_worker()
         return planner.create_reuse_plan(request)
+
+    async def create_partition_plans(self, request, measures_groups):
+        await self._machine.world.sleep_in_worker()
+        version = self._machine.world.engine_versions.get(self._machine.node, "1")
+        return planner.create_partition_plans(request, version)
 
     def serve_streams(self, handler):
         self.handler = handler

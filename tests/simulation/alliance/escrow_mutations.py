@@ -3,12 +3,15 @@
 Where two checks enforce the same rule, the entry removes both.
 """
 
-from tests.simulation.alliance import scenarios
+from tests.simulation.alliance import flow_scenarios, scenarios
 from tests.simulation.mutation import Edit, Mutation
 
 _RELEASES = "consent.releases:ReleaseLog"
 _RESULTS = "escrow.results:ResultSender"
 _USABLE = "escrow.intermediates:_Source.is_usable"
+_PARTITION_SCAN = "owner.scans:_create_partition_scan"
+_KEYS = "escrow.join_keys:KeySender._release_keys"
+_UNVERIFIED_MERGE = Edit("escrow.partitions:verify_outputs", "actual != expected", "False")
 
 
 def group_mutations(scenario, **edits_by_name):
@@ -161,5 +164,67 @@ MUTATIONS = {
             Edit(f"{_RESULTS}._prepare_chunk", "decode(chosen.value, str) != result_id", "False")
         ],
         later_chunks_ignore_fence=[Edit(f"{_RESULTS}._handle_read", "if fences:", "if False:")],
+    ),
+    **group_mutations(
+        flow_scenarios.lose_node_during_partitions,
+        lost_partition_skipped=[
+            Edit(
+                "escrow.partitions:Partitions.compute_partitions", "pending.append(index)", "pass"
+            ),
+            _UNVERIFIED_MERGE,
+        ],
+        hash_partition_not_applied=[Edit(_PARTITION_SCAN, "source.hash_sql is None", "True")],
+        split_partition_not_applied=[
+            Edit(_PARTITION_SCAN, 'source.distribution == "split"', "False")
+        ],
+    ),
+    **group_mutations(
+        flow_scenarios.overlap_partitioned_runs,
+        output_of_another_run_merged=[
+            Edit("escrow.partitions:Partitions._find_output", "output.run_id,", "run_id,"),
+            _UNVERIFIED_MERGE,
+        ],
+    ),
+    **group_mutations(
+        flow_scenarios.partition_with_another_engine_version,
+        hash_function_not_pinned=[
+            Edit(
+                "consent.partitions:resolve_scheme",
+                "compute_digest(plan) ==",
+                "plan.engine_version != '1' or compute_digest(plan) ==",
+            )
+        ],
+    ),
+    **group_mutations(
+        flow_scenarios.revoke_keys_without_holder,
+        key_sender_not_fenced=[
+            Edit(
+                "consent.closing:PermitCloser._fence_owners",
+                "entry.contract.plan.key_flows",
+                "False",
+            )
+        ],
+        key_sender_confirms_without_reset=[Edit(_KEYS, "await held.stop()", "pass")],
+        keys_not_guarded_by_revocation=[Edit(_KEYS, "if own_permit else", "if False else")],
+    ),
+    **group_mutations(
+        flow_scenarios.share_keys,
+        keys_sent_without_log=[
+            Edit("escrow.staging:Stager._pull_slice", "if key_set is None:", "if True:")
+        ],
+        keys_of_one_owner_only=[
+            Edit(
+                "escrow.join_keys:collect_key_set",
+                "flow.source_fragment)",
+                "flow.source_fragment)[:1]",
+            )
+        ],
+        keys_sent_under_min_group_size=[
+            Edit(
+                "escrow.join_keys:list_key_flows",
+                "execution.conditions.allows_single_values",
+                "True",
+            )
+        ],
     ),
 }

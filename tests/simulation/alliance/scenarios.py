@@ -28,25 +28,27 @@ from tests.simulation.alliance.workload import (
 from tests.simulation.loop import NO_PROCESS
 
 _REUSE = ReuseDraft(("joined",), "1h")
-_SCOPE = Scope("purpose", "fraud")
+SCOPE = Scope("purpose", "fraud")
 
 
 @contextlib.asynccontextmanager
-async def start_workload(seed, replicated_members=()):
+async def start_workload(seed, replicated_members=(), is_partitioned=False):
     node_counts = {member: 3 if member in replicated_members else 1 for member in MEMBERS}
     with use_hash_signatures():
         workload = Workload(Alliance(seed, node_counts))
+        if is_partitioned:
+            workload.world.lower_partition_limit()
         await workload.set_up()
         yield workload
         await finish_workload(workload)
 
 
-def _pause(workload, machine, seconds):
+def pause_machine(workload, machine, seconds):
     machine.pause()
     workload.world.loop.call_later(seconds, machine.resume, context=NO_PROCESS)
 
 
-def _delay_requests(workload, *request_types, seconds=20.0):
+def delay_requests(workload, *request_types, seconds=20.0):
     def get_extra_delay(source, destination, request, is_reply):
         return seconds if isinstance(request, request_types) and not is_reply else 0.0
 
@@ -61,7 +63,7 @@ def _lose_result_records(world):
         )
 
 
-def _revoke_at(workload, events, scope=_SCOPE, count=1):
+def revoke_at(workload, events, scope=SCOPE, count=1):
     """Revoke at one of `events`, while a node that takes part in it is disturbed."""
 
     def revoke(machines):
@@ -74,7 +76,7 @@ def _revoke_at(workload, events, scope=_SCOPE, count=1):
 async def revoke_during_execution(seed):
     async with start_workload(seed, OWNERS) as workload:
         workload.world.slow_work_probability = workload.random.choice([0.0, 0.5])
-        _revoke_at(
+        revoke_at(
             workload, ["Approval", "Permit", "send", "batch"], count=workload.random.randint(1, 3)
         )
         workload.start(workload.run_analysis(workload.create_draft(TABLES), fetch_count=0))
@@ -84,12 +86,12 @@ async def revoke_without_holder(seed):
     """The holder does not learn of the revocation in time, so only fences can close the permit."""
     async with start_workload(seed, OWNERS) as workload:
         random, world = workload.random, workload.world
-        _delay_requests(workload, StopAttempt, StopRelease, seconds=2.5)
+        delay_requests(workload, StopAttempt, StopRelease, seconds=2.5)
 
         def revoke(machines):
             paused = machines[0] if seed % 3 == 0 else world.list_machines(ESCROW)[0]
-            _pause(workload, paused, 0.08 if seed % 3 == 1 else 1.5)
-            workload.start(workload.officers[random.choice(OWNERS)].revoke(_SCOPE))
+            pause_machine(workload, paused, 0.08 if seed % 3 == 1 else 1.5)
+            workload.start(workload.officers[random.choice(OWNERS)].revoke(SCOPE))
 
         workload.add_trigger(*(("send", 1) if seed % 3 == 0 else ("Permit", 3)), revoke)
         workload.start(workload.run_analysis(workload.create_draft(), fetch_count=0))
@@ -104,7 +106,7 @@ async def revoke_with_buffered_chunk(seed):
         )
         revoke = workload.officers[OWNERS[0]].revoke
         event = ("read", 2) if seed % 2 else ("write", RESULT_CHUNK_COUNT)
-        workload.add_trigger(*event, lambda _: workload.start(revoke(_SCOPE)))
+        workload.add_trigger(*event, lambda _: workload.start(revoke(SCOPE)))
         await analyst.fetch_result(REQUESTER)
 
 
@@ -112,7 +114,7 @@ async def revoke_during_delivery(seed):
     async with start_workload(seed, [REQUESTER, ESCROW]) as workload:
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
         workload.world.network.faults.delay_probability = workload.random.choice([0.0, 0.2])
-        _revoke_at(workload, ["Permit", "read", "write"], count=workload.random.randint(1, 3))
+        revoke_at(workload, ["Permit", "read", "write"], count=workload.random.randint(1, 3))
         await analyst.fetch_result(REQUESTER)
         await analyst.fetch_result(REQUESTER)
 
@@ -124,12 +126,12 @@ async def withdraw_consent_before_fetch(seed):
         draft = workload.create_draft(row_count=10, valid_for="30s")
         analyst = await workload.run_analysis(draft, fetch_count=0)
         # The escrow keeps the result, as it does while the request to delete it is delayed.
-        _delay_requests(workload, DeleteDerivedData)
+        delay_requests(workload, DeleteDerivedData)
         match seed % 6:
             case 0:
-                await officer.revoke(_SCOPE)
+                await officer.revoke(SCOPE)
             case 1:
-                await officer.reinstate(_SCOPE, await officer.revoke(_SCOPE))
+                await officer.reinstate(SCOPE, await officer.revoke(SCOPE))
                 await officer.apply_policy(INITIAL_POLICY)
             case 2:
                 await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
@@ -149,13 +151,13 @@ async def revoke_again_after_reinstatement(seed):
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
 
         async def revoke_twice():
-            workload.start(officer.revoke(_SCOPE))
+            workload.start(officer.revoke(SCOPE))
             await asyncio.sleep(0.02)
-            await officer.reinstate(_SCOPE, 0)
-            await officer.revoke(_SCOPE)
+            await officer.reinstate(SCOPE, 0)
+            await officer.revoke(SCOPE)
 
         def pause_gateway(machines):
-            _pause(workload, machines[0], 3.0)
+            pause_machine(workload, machines[0], 3.0)
             workload.start(revoke_twice())
 
         workload.add_trigger("write", 1, pause_gateway)
@@ -212,7 +214,7 @@ async def reuse_with_one_difference(seed):
 async def revoke_origin(seed):
     """The origin, or the origin of the origin, is revoked before, during or after a later run."""
     async with start_workload(seed) as workload:
-        _delay_requests(workload, DeleteDerivedData)
+        delay_requests(workload, DeleteDerivedData)
         origin = await workload.run_analysis(workload.create_draft(reuse=_REUSE), fetch_count=0)
         if seed % 2:
             await workload.run_analysis(workload.create_draft(TABLES, reuse=_REUSE), fetch_count=0)
@@ -221,7 +223,7 @@ async def revoke_origin(seed):
         if timing == 0:
             await workload.officers[OWNERS[0]].revoke(scope)
         elif timing == 1:
-            _revoke_at(workload, ["Permit", "compute", "read", "write"], scope)
+            revoke_at(workload, ["Permit", "compute", "read", "write"], scope)
         analyst = await workload.run_analysis(workload.create_draft(TABLES))
         if timing == 2:
             await workload.officers[OWNERS[0]].revoke(scope)
@@ -232,14 +234,14 @@ async def attack_as_requester(seed):
     async with start_workload(seed, [ESCROW] if seed % 2 else []) as workload:
         random = workload.random
         DishonestRequester(workload, attack_count=24, attack_probability=0.7)
-        _delay_requests(workload, StopRelease, DeleteDerivedData, seconds=5.0)
+        delay_requests(workload, StopRelease, DeleteDerivedData, seconds=5.0)
         if seed % 4:
             _lose_result_records(workload.world)
         terms = {
             "escrows": random.choice([(ESCROW,), (ESCROW, REQUESTER)]),
             "recipients": random.choice([(), (), (OWNERS[1],)]),
         }
-        scope = _SCOPE
+        scope = SCOPE
         if random.random() < 0.5:
             origin = await workload.run_analysis(workload.create_draft(reuse=_REUSE, **terms), 0)
             scope = Scope("contract", origin.status.contract_id)
@@ -270,11 +272,11 @@ async def force_recovery_without_revocation(seed):
     async with start_workload(seed, OWNERS[:1]) as workload:
         world = workload.world
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
-        _delay_requests(workload, DeleteDerivedData)
+        delay_requests(workload, DeleteDerivedData)
         await asyncio.sleep(10)
         missing, *others = world.list_machines(OWNERS[0])
         images = [machine.disk.image for machine in others]
-        await workload.officers[OWNERS[0]].revoke(_SCOPE)
+        await workload.officers[OWNERS[0]].revoke(SCOPE)
         missing.crash()
         for machine, image in zip(others, images, strict=True):
             machine.restore(image)

@@ -55,6 +55,10 @@ async def run_schedule(seed):
     with use_hash_signatures():
         world = Alliance(seed, node_counts)
         world.loop.trace(node_counts)
+        if random.random() < 0.3:
+            world.lower_partition_limit()
+            if random.random() < 0.2:
+                world.engine_versions[random.choice(list(world.machines))] = "2"
         workload = Workload(world)
         await workload.set_up()
         injector = FaultInjector(world, random.choice([100, 400, 2000]))

@@ -1,6 +1,7 @@
 """A data connection. Written batches wait in the kernel, which sends them even during a pause."""
 
 import asyncio
+from dataclasses import replace
 
 from consentry.consent.messages import ReleaseRequest
 from consentry.model.encoding import decode
@@ -46,6 +47,9 @@ class Stream:
 
     async def send(self, scan):
         self.slice, self.fragment = Slice.parse(scan.part_paths[0]), scan.fragment
+        if (partition := scan.partition) is not None:
+            share = partition.hash_sql, partition.index, partition.count
+            self.slice = replace(self.slice, hash_share=share)
         self.world.report_event("send", self.sender, self.receiver)
         for _ in range(self.world.random.randint(1, 3)):
             await self.world.sleep_in_worker()
@@ -81,6 +85,8 @@ class Stream:
 
     def _accept(self, engine, is_intact):
         if is_intact:
+            if (keys := decode(self.request, ReleaseRequest).keys) is not None:
+                self.world.checker.observe_key_release(self, keys)
             engine.streams[self] = None
             self._sender_process.create_task(self._serve(engine))
 

@@ -39,7 +39,7 @@ def test_requester_cannot_repeat_a_failed_computation():
             world, events = workload.world, []
             requests = record_execution_requests(world)
             world.event_listeners.append(lambda name, _: events.append(name))
-            workload._review = lambda officer, key: workload.start(officer.approve(key))
+            workload.may_reject = False
             await workload.run_analysis(workload.create_draft(function=FAILING_FUNCTION))
             # A dishonest requester's member grants permits for a run that has finished.
             with mock.patch.object(Permits, "_check_outcome"), pytest.raises(RefusedError):

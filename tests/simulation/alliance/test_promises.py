@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.alliance.flow_scenarios import FLOW_SCENARIOS
 from tests.simulation.alliance.mutations import MUTATIONS
 from tests.simulation.alliance.scenarios import ALL_SCENARIOS
 from tests.simulation.runner import find_violation, run_seed, run_seeds, run_simulation
@@ -18,7 +19,7 @@ def test_seed_replays_identically():
     assert run_seed("alliance", 3) == run_seed("alliance", 3)
 
 
-@pytest.mark.parametrize("scenario", ALL_SCENARIOS)
+@pytest.mark.parametrize("scenario", [*ALL_SCENARIOS, *FLOW_SCENARIOS])
 def test_scenario_has_no_violation(scenario):
     for seed in range(12):
         run_simulation(scenario(seed))

@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import replace
+from functools import partial
 
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, ContractDraft, Function, ReuseDraft
@@ -15,7 +16,7 @@ REQUESTER, OWNERS, ESCROW = "requester", ("owner_1", "owner_2"), "escrow"
 MEMBERS = (REQUESTER, *OWNERS, ESCROW)
 INITIAL_POLICY = PolicyTerms(("fraud", "audit"), MEMBERS)
 _FUNCTION = Function("train", "def train(context): return context.read('rows')")
-_RACE_EVENTS = ("Approval", "Permit", "send", "batch", "compute", "read", "write")
+_RACE_EVENTS = ("Approval", "Permit", "send", "batch", "keys", "compute", "read", "write")
 
 
 class Workload:
@@ -26,6 +27,7 @@ class Workload:
         self.analysts = []
         self.tasks = []
         self.is_stopped = False
+        self.may_reject = True
         self._triggers = []  # [event name, remaining count, action]
         self._draft_count = 0
         world.event_listeners.append(self._handle_event)
@@ -53,6 +55,9 @@ class Workload:
         query = {"inputs": {"rows": sql}} if fields.get("function") else {"sql": sql}
         defaults = {"purpose": "fraud", "owners": OWNERS, "escrows": (ESCROW,)}
         return ContractDraft(parameters={"number": self._draft_count}, **query, **defaults | fields)
+
+    def create_key_draft(self, **fields):
+        return self.create_draft(TABLES, share_join_keys=(f"{TABLES[1]}.account_id",), **fields)
 
     def start_random_actions(self):
         random = self.random
@@ -102,7 +107,7 @@ class Workload:
             await analyst.fetch_result(self.random.choice(contract.recipient_members))
 
     def _review(self, officer, contract_id):
-        draw = self.random.random()
+        draw = self.random.random() if self.may_reject else 0.0
         if draw < 0.9:
             self.start(officer.approve(contract_id, self.random.choice([None, None, 5])))
         if draw > 0.8:
@@ -133,8 +138,12 @@ class Workload:
             vary((), ("fraud", "audit")),
             vary((), (REQUESTER, OWNERS[1])),
         )
-        return self.create_draft(
-            tables=TABLES[: 1 + (index > 0 and self.random.random() < 0.6)],
+        create_draft = partial(
+            self.create_draft,
+            TABLES[: 1 + (index > 0 and self.random.random() < 0.6)],
+            reuse=reuse if is_reusing and self.random.random() < 0.8 else None,
+        )
+        return (self.create_key_draft if self.random.random() < 0.15 else create_draft)(
             row_count=vary(3, 10),
             purpose=vary("fraud", "audit", "research"),
             owners=vary(shared["owners"], OWNERS[:1]),
@@ -145,7 +154,6 @@ class Workload:
             max_runs=vary(1, 2),
             function=vary(None, _FUNCTION, _FUNCTION, FAILING_FUNCTION),
             conditions=vary(Conditions(), Conditions(max_result_rows=5)),
-            reuse=reuse if is_reusing and self.random.random() < 0.8 else None,
         )
 
     async def _run_random_analysis(self, draft):

@@ -1,0 +1,126 @@
+"""Scenarios for partitioned runs and for flows of join keys."""
+
+from consentry.consent.messages import StopAttempt
+from consentry.policy.document import parse_policy
+from tests.simulation.alliance.consents import RULE_NAME
+from tests.simulation.alliance.data import TABLES
+from tests.simulation.alliance.scenarios import (
+    SCOPE,
+    delay_requests,
+    pause_machine,
+    revoke_at,
+    start_workload,
+)
+from tests.simulation.alliance.users import OFFICER
+from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.loop import NO_PROCESS
+
+
+def _draw_draft(workload, **fields):
+    return workload.create_draft(TABLES[: workload.random.randint(1, 2)], **fields)
+
+
+async def lose_node_during_partitions(seed):
+    """An escrow node, which may be the coordinating one, crashes or pauses for long."""
+    async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+        world, random = workload.world, workload.random
+
+        def disable_node(machines):
+            machine = random.choice(world.list_machines(ESCROW))
+            world.loop.call_soon(machine.crash) if seed % 2 else pause_machine(
+                workload, machine, 12
+            )
+
+        workload.add_trigger("compute", random.randint(1, 3), disable_node)
+        workload.add_trigger("compute", 1, workload.load_table)
+        await workload.run_analysis(_draw_draft(workload))
+        assert world.counts["merges"] > 0
+
+
+async def overlap_partitioned_runs(seed):
+    """Two runs of one contract have the same scheme and different snapshots."""
+    async with start_workload(seed, [ESCROW] if seed % 2 else [], is_partitioned=True) as workload:
+        workload.world.slow_work_probability = 0.3
+
+        def repeat_run(machines):
+            workload.load_table(machines)
+            workload.start(workload.repeat_run(next(iter(workload.world.checker.contracts))))
+
+        workload.add_trigger("compute", 1, repeat_run)
+        await workload.run_analysis(_draw_draft(workload, max_runs=2))
+
+
+async def partition_with_another_engine_version(seed):
+    """One node would hash differently. The run must be computed without it, or whole."""
+    async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+        world = workload.world
+        machines = world.list_machines(OWNERS[0] if seed % 2 else ESCROW)
+        world.engine_versions[workload.random.choice(machines).node] = "2"
+        analyst = await workload.run_analysis(workload.create_draft(TABLES))
+        assert analyst.status.state == "ready"
+
+
+async def revoke_during_partitions(seed):
+    async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+        workload.world.slow_work_probability = workload.random.choice([0.0, 0.5])
+        revoke_at(workload, ["Permit", "send", "batch"], count=workload.random.randint(4, 12))
+        workload.start(workload.run_analysis(_draw_draft(workload)))
+
+
+async def revoke_keys_without_holder(seed):
+    """The holder does not learn of the revocation in time, and its keys wait in a socket buffer."""
+    async with start_workload(seed, [ESCROW] if seed % 2 else []) as workload:
+        world, workload.may_reject = workload.world, False
+        delay_requests(workload, StopAttempt, seconds=2.5)
+        # An escrow that approves starts no key release after its own revocation.
+        revoker = ESCROW if seed % 3 == 0 else REQUESTER
+        approvers = (ESCROW,) if revoker == ESCROW else ()
+
+        def hold_keys(machines):
+            links = [(machines[0].node, item.node) for item in world.list_machines(OWNERS[1])]
+            world.network.cut_links.update(links)
+            heal = world.network.cut_links.difference_update
+            world.loop.call_later(1.2, heal, links, context=NO_PROCESS)
+            if seed % 3 == 1:
+                world.loop.call_later(
+                    0.1, pause_machine, workload, machines[0], 2, context=NO_PROCESS
+                )
+            revoke(machines)
+
+        def revoke(machines):
+            workload.start(workload.officers[revoker].revoke(SCOPE))
+
+        world.slow_work_probability = 0.5 if revoker == ESCROW else 0.0
+        workload.add_trigger(
+            *(("send", 2, revoke) if revoker == ESCROW else ("keys", 1, hold_keys))
+        )
+        workload.start(workload.run_analysis(workload.create_key_draft(approvers=approvers), 0))
+
+
+async def _require_group_size(world):
+    rule = {"name": RULE_NAME, "when": "true", "action": "approve", "allow_join_keys": True}
+    rules = [{**rule, "conditions": {"min_group_size": 2}}]
+    policy = parse_policy({"trusted_escrows": ["*"], "rules": rules})
+    [machine] = world.list_machines(REQUESTER)
+    await machine.process.create_task(machine.services.policies.apply_policy(OFFICER, policy, 1))
+
+
+async def share_keys(seed):
+    """Streams break. Sometimes a policy adds a minimum group size, which forbids the keys."""
+    async with start_workload(seed, OWNERS) as workload:
+        world, workload.may_reject = workload.world, False
+        if seed % 3 == 0:
+            await _require_group_size(world)
+        world.network.faults.loss_probability = 0.02
+        await workload.run_analysis(workload.create_key_draft())
+        world.network.faults.loss_probability = 0.0
+
+
+FLOW_SCENARIOS = (
+    revoke_keys_without_holder,
+    share_keys,
+    lose_node_during_partitions,
+    overlap_partitioned_runs,
+    partition_with_another_engine_version,
+    revoke_during_partitions,
+)

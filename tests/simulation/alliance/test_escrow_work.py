@@ -1,0 +1,159 @@
+"""An escrow repeats no work without need, and keeps no partial output without need."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from consentry.consent.permits import Permits
+from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP
+from consentry.model.errors import DiskWriteError, RefusalReason
+from tests.simulation.alliance.engine import FakeWorkspace
+from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from tests.simulation.alliance.test_disclosure import call_escrow, record_execution_requests
+from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
+from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.runner import run_simulation
+
+TIMEOUT_SECONDS = 120
+SEEDS = range(6)
+
+
+async def finish_run(workload):
+    [driver] = workload.world.list_machines(REQUESTER)
+    run_id = (await submit_at_node(workload, driver)).run_id
+    finished = wait_until_finished(driver, run_id)
+    return await workload.world.wait_for(finished, TIMEOUT_SECONDS, "the run")
+
+
+def slow_computations(monkeypatch, seconds):
+    """Return the list of the node and job of each computation that starts."""
+    compute, started = FakeWorkspace.compute, []
+
+    async def compute_slowly(workspace, job):
+        started.append((workspace.machine, job))
+        await asyncio.sleep(seconds)
+        return await compute(workspace, job)
+
+    monkeypatch.setattr(FakeWorkspace, "compute", compute_slowly)
+    return started
+
+
+def list_partial_outputs(world):
+    machines = [machine for machine in world.list_machines(ESCROW) if machine.is_serving]
+    return [item for m in machines for item in m.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)]
+
+
+def test_requester_cannot_repeat_a_successful_computation():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            requests = record_execution_requests(workload.world)
+            await workload.run_analysis(workload.create_draft())
+            # A dishonest requester's member grants permits for a run that has finished.
+            with mock.patch.object(Permits, "_check_outcome"):
+                replies = [await call_escrow(workload.world, REQUESTER, requests[0]) for _ in "ab"]
+            assert replies[0].result == replies[1].result is not None
+            assert workload.world.counts["computations"] == 1
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_false_silence_does_not_repeat_a_large_job(seed, is_partitioned, monkeypatch):
+    started = slow_computations(monkeypatch, 20)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], is_partitioned) as workload:
+            world = workload.world
+            for storage in world.storages.values():
+                storage.table_bytes = 1 << 30
+            requests = record_execution_requests(world)
+            run = workload.start(finish_run(workload))
+            await asyncio.sleep(5)
+            # The driver hears nothing of the node for 2 s, as behind a saturated link.
+            [driver] = world.list_machines(REQUESTER)
+            request_count = len(requests)
+            world.network.cut_links |= {(m.node, driver.node) for m in world.list_machines(ESCROW)}
+            world.network.report_change()
+            await asyncio.sleep(2)
+            world.network.cut_links.clear()
+            assert (await run).state == "ready"
+            assert len(requests) > request_count
+
+    run_simulation(run_scenario())
+    assert len(started) == (3 + 1 if is_partitioned else 1)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_only_the_partition_of_a_lost_node_is_repeated(seed, monkeypatch):
+    started = slow_computations(monkeypatch, 10)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+            run = workload.start(finish_run(workload))
+            await asyncio.sleep(8)
+            workload.world.list_machines(ESCROW)[seed % 3].crash()
+            assert (await run).state == "ready"
+
+    run_simulation(run_scenario())
+    assert [job.is_partial for _, job in started] == [True] * (3 + 1) + [False]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_run_is_refused_when_staging_fills_every_disk(seed, is_partitioned, monkeypatch):
+    pull = FakeWorkspace.pull
+
+    async def fill_disk(workspace, *arguments):
+        part = await pull(workspace, *arguments)
+        if not is_partitioned or workspace.streams[0].attempt.partition:
+            raise DiskWriteError("no space left")
+        return part
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW, *OWNERS], is_partitioned) as workload:
+            status = await finish_run(workload)
+            assert status.reason is RefusalReason.EXECUTION_FAILED
+            assert "disk space" in status.message
+
+    monkeypatch.setattr(FakeWorkspace, "pull", fill_disk)
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_partial_outputs_are_deleted_after_the_merge(seed):
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+            world = workload.world
+            await finish_run(workload)
+            await asyncio.sleep(5)
+            partial_ids = {key for key, item in world.derived.items() if item.is_partial}
+            assert partial_ids == world.storages[ESCROW].deleted_blob_ids != set()
+            assert list_partial_outputs(world) == []
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_revocation_deletes_the_partial_outputs_of_an_abandoned_run(seed, monkeypatch):
+    started = slow_computations(monkeypatch, 10)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+            world = workload.world
+            [driver] = world.list_machines(REQUESTER)
+            await submit_at_node(workload, driver)
+            await asyncio.sleep(18)
+            merging_machine, merge = started[-1]
+            assert merge.partials
+            driver.crash()
+            merging_machine.crash()
+            assert list_partial_outputs(world)
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+            await asyncio.sleep(10)
+            assert {blob.blob_id for blob in merge.partials} == world.storages[
+                ESCROW
+            ].deleted_blob_ids
+
+    run_simulation(run_scenario())
