@@ -1,10 +1,13 @@
 """The escrow's end of data connections: the node pools and controls, receiver workers stage."""
 
 import asyncio
+import contextlib
 import itertools
 import socket
+from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
+from typing import Any, cast
 
 from consentry.engine.config import EngineConfig
 from consentry.engine.messages import SegmentFile
@@ -25,6 +28,8 @@ _SMALL_RECEIVER_COUNT = 2
 _STREAMS_PER_SMALL_RECEIVER = 16
 _IDLE_CONNECTIONS_PER_NODE = 8
 
+_PullReply = tuple[SegmentFile | None, ErrorInfo | None]
+
 
 @dataclass(eq=False)
 class _Connection:
@@ -33,7 +38,6 @@ class _Connection:
     is_large: bool
     tcp_socket: socket.socket
     receiver: SharedWorker
-    is_established: bool = False
     idle_timer: asyncio.TimerHandle | None = None
 
 
@@ -47,24 +51,39 @@ class StreamClient:
             False: SharedPool(create_worker, _SMALL_RECEIVER_COUNT, _STREAMS_PER_SMALL_RECEIVER),
             True: SharedPool(create_worker, receiver_count, streams_per_worker=1),
         }
+        self._spill_directory = str(config.spill_directory)
         self._connections: set[_Connection] = set()
+        self._connection_counts: Counter[tuple[NodeId, bool]] = Counter()
+        self._preconnects: dict[NodeId, set[asyncio.Task[None]]] = {}
         self._idle: dict[tuple[NodeId, bool], list[_Connection]] = {}
         self._connection_ids = itertools.count()
 
     def get_workers(self) -> list[Worker]:
         return [worker for pool in self._receivers.values() for worker in pool.get_workers()]
 
+    def preconnect(self, node: NodeId, stream_count: int) -> None:
+        """Start opening the connections that `stream_count` small streams from `node` lack."""
+        count = min(stream_count, _IDLE_CONNECTIONS_PER_NODE) - self._connection_counts[node, False]
+        if count <= 0 or self._preconnects.get(node):
+            return
+        tasks = {asyncio.create_task(self._add_idle_connection(node)) for _ in range(count)}
+        self._preconnects[node] = tasks
+        for task in tasks:
+            task.add_done_callback(tasks.discard)
+
     async def pull(self, node: NodeId, request: bytes, is_large: bool) -> SegmentFile:
         """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more."""
-        try:
+        connection = self._take_idle_connection(node, is_large)
+        while connection is None and not is_large and (tasks := self._preconnects.get(node)):
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             connection = self._take_idle_connection(node, is_large)
-            connection = connection or await self._create_connection(node, is_large)
-        except OSError as error:
-            raise UnavailableError(f"cannot reach the data port of {node}: {error!r}") from error
-        reply = await self._transfer(connection, request)
-        if isinstance(reply, ErrorInfo):
-            raise ConsentryError.from_info(reply)
-        return reply
+        connection = connection or await self._open_connection(node, is_large)
+        arguments = (connection.connection_id, request, self._spill_directory)
+        data, error = await self._call_receiver(connection, "receiver:pull", arguments, _PullReply)
+        self._release(connection)
+        if data is None:
+            raise ConsentryError.from_info(error)
+        return cast("SegmentFile", data)
 
     def disconnect_members(self, members: Collection[str]) -> None:
         for connection in list(self._connections):
@@ -72,33 +91,47 @@ class StreamClient:
                 self._close(connection)
 
     def stop(self) -> None:
+        for task in itertools.chain.from_iterable(self._preconnects.values()):
+            task.cancel()
         for connection in list(self._connections):
             self._close(connection)
 
-    async def _transfer(self, connection: _Connection, request: bytes) -> SegmentFile | ErrorInfo:
+    async def _call_receiver(
+        self,
+        connection: _Connection,
+        function: str,
+        arguments: tuple[object, ...],
+        result_type: Any,
+    ) -> Any:
+        """Close `connection` if the call fails or is cancelled."""
         connection.receiver.stream_count += 1
         try:
             worker = await asyncio.shield(connection.receiver.started)
-            if not connection.is_established:
-                handshake = (connection.connection_id, connection.tcp_socket, connection.node)
-                await worker.call("receiver:connect", handshake, None)
-                connection.is_established = True
-            data, error = await worker.call(
-                "receiver:pull",
-                (connection.connection_id, request, str(self._config.spill_directory)),
-                tuple[SegmentFile | None, ErrorInfo | None],
-            )
+            return await worker.call(function, arguments, result_type)
         except BaseException:
             self._close(connection)
             raise
         finally:
             connection.receiver.stream_count -= 1
-        self._release(connection)
-        reply = data or error
-        assert reply is not None
-        return reply
 
-    async def _create_connection(self, node: NodeId, is_large: bool) -> _Connection:
+    async def _add_idle_connection(self, node: NodeId) -> None:
+        with contextlib.suppress(ConsentryError):  # The next `pull` reports the cause
+            self._release(await self._open_connection(node, is_large=False))
+
+    async def _open_connection(self, node: NodeId, is_large: bool) -> _Connection:
+        try:
+            tcp_socket = await self._connect_socket(node)
+        except OSError as error:
+            raise UnavailableError(f"cannot reach the data port of {node}: {error!r}") from error
+        receiver = self._receivers[is_large].acquire()
+        connection = _Connection(next(self._connection_ids), node, is_large, tcp_socket, receiver)
+        self._connections.add(connection)
+        self._connection_counts[node, is_large] += 1
+        arguments = (connection.connection_id, tcp_socket, node)
+        await self._call_receiver(connection, "receiver:connect", arguments, None)
+        return connection
+
+    async def _connect_socket(self, node: NodeId) -> socket.socket:
         try:
             address = self._roster.get_member(node.member).nodes[node.index].data_address
         except (NotFoundError, IndexError):
@@ -115,11 +148,7 @@ class StreamClient:
             except BaseException:
                 tcp_socket.close()
                 raise
-        connection_id = next(self._connection_ids)
-        receiver = self._receivers[is_large].acquire()
-        connection = _Connection(connection_id, node, is_large, tcp_socket, receiver)
-        self._connections.add(connection)
-        return connection
+        return tcp_socket
 
     def _take_idle_connection(self, node: NodeId, is_large: bool) -> _Connection | None:
         while idle := self._idle.get((node, is_large)):
@@ -155,5 +184,6 @@ class StreamClient:
         if connection in self._connections:
             reset_connection(connection.tcp_socket)
             self._connections.remove(connection)
+            self._connection_counts[connection.node, connection.is_large] -= 1
             self._remove_idle(connection)
             self._receivers[connection.is_large].release(connection.receiver)

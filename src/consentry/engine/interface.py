@@ -185,6 +185,9 @@ class Engine(Protocol):
         re-raised by the peer's `pull`.
         """
 
+    def preconnect(self, node: NodeId, stream_count: int) -> None:
+        """Open data connections to `node` in the background, for pulls that will soon follow."""
+
     def create_workspace(self) -> Workspace: ...
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:

@@ -23,6 +23,7 @@ from consentry.engine.workspace import AttemptWorkspace
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import InvalidContractError, InvalidRequestError, UnavailableError
+from consentry.model.identity import NodeId
 from consentry.model.plan import Column, PartitionPlan, Plan, PlanRequest, ReuseRequest
 from consentry.model.storage import Blob
 
@@ -117,6 +118,9 @@ class WorkerEngine:
 
     def serve_streams(self, handler: Callable[[OutgoingStream, bytes], Awaitable[None]]) -> None:
         self._server.handler = handler
+
+    def preconnect(self, node: NodeId, stream_count: int) -> None:
+        self._client.preconnect(node, stream_count)
 
     def create_workspace(self) -> Workspace:
         self._runner.pool.prestart()

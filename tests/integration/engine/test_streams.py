@@ -95,6 +95,27 @@ def test_concurrent_large_streams_do_not_share_a_receiver(run_scenario, list_wor
             assert len(list_workers("receiver")) == 2
 
 
+@pytest.mark.parametrize("is_established", [False, True])
+def test_pulls_use_the_connections_of_preconnect(run_scenario, list_workers, is_established):
+    def count_connections():
+        return sum(len(worker.net_connections("tcp")) for worker in list_workers("sender"))
+
+    @run_scenario()
+    async def _(escrow, owner):
+        streams, _ = serve_scan(owner, SMALL_SCAN)
+        for _ in range(3):
+            escrow.engine.preconnect(owner.node, 2)
+        escrow.engine.preconnect(NodeId("unknown", 0), 1)
+        if is_established:
+            await wait_until(lambda: count_connections() == 2)
+        assert streams == []
+        async with open_workspace(escrow) as workspace:
+            await asyncio.gather(*(workspace.pull(owner.node, b"") for _ in range(2)))
+            with pytest.raises(UnavailableError, match="not in the roster"):
+                await workspace.pull(NodeId("unknown", 0), b"")
+        assert count_connections() == 2
+
+
 def test_handler_error_reaches_the_puller_and_keeps_the_connection_usable(run_scenario):
     async def refuse_or_send(stream, request):
         if request == b"refuse":
