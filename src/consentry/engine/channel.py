@@ -8,6 +8,7 @@ import io
 import os
 import socket
 import struct
+from array import array
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -16,11 +17,15 @@ from typing import Any
 
 import msgspec
 
+from consentry.model.encoding import decode
+
 _HEADER = struct.Struct("<BQII")  # kind, call_id, descriptor count, body size
 _BODY_BYTES_MAX = 64 << 20
 _DESCRIPTORS_PER_SEND = 250  # The kernel's limit is 253
 _DESCRIPTOR_COUNT_MAX = 8192
 _READ_BYTES = 1 << 16
+_ANCILLARY_BYTES = socket.CMSG_LEN(4 * _DESCRIPTORS_PER_SEND)
+_TRUNCATED_FLAG = int(socket.MSG_CTRUNC)
 
 
 class Kind(IntEnum):
@@ -29,20 +34,22 @@ class Kind(IntEnum):
     ERROR = 3  # Body: `ErrorInfo`
     CRASH = 4  # Body: a traceback without the exception's text
     DESCRIPTORS = 5  # No body: carries descriptors for the next message
+    ITEM = 6  # One value of a call to an asynchronous generator, whose end is a `RESULT`
 
 
 @dataclass(slots=True)
 class Message:
-    kind: Kind
+    kind: int  # A `Kind`, unless the worker is compromised
     call_id: int
     body: bytes
     files: list[io.FileIO]
 
     def decode(self, value_type: Any, body: bytes | msgspec.Raw | None = None) -> Any:
         """Decode `body`, which defaults to the whole body of the message."""
-        return msgspec.msgpack.decode(
-            self.body if body is None else body, type=value_type, dec_hook=self._get_file
-        )
+        body = self.body if body is None else body
+        if self.files:
+            return msgspec.msgpack.decode(body, type=value_type, dec_hook=self._get_file)
+        return decode(body, value_type)
 
     def _get_file(self, file_type: type, index: int) -> object:
         file = self.files[index]
@@ -99,11 +106,10 @@ class Channel:
 
     def receive(self) -> list[Message]:
         """Read once and return the complete messages. Raises `ConnectionError` at the end."""
-        data, descriptors, flags, _ = socket.recv_fds(
-            self._socket, _READ_BYTES, _DESCRIPTORS_PER_SEND
-        )
-        self._input_files += [io.FileIO(descriptor, "r+") for descriptor in descriptors]
-        if not data or flags & socket.MSG_CTRUNC or len(self._input_files) > _DESCRIPTOR_COUNT_MAX:
+        data, ancillary, flags, _ = self._socket.recvmsg(_READ_BYTES, _ANCILLARY_BYTES)
+        for _, _, descriptors in ancillary:
+            self._input_files += [io.FileIO(item, "r+") for item in array("i", descriptors)]
+        if not data or flags & _TRUNCATED_FLAG or len(self._input_files) > _DESCRIPTOR_COUNT_MAX:
             raise ConnectionError("the channel is closed or exceeds the descriptor limit")
         self._input += data
         messages = []
@@ -116,7 +122,7 @@ class Channel:
                 break
             if kind != Kind.DESCRIPTORS:
                 body = bytes(self._input[_HEADER.size : end])
-                messages.append(Message(Kind(kind), call_id, body, self._input_files[:file_count]))
+                messages.append(Message(kind, call_id, body, self._input_files[:file_count]))
                 del self._input_files[:file_count]
             del self._input[:end]
         return messages

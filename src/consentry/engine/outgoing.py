@@ -10,6 +10,7 @@ import socket
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from dataclasses import dataclass
 
+from consentry.engine.channel import Message
 from consentry.engine.config import EngineConfig
 from consentry.engine.interface import OutgoingStream, Scan
 from consentry.engine.pools import SharedPool
@@ -50,7 +51,7 @@ class _Stream:
         self._counters = counters
         self._initial_count = counters[connection.index]
         self._final_count = 0
-        self._is_answered = False
+        self._reply: asyncio.Future[None] | None = None
         # Completes with whether the connection can carry another stream.
         self.finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
@@ -71,20 +72,18 @@ class _Stream:
         self._finish(is_confirmed=False)
 
     async def _answer(self, function: str, argument: object) -> None:
-        if self._is_answered or self.finished.done():
+        if self._reply is not None or self.finished.done():
             raise UnavailableError("the stream was aborted or already answered")
-        self._is_answered = True
-        reply = self._worker.call(function, (self._connection.index, argument), type(None))
+        reply = self._reply = self._worker.call(function, (self._connection.index, argument), None)
+        is_confirmed = False
         try:
-            await asyncio.wait((reply, self.finished), return_when=asyncio.FIRST_COMPLETED)
-            if self.finished.done():
-                raise UnavailableError("the stream was aborted")
-            if isinstance(reply.exception(), RefusedError | InvalidRequestError | None):
-                self._finish(is_confirmed=True)
-            reply.result()
+            await reply
+            is_confirmed = True
+        except (RefusedError, InvalidRequestError):
+            is_confirmed = True
+            raise
         finally:
-            reply.cancel()
-            self._finish(is_confirmed=False)
+            self._finish(is_confirmed=is_confirmed)
 
     def _finish(self, *, is_confirmed: bool) -> None:
         if self.finished.done():
@@ -94,6 +93,8 @@ class _Stream:
         # The worker counts before it writes, so after a reset this is an upper bound.
         self._final_count = self.byte_count
         self.finished.set_result(is_confirmed)
+        if self._reply is not None and not self._reply.done():
+            self._reply.set_exception(UnavailableError("the stream was aborted"))
 
 
 class StreamServer:
@@ -175,16 +176,26 @@ class StreamServer:
     async def _serve_requests(self, connection: _Connection, worker: Worker) -> None:
         # Longer than the client's timeout, so that the client does not race with this close.
         timeout_seconds = self._config.idle_timeout_seconds + STALL_TIMEOUT_SECONDS
-        while True:
-            async with asyncio.timeout(timeout_seconds):
-                request = await worker.call("sender:read_request", (connection.index,), bytes)
-            stream = _Stream(connection, worker, self._counters)
-            self._start_task(self._handle_request(stream, request))
-            try:
-                if not await asyncio.shield(stream.finished):
+        requests: asyncio.Queue[Message | None] = asyncio.Queue()  # None ends the connection
+        reading = worker.subscribe("sender:read_requests", (connection.index,), requests.put_nowait)
+        reading.add_done_callback(lambda _: requests.put_nowait(None))
+        try:
+            while True:
+                timer = asyncio.get_running_loop().call_later(timeout_seconds, reading.cancel)
+                request = await requests.get()
+                timer.cancel()
+                if request is None:
                     return
-            finally:
-                await stream.abort()
+                stream = _Stream(connection, worker, self._counters)
+                self._start_task(self._handle_request(stream, request.decode(bytes)))
+                try:
+                    if not await asyncio.shield(stream.finished):
+                        return
+                finally:
+                    await stream.abort()
+        finally:
+            if not reading.cancel() and not reading.cancelled():
+                reading.result()
 
     async def _handle_request(self, stream: _Stream, request: bytes) -> None:
         error: ConsentryError = UnavailableError("the owner sent no stream")
@@ -200,4 +211,5 @@ class StreamServer:
             _logger.exception("the stream handler failed for peer=%s", stream.peer)
         finally:
             self._stream_count -= 1
-        await stream.refuse(error)
+        if not stream.finished.done():
+            await stream.refuse(error)

@@ -8,6 +8,7 @@ import mmap
 import os
 import signal
 import socket
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -30,6 +31,7 @@ class Worker:
         self._liveness_socket = liveness_socket
         self._process_file: io.FileIO | None = None  # A pidfd
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
+        self._subscribers: dict[int, Callable[[Message], None]] = {}
         self._process_id = 0
         self._last_call_id = 0
         self.is_trusted = True  # If false, the process runs contract code: its text is not logged
@@ -80,6 +82,17 @@ class Worker:
         self._calls[self._last_call_id] = (future, result_type)
         return cast("asyncio.Future[ResultT]", future)
 
+    def subscribe(
+        self, function: str, arguments: tuple[object, ...], on_item: Callable[[Message], None]
+    ) -> asyncio.Future[None]:
+        """Call an asynchronous generator. `on_item` gets its values until the future is done."""
+        future: asyncio.Future[None] = self.call(function, arguments, None)
+        call_id = self._last_call_id
+        if not future.done():
+            self._subscribers[call_id] = on_item
+            future.add_done_callback(lambda _: self._subscribers.pop(call_id))
+        return future
+
     def kill(self) -> None:
         """Send SIGKILL and fail the pending calls. `exited` completes when the process is gone."""
         if not self.is_alive:
@@ -125,6 +138,10 @@ class Worker:
             self.exited.set_result(None)
 
     def _handle_reply(self, message: Message) -> None:
+        if message.kind == Kind.ITEM and self.is_trusted:
+            if on_item := self._subscribers.get(message.call_id):
+                on_item(message)
+            return
         future, result_type = self._calls.get(message.call_id, (None, None))
         try:
             if future is None or future.done():

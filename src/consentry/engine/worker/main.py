@@ -30,6 +30,8 @@ _PLANNER_MEMORY_BYTES = 2 << 30
 # Nodes must answer pings and revocations however busy their workers are.
 _NICENESS = 5
 
+_CallBody = tuple[str, msgspec.Raw]
+
 
 def identify_process() -> tuple[int, io.FileIO]:
     return os.getpid(), io.FileIO(os.pidfd_open(os.getpid()))
@@ -59,7 +61,7 @@ def _resolve_function(name: str) -> tuple[Callable[..., Any], Any]:
 
 
 def _invoke(message: Message) -> Any:
-    name, arguments = message.decode(tuple[str, msgspec.Raw])
+    name, arguments = message.decode(_CallBody)
     function, argument_type = _resolve_function(name)
     return function(*message.decode(argument_type, arguments))
 
@@ -92,8 +94,12 @@ async def _serve_concurrently(channel: Channel) -> None:
     async def run_call(message: Message) -> None:
         try:
             result = _invoke(message)
-            if inspect.isawaitable(result):
+            if inspect.iscoroutine(result):
                 result = await result
+            elif inspect.isasyncgen(result):
+                async for item in result:
+                    channel.send(Kind.ITEM, message.call_id, item)
+                result = None
             channel.send(Kind.RESULT, message.call_id, result)
         except Exception as error:
             _send_failure(channel, message.call_id, error)

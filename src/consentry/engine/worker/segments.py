@@ -3,6 +3,7 @@
 import io
 import struct
 from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
 
 import pyarrow
 from pyarrow.compute import call_function
@@ -118,13 +119,16 @@ def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSe
             field.with_type(item.type) for field, item in zip(batch.schema, columns, strict=True)
         )
         batch = pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields))
-    sink = _BufferList()
+    # A copy of a small batch costs less than handling its buffers one by one.
+    is_joined = is_compressed or unpacked_byte_count is None
+    sink: Any = pyarrow.BufferOutputStream() if is_joined else _BufferList()
     with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:
         writer.write_batch(batch)
-    byte_count = sum(map(len, sink.buffers))
+    buffers = [memoryview(sink.getvalue()).cast("B")] if is_joined else sink.buffers
+    byte_count = sum(map(len, buffers))
     if not is_compressed:
-        return Segment(batch.num_rows, byte_count, None, unpacked_byte_count), sink.buffers
-    data = memoryview(_CODEC.compress(b"".join(sink.buffers))).cast("B")
+        return Segment(batch.num_rows, byte_count, None, unpacked_byte_count), buffers
+    data = memoryview(_CODEC.compress(buffers[0])).cast("B")
     return Segment(batch.num_rows, len(data), byte_count, unpacked_byte_count), [data]
 
 

@@ -5,7 +5,9 @@ import io
 import ipaddress
 import mmap
 import socket
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import lru_cache
 
 from consentry.engine import database
 from consentry.engine.interface import Scan
@@ -65,19 +67,23 @@ async def accept(index: int, tcp_socket: socket.socket) -> NodeId:
     return peer
 
 
-async def read_request(index: int) -> bytes:
+async def read_requests(index: int) -> AsyncIterator[bytes]:
+    """Yield each request once the previous stream has ended, until the connection fails."""
     connection = _connections.get(index)
-    message = await connection.read_message()
-    if not isinstance(message, wire.StreamRequest):
-        raise connection.abort(f"expected a StreamRequest, got {type(message).__name__}")
-    if message.version != wire.PROTOCOL_VERSION:
-        error = InvalidRequestError(
-            f"stream protocol version {message.version} is not supported; "
-            f"expected {wire.PROTOCOL_VERSION}"
-        )
-        await send_error(index, error.to_info())
-        raise error
-    return message.body
+    while True:
+        message = await connection.read_message()
+        if not isinstance(message, wire.StreamRequest):
+            raise connection.abort(f"expected a StreamRequest, got {type(message).__name__}")
+        if message.version != wire.PROTOCOL_VERSION:
+            error = InvalidRequestError(
+                f"stream protocol version {message.version} is not supported; "
+                f"expected {wire.PROTOCOL_VERSION}"
+            )
+            await send_error(index, error.to_info())
+            raise error
+        connection.is_streaming = True
+        yield message.body
+        await connection.wait_until_idle()
 
 
 async def send_error(index: int, error: ErrorInfo) -> None:
@@ -87,8 +93,9 @@ async def send_error(index: int, error: ErrorInfo) -> None:
 async def send_scan(index: int, scan: Scan) -> None:
     """Return, or raise a non-retryable error, only once the receiver has confirmed the stream."""
     connection = _connections.get(index)
+    hosts = (connection.transport.get_extra_info(name)[0] for name in ("peername", "sockname"))
     try:
-        reader = ScanReader(scan, wire.get_settings().member, _cache, _is_remote(connection))
+        reader = ScanReader(scan, wire.get_settings().member, _cache, _is_remote(*hosts))
         await _write_segments(connection, index, reader)
     except ConsentryError as error:
         await _end_stream(connection, wire.Failure(error.to_info()))
@@ -142,17 +149,19 @@ async def _end_stream(
     connection: wire.DataConnection, message: wire.Trailer | wire.Failure
 ) -> None:
     connection.write_message(message)
+    timer = asyncio.get_running_loop().call_later(
+        STALL_TIMEOUT_SECONDS, connection.abort, "the receiver did not confirm the stream"
+    )
     try:
-        async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
-            reply = await connection.read_message()
-    except TimeoutError:
-        raise connection.abort("the receiver did not confirm the stream") from None
+        reply = await connection.read_message()
+    finally:
+        timer.cancel()
     if reply != wire.Confirmation(message.nonce):
         raise connection.abort("the receiver's reply does not confirm the stream")
+    connection.end_stream()
 
 
-def _is_remote(connection: wire.DataConnection) -> bool:
+@lru_cache(maxsize=1024)
+def _is_remote(peer_host: str, local_host: str) -> bool:
     """Compression pays on a network link, and costs more than it saves within one machine."""
-    peer_host = connection.transport.get_extra_info("peername")[0]
-    local_host = connection.transport.get_extra_info("sockname")[0]
     return peer_host != local_host and not ipaddress.ip_address(peer_host).is_loopback

@@ -96,6 +96,7 @@ class DataConnection(asyncio.BufferedProtocol):
     def __init__(self) -> None:
         self.sink: SegmentSink | None = None  # Segments are refused while this is None
         self.closed: asyncio.Future[ConsentryError] = asyncio.get_running_loop().create_future()
+        self.is_streaming = False
         self._input = bytearray()
         self._output = bytearray()
         self._remaining_segment_bytes = 0
@@ -124,6 +125,13 @@ class DataConnection(asyncio.BufferedProtocol):
     async def read_message(self) -> WireMessage:
         await self._wait_until(lambda: bool(self._messages))
         return self._messages.popleft()
+
+    def end_stream(self) -> None:
+        self.is_streaming = False
+        self._changed.set()
+
+    async def wait_until_idle(self) -> None:
+        await self._wait_until(lambda: not self.is_streaming)
 
     def write_message(self, message: WireMessage) -> None:
         """Send `message` after everything that is queued."""
