@@ -43,3 +43,14 @@ A synthetic trail of 2,000 runs with three approvers and one release each export
 it took 1.16 to 1.27 s with all member files, and 0.51 to 0.52 s with only the exporter's (Python 3.11,
 one core of a shared machine, three runs). Signatures dominate, so the streams of one attempt share
 their verification.
+
+## Missing member files, and exports of a period
+
+`verify` used to succeed with the exporter's file alone. It printed "every release has a permit of every
+approver", with a warning below it and exit code 0, although an exporter could have written those
+permits itself. A script would never see the warning. A missing file now fails the verification.
+
+An export of 100,000 contracts takes 50 s and its verification 71 s ([long-history.md](long-history.md)),
+and both grow with the member's age. Each release carries its own evidence, so a period can be exported
+and verified by itself. The signed header names the period, so that a part cannot pass for the whole.
+That needed format version 2, since a version 1 verifier would ignore those fields.

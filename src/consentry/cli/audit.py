@@ -40,6 +40,12 @@ def _parse_time(_context: click.Context, _option: click.Parameter, text: str | N
     return time.replace(tzinfo=time.tzinfo or datetime.UTC).timestamp()
 
 
+_since_option = click.option(
+    "--since", metavar="TIME", callback=_parse_time, help="ISO 8601, by default UTC."
+)
+_until_option = click.option("--until", metavar="TIME", callback=_parse_time, help="Exclusive.")
+
+
 @click.group(cls=Group, invoke_without_command=True)
 @click.pass_context
 def audit(context: click.Context, /, **options: Any) -> None:
@@ -55,8 +61,8 @@ def audit(context: click.Context, /, **options: Any) -> None:
 @click.option("--kind", help="Such as release, delivery, approval, permit or revocation.")
 @click.option("--table", help="Only releases and loads of this table.")
 @click.option("--destination", metavar="MEMBER", help="Only streams sent to this member.")
-@click.option("--since", metavar="TIME", callback=_parse_time, help="ISO 8601, by default UTC.")
-@click.option("--until", metavar="TIME", callback=_parse_time, help="Exclusive.")
+@_since_option
+@_until_option
 @click.option(
     "--limit",
     type=click.IntRange(min=1),
@@ -82,9 +88,11 @@ audit.params[:0] = [option for option in list_records.params if option.expose_va
 
 @audit.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
-def export(file: Path) -> None:
-    """Write the whole audit trail to FILE, hash-chained and signed by the member."""
-    connect().export_audit(file)
+@_since_option
+@_until_option
+def export(file: Path, since: float | None, until: float | None) -> None:
+    """Write the audit trail, or one period of it, to FILE, hash-chained and signed."""
+    connect().export_audit(file, since=since, until=until)
     print_result({"path": file}, lambda: print_line(f"Exported the audit trail to {file}."))
 
 
@@ -94,11 +102,18 @@ def export(file: Path) -> None:
     "member_files", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path)
 )
 @click.option("--releases", "lists_releases", is_flag=True, help="List each release's consent.")
-def verify(file: Path, member_files: tuple[Path, ...], lists_releases: bool) -> None:
+@click.option(
+    "--skip-unknown-signers",
+    "skips_unknown_signers",
+    is_flag=True,
+    help="Succeed without checking the signatures of members whose files are missing.",
+)
+def verify(
+    file: Path, member_files: tuple[Path, ...], lists_releases: bool, skips_unknown_signers: bool
+) -> None:
     """Verify the export FILE offline.
 
-    MEMBER_FILES must include the exporter's. With those of the other members, their signatures on
-    contracts and permits are checked too.
+    MEMBER_FILES are those of the exporter and of each member that signed a contract or permit.
     """
     from consentry.client.audit_verification import verify_export
     from consentry.model.membership import read_member_file
@@ -106,7 +121,12 @@ def verify(file: Path, member_files: tuple[Path, ...], lists_releases: bool) -> 
     traces: list[ReleaseTrace] = []
     with file.open("rb") as stream:
         members = map(read_member_file, member_files)
-        report = verify_export(stream, members, traces.append if lists_releases else None)
+        report = verify_export(
+            stream,
+            members,
+            traces.append if lists_releases else None,
+            skips_unknown_signers=skips_unknown_signers,
+        )
     result = {"report": report, "releases": traces} if lists_releases else {"report": report}
     print_result(result, lambda: _print_report(report, traces))
 
@@ -169,6 +189,8 @@ def _print_report(report: "ExportReport", traces: Sequence["ReleaseTrace"]) -> N
         {
             "Member": report.member,
             "Exported": f"{format_time(report.exported_at)} by {report.exported_by}",
+            "Since": format_time(report.since),
+            "Until": format_time(report.until),
             "Records": report.record_count,
             "Releases": report.release_count,
             "Sealed hash": report.last_hash,

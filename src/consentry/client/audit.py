@@ -37,11 +37,14 @@ class AuditMethods(ClientBase):
         }
         return self._session.iter_pages("/v1/audit", AuditRecord, query=query, limit=limit)
 
-    async def export_audit(self, path: str | Path) -> None:
+    async def export_audit(
+        self, path: str | Path, *, since: float | None = None, until: float | None = None
+    ) -> None:
         """Write the signed export to `path`, which is replaced only by a complete export."""
+        query = {"since": since, "until": until}
 
         async def open_export(endpoint: Endpoint) -> tuple[Endpoint, aiohttp.ClientResponse]:
-            return endpoint, await endpoint.open_response("GET", "/v1/audit/export")
+            return endpoint, await endpoint.open_response("GET", "/v1/audit/export", query=query)
 
         with replace_file(Path(path)) as partial_path:
             endpoint, response = await self._session.run(open_export)

@@ -60,6 +60,8 @@ class ExportReport(Struct, frozen=True):
     member: str
     exported_by: str
     exported_at: float
+    since: float | None
+    until: float | None
     last_hash: str
     record_count: int
     release_count: int  # Fragments and results
@@ -70,11 +72,14 @@ def verify_export(
     file: BinaryIO,
     members: Iterable[MemberInfo],
     on_release: Callable[[ReleaseTrace], None] | None = None,
+    *,
+    skips_unknown_signers: bool = False,
 ) -> ExportReport:
     """Raise `InvalidExportError` unless the export is intact and every release was consented to.
 
-    `members` must include the exporter. `file` is read twice, so that `on_release` sees nothing
-    from an export whose chain or seal is invalid.
+    `members` must include the exporter and, unless `skips_unknown_signers`, every other signer.
+    `file` is read twice, so that `on_release` sees nothing from an export whose chain or seal is
+    invalid.
     """
     roster = Roster(members)
     header, last_hash = _verify_integrity(file, roster)
@@ -106,14 +111,22 @@ def verify_export(
     if problems:
         summary = f"the export is intact, but {problem_count} of {release_count} releases failed:"
         raise InvalidExportError("\n".join([summary, *problems]))
+    unverified_members = tuple(sorted(verifier.unverified_members))
+    if unverified_members and not skips_unknown_signers:
+        raise InvalidExportError(
+            "the export is intact, but its signatures cannot be checked without the member files "
+            f"of {', '.join(unverified_members)}"
+        )
     return ExportReport(
         member=header.member,
         exported_by=header.exported_by,
         exported_at=header.exported_at,
+        since=header.since,
+        until=header.until,
         last_hash=last_hash,
         record_count=record_count,
         release_count=release_count,
-        unverified_members=tuple(sorted(verifier.unverified_members)),
+        unverified_members=unverified_members,
     )
 
 
@@ -143,10 +156,10 @@ def _verify_integrity(file: BinaryIO, roster: Roster) -> tuple[HeaderLine, str]:
     header = next(lines, None)
     if not isinstance(header, HeaderLine):
         raise InvalidExportError("the file does not start with the header of an audit export")
-    if header.format_version != EXPORT_FORMAT_VERSION:
+    if not 1 <= header.format_version <= EXPORT_FORMAT_VERSION:
         raise InvalidExportError(
             f"unsupported export format_version {header.format_version}; "
-            f"this version of Consentry reads {EXPORT_FORMAT_VERSION}"
+            f"this version of Consentry reads 1 to {EXPORT_FORMAT_VERSION}"
         )
     if header.member not in roster:
         raise InvalidExportError(f"the member file of the exporter, {header.member}, is required")

@@ -92,16 +92,24 @@ class AuditLog:
         closures = await self._read_records(_get_closure_keys(matches))
         return [create_audit_record(r, closures.get(CLOSED_PREFIX + r.key)) for r in matches]
 
-    async def iter_export(self, user: User) -> AsyncIterator[bytes]:
-        """Yield an export that includes every record acknowledged before this call."""
+    async def iter_export(
+        self, user: User, since: float | None = None, until: float | None = None
+    ) -> AsyncIterator[bytes]:
+        """Yield an export of every acknowledged record with `since <= time < until`."""
         user.require_role("auditor")
         member, now = self._environment.member, self._environment.get_time()
         chain = _HashChain()
-        chunk = chain.add_line(HeaderLine("", EXPORT_FORMAT_VERSION, member, user.name, now))
-        async for batch in self._iter_batches(None, "", None, is_descending=False):
+        chunk = chain.add_line(
+            HeaderLine("", EXPORT_FORMAT_VERSION, member, user.name, now, since, until)
+        )
+        cursor = None if since is None else (since, "")
+        async for records in self._iter_batches(None, "", cursor, is_descending=False):
+            batch = [record for record in records if until is None or record.time < until]
             chunk += chain.add_records(EvidenceLine, await self._read_evidence(batch))
             yield chunk + chain.add_records(RecordLine, batch)
             chunk = b""
+            if len(batch) < len(records):
+                break
         seal = self._signer.sign(ExportSeal(chain.last_hash))
         yield chain.add_line(SealLine(chain.last_hash, seal))
 

@@ -10,7 +10,7 @@ from msgspec import Raw, Struct
 
 from consentry.model.signing import Signed
 
-EXPORT_FORMAT_VERSION = 1
+EXPORT_FORMAT_VERSION = 2
 EXPORT_MEDIA_TYPE = "application/x-ndjson"
 
 
@@ -23,6 +23,9 @@ class HeaderLine(_Line, frozen=True, tag="header"):
     member: str
     exported_by: str
     exported_at: float
+    # The export has the records with `since <= time < until`. None means no bound.
+    since: float | None = None
+    until: float | None = None
 
 
 class RecordLine(_Line, frozen=True, tag="record"):

@@ -1,5 +1,7 @@
 import io
+import itertools
 import json
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -61,8 +63,31 @@ def test_verify_export_ties_every_release_to_its_consent(run_count):
     ]
 
 
-def test_report_names_signers_without_member_file(lines):
-    assert verify_lines(lines, MEMBERS[1:2]).unverified_members == ("bank_01", "bank_03")
+def test_signer_without_member_file_fails_unless_skipped(lines):
+    with pytest.raises(InvalidExportError, match="member files of bank_01, bank_03"):
+        verify_lines(lines, MEMBERS[1:2])
+    report = verify_export(io.BytesIO(b"".join(lines)), MEMBERS[1:2], skips_unknown_signers=True)
+    assert report.unverified_members == ("bank_01", "bank_03")
+
+
+def test_exports_of_adjacent_periods_have_each_record_once():
+    trail = Trail()
+    for _ in range(200):
+        trail.add_run()
+
+    def list_records(lines):
+        documents = map(json.loads, lines)
+        return [(item["time"], item["key"]) for item in documents if item["type"] == "record"]
+
+    expected = list_records(trail.export_lines())
+    bounds = [None, expected[0][0], expected[100][0], expected[500][0], None]
+    records = []
+    for since, until in itertools.pairwise(bounds):
+        lines = trail.export_lines(since=since, until=until)
+        report = verify_lines(lines)
+        assert (report.since, report.until) == (since, until)
+        records.append(list_records(lines))
+    assert records == [[], expected[:100], expected[100:500], expected[500:]]
 
 
 @pytest.mark.parametrize(
@@ -92,9 +117,15 @@ def test_rebuilt_chain_does_not_match_seal(lines):
         verify_lines(rebuild_chain(lines[:-2] + lines[-1:]))
 
 
+def test_export_of_format_version_1_verifies():
+    with Path(__file__).with_name("export_version_1.jsonl").open("rb") as file:
+        report = verify_export(file, MEMBERS)
+    assert (report.release_count, report.since, report.until) == (1, None, None)
+
+
 def test_unknown_format_version_is_refused(lines):
-    header = lines[0].replace(b'"format_version":1', b'"format_version":2')
-    with pytest.raises(InvalidExportError, match="unsupported export format_version 2"):
+    header = lines[0].replace(b'"format_version":2', b'"format_version":3')
+    with pytest.raises(InvalidExportError, match="unsupported export format_version 3"):
         verify_lines([header, *lines[1:]])
 
 

@@ -131,8 +131,8 @@ class Trail:
     def list_records(self, user=AUDITOR, **filters):
         return asyncio.run(self.log.list_records(user, **filters))
 
-    def export_lines(self, user=AUDITOR):
+    def export_lines(self, user=AUDITOR, **period):
         async def read_export():
-            return b"".join([chunk async for chunk in self.log.iter_export(user)])
+            return b"".join([chunk async for chunk in self.log.iter_export(user, **period)])
 
         return asyncio.run(read_export()).splitlines(keepends=True)

@@ -8,6 +8,7 @@ from msgspec import Meta
 from consentry.consent.audit import AuditLog
 from consentry.model.api import Page
 from consentry.model.audit_export import EXPORT_MEDIA_TYPE
+from consentry.model.errors import InvalidRequestError
 from consentry.model.views import AuditRecord
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
@@ -50,9 +51,13 @@ async def list_audit_records(
 
 
 @router.route("GET", "/v1/audit/export", roles=("auditor",), response_media_type=EXPORT_MEDIA_TYPE)
-async def export_audit_trail(call: Call) -> web.StreamResponse:
-    """Stream the whole audit trail, hash-chained and signed."""
-    chunks = _create_audit_log(call).iter_export(call.user)
+async def export_audit_trail(
+    call: Call, since: UnixTime | None = None, until: UnixTime | None = None
+) -> web.StreamResponse:
+    """Stream the audit trail, or one period of it, hash-chained and signed."""
+    if since is not None and until is not None and since >= until:
+        raise InvalidRequestError(f"since={since} must be before until={until}")
+    chunks = _create_audit_log(call).iter_export(call.user, since, until)
     first_chunk = await anext(chunks)  # An error up to here still becomes an error response
     response = web.StreamResponse(headers={"Content-Type": EXPORT_MEDIA_TYPE})
     await response.prepare(call.request)

@@ -106,8 +106,10 @@ function createFilterForm(query) {
   );
 }
 
-async function downloadExport() {
-  const response = await sendRequest(getToken(), "GET", "audit/export");
+async function downloadExport({ since, until }) {
+  const response = await sendRequest(getToken(), "GET", "audit/export", {
+    query: { since, until },
+  });
   saveFile(await response.blob().catch(throwTransferError), `${session.member}-audit.ndjson`);
 }
 
@@ -125,7 +127,8 @@ export async function renderPage({ query, signal }) {
     createPageHeader(
       "Audit log",
       `Every release, decision and change at ${session.member}, newest first.`,
-      hasRole("auditor") && createActionButton("Download signed export", downloadExport),
+      hasRole("auditor") &&
+        createActionButton("Download signed export", () => downloadExport(filters)),
     ),
     div({ class: "card" }, createFilterForm(query)),
     await createPagedTable({
