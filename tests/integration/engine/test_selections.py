@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.engine import database
+from consentry.engine.worker import scans
 from consentry.engine.worker.column_cache import ColumnCache
 from consentry.engine.worker.scans import ScanReader
 from consentry.engine.worker.segments import decode_segment
@@ -235,6 +236,48 @@ def test_part_that_decodes_to_more_than_the_limit_is_not_cached(tmp_path):
     scan = create_part_scan(tmp_path / "part", "SELECT 1::BIGINT AS id FROM range(300000)")
     assert len(read_ids(scan, cache)) == 300_000
     assert cache.byte_count == 0
+
+
+def test_large_part_is_cached_in_the_background_after_its_second_scan(tmp_path, monkeypatch):
+    monkeypatch.setattr(scans, "_SMALL_PART_BYTES_MAX", 0)
+    cache = ColumnCache(1 << 20)
+    scan = create_part_scan(tmp_path / "part", "FROM range(3) t(id)")
+    for is_cached in (False, True, True):
+        assert read_ids(scan, cache) == [1, 2]
+        cache._loader.submit(lambda: None).result()
+        assert ScanReader(scan, "bank_01", cache, is_compressed=False).is_quick == is_cached
+
+
+@pytest.mark.parametrize("cache_bytes", [0, 1 << 30], ids=["duckdb", "arrow"])
+@pytest.mark.parametrize("row_count", [30, 30_000], ids=["plain", "packed"])
+def test_stream_holds_no_byte_of_an_excluded_row(tmp_path, cache_bytes, row_count):
+    marker, path = b"SECRET", tmp_path / "part"
+    number = f"if(is_excluded, {int.from_bytes(marker, 'little')}, range)"
+    text = "if(is_excluded, 'SECRET', 'public')"
+    values = [
+        number,
+        f"{number}::DECIMAL(18,0)",
+        f"make_timestamp({number})",
+        text,
+        f"{text} || range",
+    ]
+    items = (f"if(range % 3 > 0, {value}, NULL) AS c{index}" for index, value in enumerate(values))
+    scan = create_part_scan(
+        path,
+        f"SELECT is_excluded::INTEGER AS id, {', '.join(items)} "
+        f"FROM (SELECT range, range % 5 = 1 AS is_excluded FROM range({row_count}))",
+    )
+    scan = replace(scan, table_columns=describe_part(str(path)))
+
+    def read_bytes(excluded_value):
+        sql = f"SELECT c0, c1, c2, c3, c4 FROM source WHERE id <> {excluded_value}"
+        assert is_selection(replace_sql(scan, sql))
+        reader = ScanReader(replace_sql(scan, sql), "bank_01", cache, is_compressed=False)
+        return b"".join(buffer for _, buffers in reader.read_segments() for buffer in buffers)
+
+    cache = ColumnCache(cache_bytes)
+    assert marker in read_bytes(0)
+    assert marker not in read_bytes(1)
 
 
 def test_large_part_is_sent_in_bounded_batches(tmp_path):

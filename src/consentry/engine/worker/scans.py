@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import threading
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterator
 from typing import Any
 
 import duckdb
@@ -21,15 +21,15 @@ from consentry.engine.worker.segments import (
     merge_batches,
     split_batch,
 )
-from consentry.engine.worker.selections import Selection, create_selection
-from consentry.engine.worker.sources import format_query, format_source, open_source
+from consentry.engine.worker.selections import Arrays, Selection, create_selection
+from consentry.engine.worker.sources import format_query, open_source
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
-from consentry.model.plan import Column
 from consentry.model.tables import OWNER_COLUMN_NAME
 
 _READ_BYTES = 2 << 20
 _QUICK_SCAN_BYTES_MAX = 4 << 20
-_SCAN_SHARE_MAX = 0.25  # Of the column cache, so that one scan does not evict everything else
+# DuckDB filters a larger part faster than the cache can load it, so a scan does not wait for that.
+_SMALL_PART_BYTES_MAX = 8 << 20
 
 
 class ScanReader:
@@ -74,8 +74,7 @@ class ScanReader:
         parts = list(map(identify_part, scan.part_paths))
         if (
             scan.partition is None
-            and sum(part.byte_count for part in parts)
-            <= self._cache.byte_count_max * _SCAN_SHARE_MAX
+            and sum(part.byte_count for part in parts) <= self._cache.scan_bytes_max
             and (selection := create_selection(scan.fragment.sql, scan.table_columns, self._values))
         ):
             cached = {part: self._cache.get(part, selection.input_columns) for part in parts}
@@ -109,38 +108,16 @@ class ScanReader:
                 self._cursor = None  # Another scan may take it
 
     def _select_rows(
-        self, selection: Selection, part: PartFile, arrays: dict[Column, pyarrow.Array]
+        self, selection: Selection, part: PartFile, arrays: Arrays
     ) -> Iterator[pyarrow.RecordBatch]:
-        missing_columns = [column for column in selection.input_columns if column not in arrays]
-        if missing_columns:
-            decoded = _decode_columns(
-                part, missing_columns, self._cache.byte_count_max * _SCAN_SHARE_MAX
-            )
-            if decoded is None:
-                yield from self._run_query(replace(self._scan, part_paths=(part.path,)))
-                return
-            for column, array in zip(missing_columns, decoded, strict=True):
-                arrays[column] = array
-                self._cache.put(part, column, array)
-        yield selection.apply(arrays)
-
-
-def _decode_columns(
-    part: PartFile, columns: Sequence[Column], byte_count_max: float
-) -> list[pyarrow.Array] | None:
-    """Return None if the columns exceed `byte_count_max`."""
-    batches, byte_count = [], 0
-    with (
-        database.open_cursor() as cursor,
-        database.open_reader(cursor, format_source([part.path], columns), {}) as reader,
-    ):
-        for batch in reader:
-            batches.append(clear_null_slots(batch))
-            byte_count += batch.get_total_buffer_size()
-            if byte_count > byte_count_max:
-                return None
-    # Copied even if there is one batch, whose buffers have the capacity of a full one.
-    return list(pyarrow.concat_batches(batches).columns) if batches else None
+        columns = selection.input_columns
+        if len(arrays) < len(columns) and part.byte_count <= _SMALL_PART_BYTES_MAX:
+            arrays = self._cache.load(part, columns)
+        if len(arrays) == len(columns):
+            yield selection.apply(arrays)
+        else:
+            yield from self._run_query(replace(self._scan, part_paths=(part.path,)))
+            self._cache.record_miss(part, columns)
 
 
 def count_scan_rows(scan: Scan, member: str) -> int:
