@@ -361,3 +361,23 @@ def test_striped_step_with_packed_columns_equals_pooled_duckdb(run_scenario):
         actual = await run_analysis(escrow, [owner], sql, saved_steps=("saved",))
         assert actual.equals(run_pooled([owner], sql))
         assert len(list(escrow.config.intermediate_directory.glob("*/*"))) == 2
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM alliance.t",
+        "SELECT kind, count(DISTINCT id), count(kind) FROM alliance.t GROUP BY 1 ORDER BY 1",
+        "SELECT count(*) FROM alliance.t a JOIN alliance.t b USING (id, kind)",
+    ],
+)
+def test_dictionary_and_plain_segments_of_one_column_equal_pooled_duckdb(run_scenario, sql):
+    @run_scenario(owner_count=3)
+    async def _(escrow, *owners):
+        shapes = ((140_000, 5), (3000, 5), (20_000, 1000))
+        for owner, (row_count, kind_count) in zip(owners, shapes, strict=True):
+            owner.write_part(
+                "SELECT range AS id, CASE WHEN range % 2999 > 0 THEN "
+                f"'kind ' || range % {kind_count} END AS kind FROM range({row_count})"
+            )
+        assert (await run_analysis(escrow, owners, sql)).equals(run_pooled(owners, sql))

@@ -74,7 +74,7 @@ def compute_partial(
     """Store the output of one partition. The job that merges them checks the conditions."""
     with _open_job(request) as (session, steps):
         reader = session.open_reader(_get_result_query(request).sql, is_lossless=True)
-        (summary,) = write_intermediate(reader, [target], session.executor)
+        (summary,) = write_intermediate(reader, [target], session.executors.heavy)
         return summary, steps
 
 
@@ -147,7 +147,9 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     step_batch_row_count = database.BATCH_ROW_COUNT * (4 if row_count > _LARGE_ROW_COUNT else 1)
     with open_session(parameters, thread_count, request.memory_bytes) as session:
         for reused_step in request.plan.reused_steps:
-            source = open_intermediate([request.intermediates[reused_step.name]], session.executor)
+            source = open_intermediate(
+                [request.intermediates[reused_step.name]], session.executors.light
+            )
             session.add_source(f"{reused_step.name}_saved", source)
             session.add_view(
                 reused_step.name,
@@ -156,13 +158,15 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
             )
         for fragment in request.plan.fragments:
             if request.partials:
-                source = open_intermediate([[file] for file in request.partials], session.executor)
+                source = open_intermediate(
+                    [[file] for file in request.partials], session.executors.light
+                )
             else:
                 source = create_fragment_source(
                     database.get_arrow_schema(fragment.columns),
                     [part for part in request.inputs if part.fragment_name == fragment.name],
                     fragment.owner is None,
-                    session.executor,
+                    session.executors,
                 )
             session.add_source(fragment.name, source, fragment.columns)
         steps = {}
@@ -171,9 +175,9 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
             reader = session.open_reader(
                 step.sql, is_lossless=True, batch_row_count=step_batch_row_count
             )
-            steps[step.name] = write_intermediate(reader, stripes, session.executor)
+            steps[step.name] = write_intermediate(reader, stripes, session.executors.heavy)
             session.add_source(
-                step.name, open_intermediate([stripes], session.executor), step.columns
+                step.name, open_intermediate([stripes], session.executors.light), step.columns
             )
         yield session, steps
     # After a failure the node kills this worker and deletes the directory.

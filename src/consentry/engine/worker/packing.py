@@ -1,9 +1,11 @@
-"""Narrows the columns of an intermediate, at a lower cost than writing the bytes that it saves."""
+"""Narrows columns, at a lower cost than writing or sending the bytes that it saves."""
 
 import pyarrow
 import pyarrow.compute
 
 DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int8(), pyarrow.string())
+# Holds any string column. DuckDB scans a dictionary several times faster than its decoded strings.
+WIDE_DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int32(), pyarrow.string())
 
 _DICTIONARY_SIZE_MAX = 128
 _SAMPLE_ROW_COUNT = 1024
@@ -20,9 +22,11 @@ def pack_column(column: pyarrow.Array) -> pyarrow.Array:
 
 
 def unpack_column(column: pyarrow.Array, column_type: pyarrow.DataType) -> pyarrow.Array:
-    """Return the array of `column_type` from which `pack_column` made `column`."""
+    """Reverse `pack_column`. For strings, `column_type` may be `WIDE_DICTIONARY_TYPE`."""
     if column.type == column_type:
         return column
+    if column_type == WIDE_DICTIONARY_TYPE:
+        return _widen_dictionary(column)
     if column.type == DICTIONARY_TYPE:
         return column.dictionary_decode()
     return column.cast(_INTEGER_TYPES[column_type.bit_width]).view(column_type)
@@ -32,6 +36,14 @@ def is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
     types = pyarrow.types
     predicates = (types.is_signed_integer, types.is_decimal, types.is_temporal)
     return any(test(column_type) for test in predicates) and column_type.bit_width <= 64
+
+
+def _widen_dictionary(column: pyarrow.Array) -> pyarrow.Array:
+    if column.type == DICTIONARY_TYPE:
+        indices, values = column.indices, column.dictionary
+    else:
+        indices, values = pyarrow.arange(0, len(column)), column
+    return pyarrow.DictionaryArray.from_arrays(indices.cast(pyarrow.int32()), values, safe=False)
 
 
 def _pack_strings(column: pyarrow.Array) -> pyarrow.Array:

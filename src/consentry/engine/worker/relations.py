@@ -1,10 +1,12 @@
 """Presents staged parts to DuckDB as relations that are decoded while they are scanned."""
 
+import contextlib
 import mmap
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from functools import partial
+from typing import NamedTuple
 
 import pyarrow
 
@@ -13,7 +15,8 @@ import pyarrow
 from duckdb._sources import ArrowScanSource
 
 from consentry.engine.messages import InputPart, Segment
-from consentry.engine.worker.segments import read_columns
+from consentry.engine.worker.packing import DICTIONARY_TYPE, WIDE_DICTIONARY_TYPE
+from consentry.engine.worker.segments import decode_segment, read_columns
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
 from consentry.model.plan import STAGED_ROW_ID
 
@@ -26,6 +29,13 @@ _PREFETCH_BYTES_MIN = 256 << 20
 
 # Returns the columns of one batch that have the given indexes.
 BatchLoader = Callable[[Sequence[int]], list[pyarrow.Array]]
+
+
+class Executors(NamedTuple):
+    """The threads that load batches ahead of DuckDB, and that write them."""
+
+    light: Executor  # Short calls, for which more threads only contend for the GIL
+    heavy: Executor
 
 
 class BatchSource(ArrowScanSource):
@@ -93,63 +103,96 @@ class BatchSource(ArrowScanSource):
             yield pending.popleft().result()
 
 
+class _StagedSegment(NamedTuple):
+    owner: str
+    first_row_id: int
+    segment: Segment
+    data: pyarrow.Buffer
+
+
 def create_fragment_source(
-    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, executor: Executor
+    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, executors: Executors
 ) -> BatchSource:
     """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
-    loaders: list[BatchLoader] = []
-    segments = [segment for part in parts for segment in part.data.segments]
-    row_count = 0
+    staged = list(_map_segments(parts))
+    segments = [item.segment for item in staged]
+    executor = None
+    if any(segment.uncompressed_byte_count for segment in segments):
+        executor = executors.heavy
+    elif sum(segment.arrow_byte_count for segment in segments) > _PREFETCH_BYTES_MIN:
+        executor = executors.light
+    column_types = schema.types
+    output_types = _choose_output_types(column_types, staged)
+    fields = map(pyarrow.Field.with_type, schema, output_types)
+    return BatchSource(
+        pyarrow.schema([*fields, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
+        sum(segment.row_count for segment in segments),
+        [partial(_load_segment, column_types, output_types, item) for item in staged],
+        executor,
+    )
+
+
+def _map_segments(parts: list[InputPart]) -> Iterator[_StagedSegment]:
+    row_id = 0
     for part in parts:
         if not part.data.segments:
             continue
         data = pyarrow.py_buffer(mmap.mmap(part.data.file.fileno(), 0, access=mmap.ACCESS_READ))
         offset = 0
         for segment in part.data.segments:
-            segment_data = data.slice(offset, segment.byte_count)
-            loaders.append(
-                partial(_load_segment, schema, part.owner, row_count, segment, segment_data)
+            yield _StagedSegment(
+                part.owner, row_id, segment, data.slice(offset, segment.byte_count)
             )
-            row_count += segment.row_count
+            row_id += segment.row_count
             offset += segment.padded_byte_count
-    is_expensive = (
-        any(segment.uncompressed_byte_count for segment in segments)
-        or sum(segment.arrow_byte_count for segment in segments) > _PREFETCH_BYTES_MIN
-    )
-    return BatchSource(
-        pyarrow.schema([*schema, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
-        row_count,
-        loaders,
-        executor if is_expensive else None,
-    )
+
+
+def _choose_output_types(
+    column_types: list[pyarrow.DataType], staged: list[_StagedSegment]
+) -> list[pyarrow.DataType]:
+    """Present a string column as a dictionary if the first packed segment stores it as one."""
+    sample = next((item for item in staged if item.segment.unpacked_byte_count), None)
+    if sample is None or pyarrow.string() not in column_types:
+        return column_types
+    with _refuse_malformed_data(sample.owner):
+        packed_types = decode_segment(sample.segment, sample.data).schema.types
+        return [
+            WIDE_DICTIONARY_TYPE if pair == (pyarrow.string(), DICTIONARY_TYPE) else pair[0]
+            for pair in zip(column_types, packed_types, strict=True)
+        ]
 
 
 def _load_segment(
-    schema: pyarrow.Schema,
-    owner: str,
-    first_row_id: int,
-    segment: Segment,
-    data: pyarrow.Buffer,
+    column_types: list[pyarrow.DataType],
+    output_types: list[pyarrow.DataType],
+    staged: _StagedSegment,
     indexes: Sequence[int],
 ) -> list[pyarrow.Array]:
+    owner, first_row_id, segment, data = staged
+    staged_indexes = [index for index in indexes if index < len(column_types)]
+    with _refuse_malformed_data(owner):
+        columns = read_columns(segment, data, column_types, staged_indexes, output_types)
+
+    def get_column(index: int) -> pyarrow.Array:
+        if index < len(column_types):
+            return columns[staged_indexes.index(index)]
+        if index == len(column_types):
+            return pyarrow.arange(first_row_id, first_row_id + segment.row_count)
+        return _repeat_owner(owner, segment.row_count)
+
+    return [get_column(index) for index in indexes]
+
+
+@contextlib.contextmanager
+def _refuse_malformed_data(owner: str) -> Iterator[None]:
     try:
-        staged_indexes = [index for index in indexes if index < len(schema)]
-        columns = read_columns(segment, data, schema.types, staged_indexes)
+        yield
     except (ValueError, OSError, pyarrow.ArrowException):
         raise RefusedError(
             RefusalReason.EXECUTION_FAILED,
             None,
             f"{owner} sent data that is not valid Arrow with the fragment's columns",
         ) from None
-
-    def get_column(index: int) -> pyarrow.Array:
-        if index < len(schema):
-            return columns[staged_indexes.index(index)]
-        if index == len(schema):
-            return pyarrow.arange(first_row_id, first_row_id + segment.row_count)
-        return _repeat_owner(owner, segment.row_count)
-
-    return [get_column(index) for index in indexes]
 
 
 def _repeat_owner(owner: str, row_count: int) -> pyarrow.Array:

@@ -137,9 +137,11 @@ def read_columns(
     data: pyarrow.Buffer | bytes,
     column_types: Sequence[pyarrow.DataType],
     indexes: Sequence[int],
+    output_types: Sequence[pyarrow.DataType] = (),
 ) -> list[pyarrow.Array]:
-    """Return the columns `indexes` of an untrusted segment, validated and with `column_types`.
+    """Return the columns `indexes` of an untrusted segment, validated against `column_types`.
 
+    They have `output_types`, which default to `column_types`.
     Raises `ValueError` or `OSError` if `data` is malformed.
     """
     batch = decode_segment(segment, data)
@@ -149,7 +151,7 @@ def read_columns(
     batch = batch.select(indexes)
     validate_batch(batch)
     return [
-        unpack_column(column, column_types[index])
+        unpack_column(column, (output_types or column_types)[index])
         for column, index in zip(batch.columns, indexes, strict=True)
     ]
 

@@ -3,7 +3,7 @@
 import contextlib
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import duckdb
@@ -11,20 +11,23 @@ import pyarrow
 
 from consentry.engine import database
 from consentry.engine.messages import MemoryLimitError
-from consentry.engine.worker.relations import BatchSource
+from consentry.engine.worker.relations import BatchSource, Executors
 from consentry.engine.worker.segments import clear_null_slots
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
+
+_LIGHT_THREAD_COUNT = 2
+_HEAVY_THREAD_COUNT_MAX = 8
 
 Batches = Iterable[pyarrow.RecordBatch]
 
 
 class Session:
     def __init__(
-        self, cursor: database.Cursor, executor: Executor, parameters: Mapping[str, Any]
+        self, cursor: database.Cursor, executors: Executors, parameters: Mapping[str, Any]
     ) -> None:
-        self.executor = executor
+        self.executors = executors
         self.sources: list[BatchSource] = []
         self._cursor = cursor
         self._parameters = parameters
@@ -90,10 +93,11 @@ def open_session(
     """Errors of DuckDB and Arrow can quote cell values, so they leave without their text."""
     database.apply_settings(threads=thread_count, memory_limit=f"{memory_bytes}B")
     with (
-        ThreadPoolExecutor(thread_count) as executor,
+        ThreadPoolExecutor(_LIGHT_THREAD_COUNT) as light,
+        ThreadPoolExecutor(min(thread_count, _HEAVY_THREAD_COUNT_MAX)) as heavy,
         database.open_cursor() as cursor,
     ):
-        session = Session(cursor, executor, parameters)
+        session = Session(cursor, Executors(light, heavy), parameters)
         try:
             yield session
         except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
