@@ -1,15 +1,17 @@
 """Measurements of consent itself: revocation under load, and an owner with many proposals."""
 
 import asyncio
+import os
 import time
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from itertools import cycle, islice, repeat
+from itertools import chain, cycle, islice, repeat
 
 import psutil
 
 from bench import driver
 from bench.disturbances import REVOCATION_TIMEOUT_SECONDS, check_fetch_refused, run_in_background
+from bench.proposers import send_proposals
 from bench.reference import warm_up
 from bench.report import Report, summarize_seconds
 from bench.testbed import APPROVAL_RULE, Settings, Testbed, log_progress, open_testbed
@@ -117,16 +119,62 @@ async def measure_hot_owner(settings: Settings, proposal_count: int, stored_coun
         }
         async with run_in_background(flood()):
             report["with_flood"] = await measure_proposals("fraud_investigation", 200, 2)
+        report["p99_flood_over_quiet"] = (
+            report["with_flood"]["p99_seconds"] / report["without_flood"]["p99_seconds"]
+        )
+        if testbed.is_local:  # It needs the other members' keys.
+            proposal = _create_proposal(table_set, flooder, "fraud_investigation")
+            report |= await _measure_approvals(testbed, proposal, 5 * proposal_count, stored_count)
+        return report
+
+
+async def _measure_approvals(
+    testbed: Testbed, proposal: Analysis, count: int, stored_count: int
+) -> Report:
+    """Time the owner alone, on one core for each of its nodes, before and after `stored_count`."""
+    outcome = await driver.run_analysis(testbed, proposal)
+    analyst = testbed.get_client(proposal.requester)
+    template = (await analyst.get_contract(outcome.contract_id or "")).contract
+    alliance, last_index = testbed.alliance, testbed.settings.nodes_per_bank - 1
+    nodes = [alliance.get_node(bank, last_index) for bank in testbed.banks[1:]]
+    processes = _list_owner_processes(testbed)
+    cores = psutil.Process().cpu_affinity()
+
+    def set_owner_cores(selected: list[int]) -> None:
+        for thread in chain.from_iterable(process.threads() for process in processes):
+            os.sched_setaffinity(thread.id, selected)
+
+    async def measure_rate(count: int) -> Report:
+        cpu_seconds = _get_cpu_seconds(processes)
+        rate = await send_proposals(nodes, template, count)
+        cpu_seconds = _get_cpu_seconds(processes) - cpu_seconds
+        return {"per_second": rate, "owner_cpu_ms": 1000 * cpu_seconds / count}
+
+    for node in nodes:
+        alliance.kill_node(node.member, node.index)
+    set_owner_cores(cores[-len(processes) :])
+    try:
+        empty = await measure_rate(count)
         log_progress(f"Storing {stored_count} contracts")
-        await measure_proposals("fraud_screening", stored_count, _PROPOSAL_CONCURRENCY)
-        stored = await measure_proposals("fraud_screening", proposal_count, _PROPOSAL_CONCURRENCY)
-        return {
-            **report,
-            f"decisions_after_{stored_count}_contracts": stored,
-            "cost_stored_over_empty": stored["owner_cpu_ms"] / report["decisions"]["owner_cpu_ms"],
-            "p99_flood_over_quiet": report["with_flood"]["p99_seconds"]
-            / report["without_flood"]["p99_seconds"],
-        }
+        await measure_rate(stored_count)
+        stored = await measure_rate(count)
+    finally:
+        set_owner_cores(cores)
+        alliance.start_nodes([(node.member, node.index) for node in nodes])
+    return {
+        "owner_approvals": empty,
+        f"owner_approvals_after_{stored_count}_contracts": stored,
+        "time_stored_over_empty": empty["per_second"] / stored["per_second"],
+    }
+
+
+def _list_owner_processes(testbed: Testbed) -> list[psutil.Process]:
+    nodes = testbed.alliance.nodes
+    return [psutil.Process(n.pid) for n in nodes if n.member == HOT_OWNER and n.is_running]
+
+
+def _get_cpu_seconds(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes) or float("nan")
 
 
 def _create_proposal(table_set: TableSet, requester: str, purpose: str) -> Analysis:
@@ -142,22 +190,15 @@ async def _measure_proposals(
     testbed: Testbed, proposals: Iterable[Analysis], concurrency: int
 ) -> Report:
     """Run proposals that the hot owner either rejects by rule, or approves and serves."""
-    nodes = [
-        node for node in testbed.alliance.nodes if node.member == HOT_OWNER and node.is_running
-    ]
-
-    def get_owner_cpu_seconds() -> float:
-        return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in nodes) or float("nan")
-
-    cpu_seconds, started_at = get_owner_cpu_seconds(), time.monotonic()
+    processes = _list_owner_processes(testbed)
+    cpu_seconds, started_at = _get_cpu_seconds(processes), time.monotonic()
     outcomes = await driver.run_closed_loop(testbed, proposals, concurrency)
     wall_seconds = time.monotonic() - started_at
-    cpu_seconds_each = (get_owner_cpu_seconds() - cpu_seconds) / len(outcomes)
+    cpu_seconds_each = (_get_cpu_seconds(processes) - cpu_seconds) / len(outcomes)
     served = [o for o in outcomes if getattr(o.error, "reason", None) is not RefusalReason.REJECTED]
     await asyncio.to_thread(driver.check_results, testbed, served)
     return {
         "per_second": len(outcomes) / wall_seconds,
         "owner_cpu_ms": 1000 * cpu_seconds_each,
-        "per_second_at_5_busy_cores": 5 / cpu_seconds_each,
         **(summarize_seconds([outcome.seconds for outcome in served]) if served else {}),
     }
