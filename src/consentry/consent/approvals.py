@@ -95,7 +95,7 @@ class Approvals:
             preconditions = entry.contract.conditions.pre + proposal.conditions.pre
             if attempt.escrow in proposal.escrows and not preconditions:
                 version = proposal.policy_version
-                writes.append(self._permits.start_write(attempt, [proposal], version))
+                writes.append(self._permits.start_write(entry, attempt, [proposal], version))
 
         async with self._member_slots[signed.member]:
             entry = await self._accept_contract(signed, signed.member)
@@ -170,6 +170,7 @@ class Approvals:
             return None
         else:
             records, appends = self._propose_decision(entry, request, assessment.proposal, tables)
+            resources.charge_records([entry.contract.requester], [*records, *appends])
             if start_permit_write is not None and assessment.proposal.is_approved:
                 start_permit_write(assessment.proposal)
             chosen = await resources.ledger.decide(records, appends)
@@ -261,12 +262,12 @@ class Approvals:
         key = get_review_prefix(entry.contract_id) + run_id
         if resources.ledger.get_local(key) is None:
             review = ReviewRecord(message, entry.contract.expires_at)
-            await resources.ledger.append(
-                [
-                    self._contracts.create_record(entry),
-                    resources.create_record(key, review, group=REVIEW_GROUP),
-                ]
-            )
+            records = [
+                self._contracts.create_record(entry),
+                resources.create_record(key, review, group=REVIEW_GROUP),
+            ]
+            resources.charge_records([entry.contract.requester], records)
+            await resources.ledger.append(records)
 
     async def _handle_withdrawal(self, peer: Peer, request: WithdrawReview) -> None:
         resources = self._resources
@@ -306,7 +307,9 @@ class Approvals:
             record: Record | None = resources.ledger.get_local(key)
             if record is None:
                 pin = self._create_pin(contract, request.run_id, tables)
-                (record,) = await resources.ledger.decide([resources.create_record(key, pin)])
+                record = resources.create_record(key, pin)
+                resources.charge_records([contract.requester], [record])
+                (record,) = await resources.ledger.decide([record])
             pin = decode(record.value, SlotRecord)
             if pin.run_id == request.run_id:
                 return slot, pin

@@ -10,7 +10,7 @@ from consentry.consent.policies import Policies
 from consentry.consent.refusals import create_revoked_error
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
-from consentry.ledger.interface import Record
+from consentry.ledger.interface import Record, get_next_void_key
 from consentry.model.consent import Scope, get_origin_id
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode, encode
@@ -121,7 +121,7 @@ class Decisions:
             conditions=evaluation.conditions,
             escrows=evaluation.escrows,
             scopes=tuple(generation for generation, _ in states),
-            void_number=1 + (get_sequence_number(void.key) if void else 0),
+            void_number=get_sequence_number(get_next_void_key(void)),
         )
         return Assessment(
             evaluation,

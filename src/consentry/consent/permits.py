@@ -168,6 +168,7 @@ class Permits:
 
     def start_write(
         self,
+        entry: SignedContract,
         attempt: Attempt,
         decisions: Sequence[DecisionRecord],
         policy_version: int,
@@ -189,6 +190,7 @@ class Permits:
             topic=AUDIT_TOPIC,
             subject=attempt.contract_id,
         )
+        resources.charge_records([attempt.holder.member, entry.contract.requester], [record])
 
         async def append_record() -> list[str]:
             try:
@@ -271,7 +273,7 @@ class Permits:
                 await enforce_preconditions(resources, contract, conditions.pre, pin.snapshots)
 
             decisions = [decision, *(origin.decision for origin in origins)]
-            write = self.start_write(attempt, decisions, policy.version, write)
+            write = self.start_write(entry, attempt, decisions, policy.version, write)
             if not (refusals := await write.refusals):
                 origin_ids = tuple(origin.origin_id for origin in origins)
                 is_pin_stated = attempt.kind == "execution" and not attempt.snapshots

@@ -1,12 +1,14 @@
 """The dependencies of the protocol services, which the simulator replaces."""
 
-from collections.abc import AsyncIterator
+import asyncio
+from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass, field
 
 from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
+from consentry.model.rate_limit import RateLimiter
 from consentry.model.scheduling import Scheduler
 from consentry.model.signing import Signer
 from consentry.model.tasks import TaskSet
@@ -15,6 +17,15 @@ from consentry.transport.interface import Transport
 
 # A page occupies the event loop for a few milliseconds.
 _PAGE_SIZE = 250
+# About 1 GB a day, which a member may also use at once. See journal/overload.md.
+LEDGER_BYTES_PER_SECOND = 12_000
+_RECORD_OVERHEAD_BYTES = 300  # The key, and its index entries
+
+
+def _create_ledger_quota() -> RateLimiter:
+    return RateLimiter(
+        LEDGER_BYTES_PER_SECOND, lambda: asyncio.get_running_loop().time(), 86400.0, "ledger bytes"
+    )
 
 
 @dataclass(frozen=True)
@@ -28,6 +39,7 @@ class Resources:
     tables: Tables
     tasks: TaskSet = field(default_factory=TaskSet)
     scheduler: Scheduler = field(default_factory=Scheduler)
+    _ledger_quota: RateLimiter = field(default_factory=_create_ledger_quota)
 
     @property
     def member(self) -> str:
@@ -37,6 +49,15 @@ class Resources:
         self, key: str, value: object, *, group: str = "", topic: str = "", subject: str = ""
     ) -> Record:
         return Record(key, encode(value), self.environment.get_time(), group, topic, subject)
+
+    def charge_records(self, members: Iterable[str], records: Iterable[Record]) -> None:
+        """Count `records` against the joint quota of `members`, or raise `OverloadedError`.
+
+        An escrow has one quota with each requester, so neither can use up the other's.
+        """
+        if others := sorted(set(members) - {self.member}):
+            byte_count = sum(len(record.value) + _RECORD_OVERHEAD_BYTES for record in records)
+            self._ledger_quota.acquire(" with ".join(others), byte_count)
 
     def create_closure(self, key: str, value: object = None) -> Record:
         """Return the record that closes the open record `key`."""

@@ -17,6 +17,11 @@ def get_outcome_key(run_id: str) -> str:
     return f"closed/{get_run_key(run_id)}"
 
 
+def get_proposal_key(run_id: str) -> str:
+    """Return the key of some proposed `Outcome`, which is on a majority before any is chosen."""
+    return f"proposed_outcome/{run_id}"
+
+
 def get_requester(run_id: str) -> str:
     """Return the member of a run id, which has the form `<member>.<digest>`."""
     return run_id.partition(".")[0]

@@ -21,8 +21,8 @@ from consentry.model.errors import (
 )
 from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import Role, User
+from consentry.model.rate_limit import RateLimiter
 from consentry.model.records import AUDIT_TOPIC, EventRecord
-from consentry.node.rate_limit import RateLimiter
 
 TOKEN_PREFIX = "cst_"
 TOKEN_VALID_SECONDS_MAX = 366 * 86400.0

@@ -35,7 +35,7 @@ from consentry.model.runs import (
     get_run_key,
 )
 from consentry.model.views import RunStatus
-from consentry.runs.driver import Driver
+from consentry.runs.driver import Driver, read_outcome
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.transport.hedging import call_member, hedge
@@ -43,6 +43,7 @@ from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
 RUN_GROUP = "run"
 RUNNING_COUNT_MAX = 512
+OPEN_COUNT_MAX = 10_000  # Including the runs that wait for approval
 _TAKEOVER_INTERVAL_SECONDS = 2.0
 _TAKEOVER_TIMEOUT_SECONDS = 5.0
 _CACHE_SIZE = 1024
@@ -114,10 +115,14 @@ class Coordinator:
         resources.tasks.start(self._monitor_drivers())
 
     def check_capacity(self) -> None:
-        """Refuse a new run while too many wait for escrows. Pending runs do not count."""
+        """Refuse a new run while this node drives too many."""
+        if len(self._active) >= OPEN_COUNT_MAX:
+            raise OverloadedError(
+                f"this node is already driving {OPEN_COUNT_MAX} unfinished runs; "
+                "cancel those that no longer need approval"
+            )
         if len(self._active) >= RUNNING_COUNT_MAX and (
-            sum(active.driver.has_called_escrow for active in self._active.values())
-            >= RUNNING_COUNT_MAX
+            sum(active.driver.is_executing for active in self._active.values()) >= RUNNING_COUNT_MAX
         ):
             raise OverloadedError(f"this node is already driving {RUNNING_COUNT_MAX} running runs")
 
@@ -154,6 +159,14 @@ class Coordinator:
             raise NotFoundError(f"run {run_id!r} does not exist")
         return decode(record.value, RunRecord)
 
+    async def get_report(self, run_id: str, user: str, wait_seconds: float) -> RunReport:
+        """Like `wait_for_run`, but never unfinished once some node has reported the outcome."""
+        report = await self.wait_for_run(run_id, user, wait_seconds)
+        if report.status.is_finished or get_requester(run_id) != self._resources.member:
+            return report
+        outcome = await read_outcome(self._resources, run_id)
+        return report if outcome is None else self.finish_run(await self.get_run(run_id), outcome)
+
     async def wait_for_run(self, run_id: str, user: str, wait_seconds: float) -> RunReport:
         """Report on a run of any member, once it has finished or after `wait_seconds`."""
         resources = self._resources
@@ -180,8 +193,6 @@ class Coordinator:
 
         report = await hedge(resources.transport, self._rank_drivers(run), wait_at_node)
         if report.status.is_finished and run_id not in self._active:
-            # The outcome may not have reached this replica, and a later call may be answered by
-            # a second driver that has not learned it: the run would appear unfinished again.
             # A local driver is left to `finish_run`, which also stops it.
             self._finished.put(run_id, report)
         return report
@@ -230,7 +241,7 @@ class Coordinator:
         recipient = f"{peer.member}/{request.user}"
         if not is_recipient(recipient, run.recipients):
             raise create_not_recipient_error(member, recipient)
-        return await self.wait_for_run(request.run_id, request.user, request.wait_seconds)
+        return await self.get_report(request.run_id, request.user, request.wait_seconds)
 
     def _handle_change(self, peer: Peer, request: NotifyChange) -> None:
         contract_ids = set(request.contract_ids)

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import Delegation, ReportApprovals
 from consentry.consent.refusals import check_expiry
@@ -19,7 +21,13 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.model.runs import Outcome, ResultReference, RunRecord, get_outcome_key
+from consentry.model.runs import (
+    Outcome,
+    ResultReference,
+    RunRecord,
+    get_outcome_key,
+    get_proposal_key,
+)
 from consentry.model.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.collector import ApprovalCollector
@@ -37,8 +45,18 @@ _logger = logging.getLogger(__name__)
 async def commit_outcome(resources: Resources, run_id: str, proposal: Outcome) -> Outcome:
     """Return the run's one outcome, which is `proposal` unless another was decided first."""
     record = resources.create_record(get_outcome_key(run_id), proposal)
-    (chosen,) = await resources.ledger.decide([record])
+    marker = replace(record, key=get_proposal_key(run_id))
+    (chosen,) = await resources.ledger.decide([record], [marker])
     return decode(chosen.value, Outcome)
+
+
+async def read_outcome(resources: Resources, run_id: str) -> Outcome | None:
+    """Return the outcome if any node may have reported one, though its record is not stored yet."""
+    key = get_proposal_key(run_id)
+    marker = (await resources.ledger.read([key])).get(key)
+    if marker is None:
+        return None
+    return await commit_outcome(resources, run_id, decode(marker.value, Outcome))
 
 
 class Driver:
@@ -59,6 +77,10 @@ class Driver:
     @property
     def has_called_escrow(self) -> bool:
         return bool(self._called_escrows)
+
+    @property
+    def is_executing(self) -> bool:
+        return self.progress.state == "running" or bool(self._delegated_approvers)
 
     def get_status(self) -> RunStatus:
         progress = self.progress

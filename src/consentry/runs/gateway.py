@@ -85,7 +85,7 @@ class Gateway:
 
     async def get_status(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunStatus:
         user.require_role("analyst", "officer", "auditor")
-        report = await self._coordinator.wait_for_run(run_id, user.name, wait_seconds)
+        report = await self._coordinator.get_report(run_id, user.name, wait_seconds)
         name = f"{self._resources.member}/{user.name}"
         if not (
             name == report.status.requester
@@ -159,8 +159,10 @@ class Gateway:
         if run.gateway_index == self._resources.environment.node.index:
             self._coordinator.drive_run(run)
         # Other nodes must find the run, and take it over, if this node fails after answering.
-        await self._resources.ledger.append([record])
-        return await self.get_status(user, run.run_id)
+        append = self._resources.tasks.start(self._resources.ledger.append([record]))
+        status = await self.get_status(user, run.run_id)
+        await append
+        return status
 
 
 def _may_supervise(user: User) -> bool:

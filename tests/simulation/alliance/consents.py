@@ -26,6 +26,7 @@ def create_policy(terms):
     conditions = {"max_result_rows": terms.max_result_rows} if terms.max_result_rows else {}
     when = " || ".join(f'contract.purpose == "{name}"' for name in terms.purposes) or "false"
     rule = {"name": RULE_NAME, "when": when, "action": "approve", "conditions": conditions}
+    rule["allow_join_keys"] = True
     return parse_policy(
         {"trusted_escrows": list(terms.trusted_escrows), "host_for": ["*"], "rules": [rule]}
     )

@@ -131,7 +131,7 @@ MUTATIONS = {
         outcome_not_decided=[
             Edit(
                 "runs.driver:commit_outcome",
-                "await resources.ledger.decide([record])",
+                "await resources.ledger.decide([record], [marker])",
                 "await resources.ledger.append([record]) or [record]",
             )
         ],

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
+from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import RESULT_GROUP
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import LedgerBatch
@@ -35,6 +37,18 @@ async def submit_at_node(workload, machine):
     gateway = machine.services.gateway
     return await machine.process.create_task(
         gateway.submit(ANALYST, workload.create_draft(), "key")
+    )
+
+
+def delay_outcome_copies(world, driver, run_id):
+    """Paxos messages pass. The copies of the chosen record never arrive."""
+    world.network.get_extra_delay = lambda source, _, request, is_reply: (
+        1000.0
+        * (
+            source == driver.node
+            and isinstance(request, LedgerBatch)
+            and driver.ledger.get_local(get_outcome_key(run_id)) is not None
+        )
     )
 
 
@@ -82,21 +96,51 @@ def test_run_recomputes_when_the_node_with_the_intermediate_cannot_reach_an_owne
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+def test_run_finishes_when_two_escrow_nodes_forward_it_to_each_other(seed):
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW]) as workload:
+            world, forwards = workload.world, []
+            for _ in range(2):  # Each node records a saved step, and then loses its file.
+                draft = workload.create_draft(reuse=ReuseDraft(("joined",)))
+                await workload.run_analysis(draft, 0)
+                await asyncio.sleep(5)
+                holders = [m for m in world.list_machines(ESCROW) if m.engine.intermediate_ids]
+                holders[-1].pause()
+            for holder in holders:
+                holder.resume()
+            await asyncio.sleep(20)
+
+            def send_to_both_holders(caller, callee, request):
+                if isinstance(request, ExecuteRun) and request.is_forwarded:
+                    forwards.append((caller, callee))
+                elif isinstance(request, ExecuteRun) and request.snapshots and not requests:
+                    requests.append(request)
+                    for holder in holders:
+                        holder.engine.intermediate_ids.clear()
+                        gateway.process.create_task(call_escrow(holder.node, request))
+
+            async def call_escrow(node, request):
+                await gateway.transport.call(node, request, TIMEOUT_SECONDS)
+
+            [gateway], requests = world.list_machines(REQUESTER), []
+            world.network.request_observers.append(send_to_both_holders)
+            analysis = workload.run_analysis(workload.create_draft(), 0)
+            analyst = await world.wait_for(analysis, TIMEOUT_SECONDS, "the run")
+            assert analyst.status.state == "ready"
+            assert set(forwards) >= set(itertools.permutations(item.node for item in holders))
+            assert len(holders) == 2
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_result_is_delivered_when_the_driver_fails_before_it_appends_the_outcome(seed):
     async def run_scenario():
         async with start_workload(seed, [REQUESTER]) as workload:
             world = workload.world
             driver, successor, _ = world.list_machines(REQUESTER)
             run_id = (await submit_at_node(workload, driver)).run_id
-            # Paxos messages pass. The copies of the chosen record never arrive.
-            world.network.get_extra_delay = lambda source, _, request, is_reply: (
-                1000.0
-                * (
-                    source == driver.node
-                    and isinstance(request, LedgerBatch)
-                    and driver.ledger.get_local(get_outcome_key(run_id)) is not None
-                )
-            )
+            delay_outcome_copies(world, driver, run_id)
             status = await wait_until_finished(successor, run_id)
             driver.crash()
             assert successor.ledger.get_local(get_outcome_key(run_id)) is None
@@ -113,6 +157,21 @@ def test_result_is_delivered_when_the_driver_fails_before_it_appends_the_outcome
             await world.wait_for(
                 successor.process.create_task(fetch_result()), TIMEOUT_SECONDS, "the fetch"
             )
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_finished_run_is_finished_at_a_node_that_lacks_its_outcome(seed):
+    async def run_scenario():
+        async with start_workload(seed, [REQUESTER]) as workload:
+            driver, successor, _ = workload.world.list_machines(REQUESTER)
+            run_id = (await submit_at_node(workload, driver)).run_id
+            delay_outcome_copies(workload.world, driver, run_id)
+            await wait_until_finished(driver, run_id)
+            driver.crash()
+            call = successor.services.gateway.get_status(ANALYST, run_id)
+            assert (await successor.process.create_task(call)).state == "ready"
 
     run_simulation(run_scenario())
 

@@ -159,6 +159,7 @@ class Analyst:
             await asyncio.sleep(0.3)
 
     async def _call(self, operation, wait_seconds=0.0):
+        was_finished = self.status is not None and self.status.is_finished
         status = await call_any_node(
             self._world,
             self._member,
@@ -169,6 +170,7 @@ class Analyst:
         require(
             previous.contract_id == status.contract_id, "P4", "a retry created a second contract"
         )
+        require(status.is_finished or not was_finished, "P4", f"a finished run is {status.state}")
         if previous.is_finished and status.is_finished:
             outcomes = [(item.state, item.reason, item.escrow) for item in (previous, status)]
             require(outcomes[0] == outcomes[1], "P4", f"a run has the outcomes {outcomes}")

@@ -4,8 +4,8 @@ import pytest
 
 import consentry
 from consentry.model.errors import OverloadedError
+from consentry.model.rate_limit import RateLimiter
 from consentry.node.api.server import ROUTES
-from consentry.node.rate_limit import RateLimiter
 from tests.unit.api.http_client import send_request
 
 

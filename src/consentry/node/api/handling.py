@@ -18,11 +18,11 @@ from consentry.model.conversion import convert_document, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document
 from consentry.model.drafts import parse_draft
 from consentry.model.identity import User
+from consentry.model.rate_limit import RateLimiter
 from consentry.node.api.authenticator import Authenticator
 from consentry.node.api.routing import JSON_MEDIA_TYPE, Call, Route
 from consentry.node.context import NodeContext
 from consentry.node.metrics import Metrics
-from consentry.node.rate_limit import RateLimiter
 from consentry.policy.document import Policy, parse_policy
 
 _logger = logging.getLogger(__name__)
