@@ -19,7 +19,14 @@ from consentry.engine.interface import Job, Scan, StagedInput, Workspace
 from consentry.engine.template import start_template
 from consentry.model.contract import Conditions
 from consentry.model.identity import NodeAddress, Roster
-from consentry.model.plan import Fragment, Parameter, Plan, PlanRequest, TableSchema
+from consentry.model.plan import (
+    Fragment,
+    Parameter,
+    Plan,
+    PlanRequest,
+    TableSchema,
+)
+from consentry.model.storage import Blob
 from tests.integration.engine import harness
 from tests.integration.engine.harness import Member
 
@@ -49,6 +56,7 @@ def set_affinity(cpus: Collection[int]) -> Iterator[None]:
 async def run_nodes(directory: Path, limits: dict[str, Limits]) -> AsyncIterator[list[Member]]:
     """Yield a one-node member for each entry of `limits`, in order."""
     members, infos, templates = [], [], {}
+    storage_key = os.urandom(32)  # Shared, so that several members can act as one escrow
     async with contextlib.AsyncExitStack() as stack:
         for name, node_limits in limits.items():
             if node_limits.cpus not in templates:
@@ -62,6 +70,7 @@ async def run_nodes(directory: Path, limits: dict[str, Limits]) -> AsyncIterator
                 templates[node_limits.cpus],
                 thread_count=node_limits.thread_count,
                 memory_bytes=node_limits.memory_bytes,
+                storage_key=storage_key,
             )
             port = await member.engine.start("127.0.0.1", 0)
             stack.push_async_callback(member.engine.stop)
@@ -90,10 +99,11 @@ class Query:
             table: harness.describe_part(str(owners[0].config.blob_directory / table))
             for _, table in find_table_references(sql)
         }
+        tables = tuple(TableSchema(None, *item) for item in self._columns.items())
+        self.request = PlanRequest((("sql", sql),), tables)
 
     async def create_plan(self) -> Plan:
-        tables = tuple(TableSchema(None, *item) for item in self._columns.items())
-        return await self._owners[0].engine.create_plan(PlanRequest((("sql", self._sql),), tables))
+        return await self._owners[0].engine.create_plan(self.request)
 
     def create_scan(
         self, fragment: Fragment, owner: Member, parameters: tuple[Parameter, ...] = ()
@@ -107,10 +117,8 @@ class Query:
             return database.run_contract(contract)
 
 
-async def compute_result(
-    escrow: Member, workspace: Workspace, plan: Plan, inputs: Sequence[StagedInput]
-) -> pyarrow.Table:
-    job = Job(
+def create_job(escrow: Member, plan: Plan, inputs: Sequence[StagedInput]) -> Job:
+    return Job(
         plan=plan,
         parameters=(),
         function=None,
@@ -119,6 +127,16 @@ async def compute_result(
         intermediates={},
         memory_bytes=escrow.config.memory_bytes,
     )
+
+
+async def compute_result(
+    escrow: Member,
+    workspace: Workspace,
+    plan: Plan,
+    inputs: Sequence[StagedInput],
+    partials: Sequence[Blob] = (),
+) -> pyarrow.Table:
+    job = replace(create_job(escrow, plan, inputs), partials=tuple(partials))
     return await harness.read_result(escrow, (await workspace.compute(job)).result)
 
 

@@ -6,11 +6,8 @@ owners share the rest. With `equal_cores`, both sides share all cores and have e
 
 import contextlib
 import os
-import sys
 import tempfile
-import time
-import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -18,89 +15,75 @@ import click
 import duckdb
 import pyarrow
 import uvloop
+from msgspec.structs import replace
 
 from bench.alternatives import data_plane
 from bench.alternatives.data_plane import Limits, Query
-from bench.alternatives.partitioning_sender import PartitionRequest
 from bench.large_join import LARGE_JOIN
 from bench.report import Report
 from consentry.devtools.synthetic.dataset import PERIOD_START, Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset
-from consentry.engine.interface import Scan, StagedInput
-from consentry.model.encoding import decode, encode
-from consentry.model.plan import Fragment
+from consentry.engine.interface import RowPartition, StagedInput, Workspace
+from consentry.model.encoding import encode
+from consentry.model.plan import Fragment, PartitionPlan, Plan
+from consentry.model.storage import Blob
 from consentry.model.tasks import gather_or_cancel
 from tests.integration.engine import harness
 from tests.integration.engine.harness import Member
 
 PARTITION_COUNT = 5
 HOT_KEY_PERCENT = 30
-HOUR_SQL = "date_trunc('hour', booked_at)"
-# Both sides of `LARGE_JOIN` have the same hour, so a row needs to be sent only once.
-SHARED_KEYS = {"transactions": HOUR_SQL}
-# In general each side has its own key, and is a fragment of its own. `payouts` is `transactions`.
-JOIN_KEYS = {
-    "transactions": f"counterparty_account_id, {HOUR_SQL}",
-    "payouts": f"account_id, {HOUR_SQL}",
-}
-TWO_FRAGMENT_SQL = LARGE_JOIN["sql"].replace(
-    "JOIN payments outgoing", "JOIN alliance.payouts outgoing"
-)
-MERGE_SQL = """
-SELECT channel, sum(pair_count)::BIGINT AS pair_count, sum(forwarded_amount) AS forwarded_amount
-FROM partial_results GROUP BY channel ORDER BY channel"""
 
 
-async def send_requested_stream(stream, body: bytes) -> None:
-    """`OutgoingStream.send` names the product's worker function, so partitions bypass it."""
-    scan, partition_request = decode(body, tuple[Scan | None, PartitionRequest | None])
-    if scan is not None:
-        await stream.send(scan)
-    else:
-        function = "bench.alternatives.partitioning_sender:send_partition"
-        await stream._answer(function, partition_request)
+async def stage_fragments(
+    workspace: Workspace,
+    query: Query,
+    plan: Plan,
+    owners: Sequence[Member],
+    partitions: Mapping[str, RowPartition],
+) -> list[StagedInput]:
+    async def pull(fragment: Fragment, owner: Member) -> StagedInput:
+        scan = replace(query.create_scan(fragment, owner), partition=partitions.get(fragment.name))
+        part = await workspace.pull(owner.node, encode(scan), is_large=True)
+        return StagedInput(fragment.name, owner.name, part)
+
+    return await gather_or_cancel(
+        pull(fragment, owner) for owner in owners for fragment in plan.fragments
+    )
 
 
-async def run_join(
-    query: Query, escrows: Sequence[Member], owners: Sequence[Member], keys: dict[str, str]
+async def run_on_one_node(
+    query: Query, escrow: Member, owners: Sequence[Member]
 ) -> tuple[pyarrow.Table, Report]:
-    """Run one partition on each of `escrows`. Without `keys` this is the product's data path."""
     plan = await query.create_plan()
-    run_id, start_time = uuid.uuid4().hex, time.perf_counter()
+    async with harness.open_workspace(escrow) as workspace:
+        inputs = await stage_fragments(workspace, query, plan, owners, {})
+        result = await data_plane.compute_result(escrow, workspace, plan, inputs)
+    return result, {"released_mb": data_plane.count_megabytes(inputs)}
 
-    def create_request(index: int, fragment: Fragment, owner: Member) -> bytes:
-        scan = query.create_scan(fragment, owner)
-        if not keys:
-            return encode((scan, None))
-        scan_id, key_sql = f"{run_id}/{fragment.name}", keys[fragment.table]
-        return encode((None, PartitionRequest(scan_id, scan, key_sql, index, len(escrows))))
 
-    async def run_partition(index: int, escrow: Member) -> tuple[pyarrow.Table, float, float]:
+async def run_partitioned(
+    query: Query, plan: PartitionPlan, escrows: Sequence[Member], owners: Sequence[Member]
+) -> tuple[pyarrow.Table, Report]:
+    """Run one partition on each of `escrows`, and the merge on the first."""
+
+    async def run_partition(index: int, escrow: Member) -> tuple[Blob, float]:
+        partitions = {
+            item.name: RowPartition(item.hash_sql, index, len(escrows)) for item in plan.inputs
+        }
         async with harness.open_workspace(escrow) as workspace:
-
-            async def pull(fragment: Fragment, owner: Member) -> StagedInput:
-                request = create_request(index, fragment, owner)
-                part = await workspace.pull(owner.node, request, is_large=True)
-                return StagedInput(fragment.name, owner.name, part)
-
-            inputs = await gather_or_cancel(
-                pull(fragment, owner) for owner in owners for fragment in plan.fragments
-            )
-            staging_seconds = time.perf_counter() - start_time
-            table = await data_plane.compute_result(escrow, workspace, plan, inputs)
-        return table, staging_seconds, data_plane.count_megabytes(inputs)
+            inputs = await stage_fragments(workspace, query, plan.partial, owners, partitions)
+            job = replace(data_plane.create_job(escrow, plan.partial, inputs), is_partial=True)
+            blob = (await workspace.compute(job)).result
+        path = escrow.config.blob_directory / blob.blob_id
+        path.rename(escrows[0].config.blob_directory / path.name)
+        return blob, data_plane.count_megabytes(inputs)
 
     outputs = await gather_or_cancel(run_partition(*item) for item in enumerate(escrows))
-    tables, staging_seconds, megabytes = zip(*outputs, strict=True)
-    result = tables[0]
-    if keys:
-        relation = duckdb.from_arrow(pyarrow.concat_tables(tables))
-        result = relation.query("partial_results", MERGE_SQL).to_arrow_table()
-    return result, {
-        "staging_seconds": max(staging_seconds),
-        "released_mb": sum(megabytes),
-        "busiest_node_mb": max(megabytes),
-    }
+    partials, megabytes = zip(*outputs, strict=True)
+    async with harness.open_workspace(escrows[0]) as workspace:
+        result = await data_plane.compute_result(escrows[0], workspace, plan.merge, (), partials)
+    return result, {"released_mb": sum(megabytes), "busiest_node_mb": max(megabytes)}
 
 
 def create_limits(layout: str, dataset: Dataset, node_memory_bytes: int) -> dict[str, Limits]:
@@ -128,15 +111,13 @@ def write_tables(dataset: Dataset, data_directory: Path, has_hot_key: bool) -> N
     """With `has_hot_key`, `HOT_KEY_PERCENT` of all payments go to one account in one second."""
     write_dataset(dataset, data_directory)
     is_hot = f"hash(transaction_id) % 100 < {HOT_KEY_PERCENT}"
-    for path in list(data_directory.glob("*/transactions.parquet")):
-        if has_hot_key:
-            duckdb.sql(f"""
-                FROM '{path}' SELECT * REPLACE (
-                  if({is_hot}, 1000000000, counterparty_account_id) AS counterparty_account_id,
-                  if({is_hot}, TIMESTAMP '{PERIOD_START}', booked_at) AS booked_at)
-                """).write_parquet(f"{path}.new")
-            os.replace(f"{path}.new", path)
-        path.with_stem("payouts").hardlink_to(path)
+    for path in list(data_directory.glob("*/transactions.parquet")) if has_hot_key else []:
+        duckdb.sql(f"""
+            FROM '{path}' SELECT * REPLACE (
+              if({is_hot}, 1000000000, counterparty_account_id) AS counterparty_account_id,
+              if({is_hot}, TIMESTAMP '{PERIOD_START}', booked_at) AS booked_at)
+            """).write_parquet(f"{path}.new")
+        os.replace(f"{path}.new", path)
 
 
 async def compare_layout(
@@ -147,13 +128,12 @@ async def compare_layout(
         single, *nodes = await stack.enter_async_context(data_plane.run_nodes(directory, limits))
         escrows, owners = nodes[:PARTITION_COUNT], nodes[PARTITION_COUNT:]
         data_plane.link_tables(data_directory, owners)
-        for owner in owners:
-            owner.engine.serve_streams(send_requested_stream)
-        query, two_fragments = Query(LARGE_JOIN["sql"], owners), Query(TWO_FRAGMENT_SQL, owners)
+        query = Query(LARGE_JOIN["sql"], owners)
+        plans = await single.engine.create_partition_plans(query.request, measures_groups=False)
+        plan = next(plan for plan in plans if all(item.hash_sql for item in plan.inputs))
         variants = {
-            "one_node": partial(run_join, query, [single], owners, {}),
-            "five_by_join_key": partial(run_join, two_fragments, escrows, owners, JOIN_KEYS),
-            "five_by_shared_key": partial(run_join, query, escrows, owners, SHARED_KEYS),
+            "one_node": partial(run_on_one_node, query, single, owners),
+            "five_partitions": partial(run_partitioned, query, plan, escrows, owners),
         }
         expected = query.run_pooled(data_directory)
         await data_plane.compare_variants(title, variants, expected, repeat_count)
@@ -170,7 +150,6 @@ async def compare_layout(
 def main(owner_count, row_count, layout, node_memory_gib, has_hot_key, repeat_count, seed) -> None:
     if (core_count := len(os.sched_getaffinity(0))) <= PARTITION_COUNT:
         raise click.UsageError(f"core_count={core_count}; expected more than {PARTITION_COUNT}")
-    os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)  # Workers import `partitioning_sender`
     dataset = Dataset(owner_count, row_count, seed)
     limits = create_limits(layout, dataset, int(node_memory_gib * 2**30))
     with tempfile.TemporaryDirectory() as name:

@@ -61,8 +61,7 @@ def create_member(directory: Path, name, roster, template, **options):
         blob_directory=directory / "blobs",
         certificate_file=key_file,
         key_file=key_file,
-        storage_key=os.urandom(32),
-        **defaults | options,
+        **defaults | {"storage_key": os.urandom(32)} | options,
     )
     node = NodeId(name, 0)
     environment = Environment(node, "boot", roster, time.time, random.SystemRandom())
