@@ -7,7 +7,12 @@ from msgspec import Struct
 
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
+# Approvers derive a contract's plan again, so every version's plans stay the same for good.
+# Version 2 adds `planner.rewrites`, and has `measured_sql` in place of `group_size_sql`.
+PLANNER_VERSION = 2
+
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
+GROUP_SIZE = "__consentry_size"
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
 JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
@@ -45,6 +50,7 @@ class PlanRequest(Struct, frozen=True, omit_defaults=True):
     parameter_types: tuple[tuple[str, str], ...] = ()  # (name, DuckDB type)
     saved_steps: tuple[str, ...] = ()  # CTE names
     shared_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
+    planner_version: int = 1
 
 
 class Fragment(Struct, frozen=True, omit_defaults=True):
@@ -88,9 +94,11 @@ class Query(Struct, frozen=True, omit_defaults=True):
     name: str
     sql: str
     columns: tuple[Column, ...]
-    # Returns the smallest group size behind any output row, or NULL if there is no output row.
-    # None means that output rows are not provably aggregates, so each counts as a group of 1.
+    # With neither of these, output rows are not provably aggregates, and each is a group of 1.
+    # Planner version 1: returns the smallest group size behind any output row, or NULL.
     group_size_sql: str | None = None
+    # Returns the output, with each row's group size or NULL in the added column `GROUP_SIZE`.
+    measured_sql: str | None = None
 
 
 class ColumnUsage(Struct, frozen=True):

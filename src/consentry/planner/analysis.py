@@ -6,7 +6,14 @@ from dataclasses import dataclass
 from typing import get_args
 
 from consentry.model.errors import InvalidContractError
-from consentry.model.plan import Column, ColumnUsage, ColumnUse, PlanRequest, TableSchema
+from consentry.model.plan import (
+    PLANNER_VERSION,
+    Column,
+    ColumnUsage,
+    ColumnUse,
+    PlanRequest,
+    TableSchema,
+)
 from consentry.planner.binding import BoundStatement, bind_statement, report_sql_errors
 from consentry.planner.database import RESERVED_PREFIX, normalize_type
 from consentry.planner.lineage import OUTPUT, demand_columns, trace_columns
@@ -19,6 +26,7 @@ from consentry.planner.relations import (
     list_relations,
     list_scans,
 )
+from consentry.planner.rewrites import flatten_conjunctions, inline_constant_rows
 from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
@@ -41,6 +49,11 @@ def check_query_count(queries: Sequence[tuple[str, str]]) -> None:
 
 def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
     """Raises `InvalidContractError`."""
+    if not 1 <= request.planner_version <= PLANNER_VERSION:
+        raise InvalidContractError(
+            f"unsupported planner_version {request.planner_version}; this node supports 1 to "
+            f"{PLANNER_VERSION}"
+        )
     check_query_count(request.queries)
     with report_sql_errors("tables", ""):
         schemas = {(table.owner, table.table): _normalize_schema(table) for table in request.tables}
@@ -52,7 +65,10 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
         with report_sql_errors(name, sql):
             statement = create_statement(parse_select(sql), parameter_types)
             bound = bind_statement(statement, sql, schemas, saved_labels)
-        root, removed_conjuncts = push_down_filters(bound.root, bound.conjunct_counts)
+        root = bound.root
+        if request.planner_version > 1:
+            root = flatten_conjunctions(inline_constant_rows(root))
+        root, removed_conjuncts = push_down_filters(root, bound.conjunct_counts)
         queries.append(AnalyzedQuery(name, statement, bound, root, removed_conjuncts))
     _check_steps_exist(request, queries)
     return queries

@@ -6,7 +6,6 @@ from dataclasses import dataclass, replace
 
 from consentry.planner.decomposition import is_distinct_call, merge_counts, split_with_rounding
 from consentry.planner.expressions import (
-    PLACEHOLDER,
     Expression,
     UnsupportedError,
     create_column,
@@ -14,6 +13,7 @@ from consentry.planner.expressions import (
     create_null,
     get_column_indexes,
     has_exact_equality,
+    has_template,
 )
 from consentry.planner.group_sizes import DISTINCT_COUNT_TEMPLATE, REPRESENTATIVE_TEMPLATE
 from consentry.planner.lineage import Demand
@@ -71,7 +71,7 @@ def find_row_id_columns(root: Relation) -> dict[Relation, set[int]]:
                     index
                     for index in _find_readers(outputs, indexes)
                     if index < len(relation.keys)
-                    or _has_template(outputs[index], REPRESENTATIVE_TEMPLATE)
+                    or has_template(outputs[index], REPRESENTATIVE_TEMPLATE)
                 }
             case Join(inputs=[left, right]):
                 offsets = results[right] if relation.outputs_right else ()
@@ -82,10 +82,6 @@ def find_row_id_columns(root: Relation) -> dict[Relation, set[int]]:
 
 def _find_readers(expressions: Sequence[Expression], indexes: set[int]) -> set[int]:
     return {i for i, item in enumerate(expressions) if get_column_indexes(item) & indexes}
-
-
-def _has_template(call: Expression, template: str) -> bool:
-    return call.kind == "clause" and call.name == template.replace("{}", PLACEHOLDER)
 
 
 def _cut_limit(limit: Limit) -> Cut | None:
@@ -155,9 +151,9 @@ class _AggregateSplitter:
         return create_column(self._outputs.index(expression), expression.type)
 
     def _split_call(self, call: Expression) -> Expression:
-        if _has_template(call, DISTINCT_COUNT_TEMPLATE):
+        if has_template(call, DISTINCT_COUNT_TEMPLATE):
             return self._split_distinct_count(call, call.children[0], call.children[0])
-        if _has_template(call, REPRESENTATIVE_TEMPLATE) or _has_template(call, "max({})"):
+        if has_template(call, REPRESENTATIVE_TEMPLATE) or has_template(call, "max({})"):
             return create_generated(call.type, call.name, self._store(call))
         if call.kind == "aggregate" and call.name == "count" and is_distinct_call(call):
             arguments, _, condition = call.children

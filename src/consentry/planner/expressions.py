@@ -92,6 +92,11 @@ def create_generated(type_name: str, template: str, *operands: Expression) -> Ex
     return Expression("clause", type_name, template.replace("{}", PLACEHOLDER), operands)
 
 
+def has_template(expression: Expression, template: str) -> bool:
+    """Return whether `create_generated` made `expression` from `template`."""
+    return expression.kind == "clause" and expression.name == template.replace("{}", PLACEHOLDER)
+
+
 def combine_predicates(keyword: str, operands: Iterable[Expression]) -> Expression:
     """Return the AND or OR of at least one operand."""
     items = tuple(dict.fromkeys(term for item in operands for term in split_terms(item, keyword)))

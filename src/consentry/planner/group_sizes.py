@@ -79,17 +79,21 @@ class _Measured:
         return frozenset().union(*(self.feeds[i] for i in get_column_indexes(*expressions)))
 
 
-def measure_groups(root: Relation) -> tuple[Relation, Expression | None]:
+def measure_groups(root: Relation, *, shares_ties: bool) -> tuple[Relation, Expression | None]:
     """Return `root` with hidden columns, and the size of the smallest group behind each row.
 
     The size is None if some output column is not provably derived from aggregates alone.
+    `shares_ties` is for a size query that runs apart from the result query, and so may break ties
+    differently: it gives rows that tie under LIMIT or DISTINCT ON the smallest of their sizes.
     """
     relations = list_relations([root])
     truncated = {_find_ordering(item) for item in relations if isinstance(item, Limit)}
     results: dict[Relation, _Measured] = {}
     for relation in relations:
         inputs = [results[child] for child in relation.inputs]
-        result = _measure_relation(relation, inputs, relation in truncated)
+        if shares_ties and (relation in truncated or isinstance(relation, DistinctOn)):
+            inputs = [_share_sizes(inputs[0], _get_tie_keys(relation))]
+        result = _measure_relation(relation, inputs)
         if result is None or len(result.sources) > _SOURCE_COUNT_MAX:
             result = _skip_relation(relation, inputs)
         results[relation] = result
@@ -105,6 +109,11 @@ def create_size_query(relation: Relation, size: Expression) -> Relation:
     return Aggregate((relation,), (), (create_generated(_SIZE_TYPE, "min({})", size),))
 
 
+def append_size(relation: Relation, column_count: int, size: Expression) -> Relation:
+    """Return the first `column_count` columns of `relation`, followed by `size`."""
+    return Project((relation,), (*relation.columns[:column_count], size))
+
+
 def _find_ordering(limit: Limit) -> Relation:
     """Return the sort that decides which rows pass `limit`, or else `limit` itself."""
     child = limit.inputs[0]
@@ -113,9 +122,13 @@ def _find_ordering(limit: Limit) -> Relation:
     return child if isinstance(child, Sort) else limit
 
 
-def _measure_relation(
-    relation: Relation, inputs: list[_Measured], is_truncated: bool
-) -> _Measured | None:
+def _get_tie_keys(relation: Relation) -> Sequence[Expression]:
+    if isinstance(relation, Sort):
+        return [key.children[0] for key in relation.keys]
+    return relation.keys if isinstance(relation, DistinctOn) else ()
+
+
+def _measure_relation(relation: Relation, inputs: list[_Measured]) -> _Measured | None:
     match relation, inputs:
         case Scan(table=table), []:
             index = relation.names.index(table.subject) if table.subject else relation.row_id_index
@@ -127,12 +140,6 @@ def _measure_relation(
             feeds = [child.find_sources(expression) for expression in expressions]
             return _project(child.relation, expressions, child.sources, feeds)
         case Filter() | Saved() | Sort() | Limit() | DistinctOn(), [child]:
-            # The size query runs apart from the result query, and may break ties differently.
-            if isinstance(relation, DistinctOn):
-                child = _share_sizes(child, relation.keys)
-            elif is_truncated:
-                keys = relation.keys if isinstance(relation, Sort) else ()
-                child = _share_sizes(child, [key.children[0] for key in keys])
             return replace(child, relation=replace(relation, inputs=(child.relation,)))
         case Extend(), [child]:
             return _measure_extension(relation, child)

@@ -22,9 +22,9 @@ from consentry.planner.cuts import Cut, find_row_id_columns, iter_cuts
 from consentry.planner.distribution import DistributedScan, Layout, LayoutSearch
 from consentry.planner.expressions import Expression, UnsupportedError, has_exact_equality
 from consentry.planner.fragments import ScanFragments
-from consentry.planner.group_sizes import create_size_query
+from consentry.planner.group_sizes import append_size
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
-from consentry.planner.relation_sql import format_relation
+from consentry.planner.relation_sql import add_measured_sql, format_relation
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -38,8 +38,8 @@ from consentry.planner.relations import (
     Window,
     list_relations,
     replace_relations,
-    unshare_scans,
 )
+from consentry.planner.rewrites import unshare_scans
 
 _PARTIALS_NAME = "_partials"
 _RELATION_COUNT_MAX = 400  # Finding the cuts takes quadratic time
@@ -87,7 +87,7 @@ class PartitionPlanner:
     def _trace_outputs(self, root: Relation) -> dict[Relation, Demand]:
         outputs = {root: demand_columns(range(len(self._query.columns)))}
         if self._size is not None:
-            outputs[create_size_query(root, self._size)] = demand_columns([0])
+            outputs[append_size(root, 0, self._size)] = demand_columns([0])
         return trace_columns(outputs)
 
     def _create_plan(self, relation: Relation, cut: Cut, layout: Layout) -> PartitionPlan:
@@ -135,10 +135,9 @@ class PartitionPlanner:
     def _create_merge_plan(self, merge: Relation, columns: tuple[Column, ...]) -> Plan:
         format_scan = self._scan_fragments.format_read
         sql = format_relation(merge, [column.name for column in self._query.columns], format_scan)
-        size_sql = None
+        query = structs.replace(self._query, sql=sql)
         if self._size is not None:
-            size_sql = format_relation(create_size_query(merge, self._size), ["size"], format_scan)
-        query = structs.replace(self._query, sql=sql, group_size_sql=size_sql)
+            query = add_measured_sql(query, merge, self._size, format_scan)
         return Plan((Fragment(_PARTIALS_NAME, None, "", "", columns, ()),), (query,), ())
 
 

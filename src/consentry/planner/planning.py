@@ -1,7 +1,8 @@
 """Assembles a contract's plan, and the variants that reuse saved steps or run in partitions.
 
 A query runs as its author wrote it, with only its table references, removed conjuncts and saved
-CTEs replaced. Where an owner aggregates or a step is reused, it is generated from its relations.
+CTEs replaced. Where an owner aggregates, a step is reused or a scan is unshared, it is generated
+from its relations.
 """
 
 from collections.abc import Mapping, Sequence
@@ -25,12 +26,12 @@ from consentry.planner.blocks import encode_descriptor
 from consentry.planner.database import RESERVED_PREFIX, format_identifier
 from consentry.planner.expressions import Expression
 from consentry.planner.fragments import ScanFragments, format_null_column, format_stored_column
-from consentry.planner.group_sizes import create_size_query, measure_groups
+from consentry.planner.group_sizes import append_size, create_size_query, measure_groups
 from consentry.planner.key_flows import add_key_flows
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
 from consentry.planner.partitioning import PartitionPlanner
-from consentry.planner.relation_sql import can_format_relation, format_relation
+from consentry.planner.relation_sql import add_measured_sql, can_format_relation, format_relation
 from consentry.planner.relations import (
     Aggregate,
     Relation,
@@ -44,6 +45,7 @@ from consentry.planner.relations import (
     rewrite_relations,
 )
 from consentry.planner.reuse import StepMatcher
+from consentry.planner.rewrites import unshare_scans
 
 
 @dataclass(frozen=True)
@@ -53,6 +55,7 @@ class _Draft:
     size: Expression | None  # Over `root`: the smallest group behind a row
     steps: Mapping[str, Step]  # By label; their `sql` is not written yet
     has_generated_steps: bool
+    version: int  # Of the planner
     is_generated: bool = False
 
     @property
@@ -92,7 +95,7 @@ def create_partition_plans(
 ) -> tuple[PartitionPlan, ...]:
     """Return the ways to partition the plan of `request`, which may be none.
 
-    Without `measures_groups`, the merge has no `group_size_sql`.
+    Without `measures_groups`, the merge has no `measured_sql`.
     """
     if len(request.queries) != 1 or request.saved_steps or request.shared_join_keys:
         return ()
@@ -114,7 +117,8 @@ class _Planner:
         self._queries = analyze_request(request)
         self.drafts: list[_Draft] = []
         for query in self._queries:
-            self.drafts.append(_create_draft(query, sum(len(d.steps) for d in self.drafts)))
+            step_count = sum(len(draft.steps) for draft in self.drafts)
+            self.drafts.append(_create_draft(query, step_count, request.planner_version))
         self.demands = _trace_drafts(self.drafts)
         roots = [draft.root for draft in self.drafts]
         aggregations = find_partial_aggregations(
@@ -174,15 +178,19 @@ class _Planner:
             return Stored((), step.name, step.columns)
 
         root = rewrite_relations(draft.root, store_step)
+        root = unshare_scans(root) if draft.version > 1 else root
         columns = draft.query.bound.columns
         if draft.is_generated:
             sql = format_relation(root, [column.name for column in columns], format_scan)
         else:
             sql = self._format_statement(draft, step_queries)
-        size_sql = None
-        if draft.size is not None:
-            size_sql = format_relation(create_size_query(root, draft.size), ["size"], format_scan)
-        return Query(draft.query.name, sql, columns, size_sql)
+        query = Query(draft.query.name, sql, columns)
+        if draft.size is None:
+            return query
+        if draft.version > 1:
+            return add_measured_sql(query, root, draft.size, format_scan)
+        size_sql = format_relation(create_size_query(root, draft.size), ["size"], format_scan)
+        return structs.replace(query, group_size_sql=size_sql)
 
     def _format_statement(
         self, draft: _Draft, step_queries: Mapping[str, str], output_label: str | None = None
@@ -196,12 +204,16 @@ class _Planner:
         )
 
 
-def _create_draft(query: AnalyzedQuery, first_step_index: int) -> _Draft:
-    root, size = measure_groups(query.root)
+def _create_draft(query: AnalyzedQuery, first_step_index: int, version: int) -> _Draft:
+    unmeasured = unshare_scans(query.root) if version > 1 else query.root
+    root, size = measure_groups(unmeasured, shares_ties=version == 1)
     has_generated_steps = all(can_format_relation(s, len(s.types)) for s in _list_saved(root))
     if not has_generated_steps:  # A step that runs as written has no hidden columns
-        root, size = query.root, None
-    if size is not None and not can_format_relation(create_size_query(root, size), 1):
+        root, size = unmeasured, None
+    column_count = len(query.bound.columns)
+    if size is not None and not can_format_relation(
+        *_create_size_output(root, column_count, size, version)
+    ):
         size = None
     steps = {}
     for index, saved in enumerate(_list_saved(root), first_step_index):
@@ -217,7 +229,17 @@ def _create_draft(query: AnalyzedQuery, first_step_index: int) -> _Draft:
             tables=tuple(dict.fromkeys((s.table.owner, s.table.table) for s in list_scans(saved))),
             descriptor=encode_descriptor(saved if has_generated_steps else None),
         )
-    return _Draft(query, root, size, steps, has_generated_steps)
+    draft = _Draft(query, root, size, steps, has_generated_steps, version)
+    return replace(draft, is_generated=unmeasured is not query.root and draft.can_be_generated)
+
+
+def _create_size_output(
+    root: Relation, column_count: int, size: Expression, version: int
+) -> tuple[Relation, int]:
+    """Return the relation that measures the groups of `root`, with its column count."""
+    if version == 1:
+        return create_size_query(root, size), 1
+    return append_size(root, column_count, size), column_count + 1
 
 
 def _list_saved(root: Relation) -> list[Saved]:
@@ -226,10 +248,11 @@ def _list_saved(root: Relation) -> list[Saved]:
 
 def _list_outputs(draft: _Draft) -> list[tuple[Relation, int]]:
     """Return each relation that the escrow evaluates for `draft`, with its column count."""
-    outputs = [(draft.root, len(draft.query.bound.columns))]
+    column_count = len(draft.query.bound.columns)
+    outputs = [(draft.root, column_count)]
     outputs += [(saved, len(saved.types)) for saved in _list_saved(draft.root)]
     if draft.size is not None:
-        outputs.append((create_size_query(draft.root, draft.size), 1))
+        outputs.append(_create_size_output(draft.root, column_count, draft.size, draft.version))
     return outputs
 
 

@@ -3,6 +3,9 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
+from msgspec import structs
+
+from consentry.model.plan import GROUP_SIZE, Query
 from consentry.planner.database import format_identifier
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
@@ -12,6 +15,7 @@ from consentry.planner.expressions import (
     is_comparison,
 )
 from consentry.planner.fragments import format_stored_column
+from consentry.planner.group_sizes import append_size
 from consentry.planner.lineage import demand_columns, trace_columns
 from consentry.planner.predicates import is_within
 from consentry.planner.relations import (
@@ -35,6 +39,7 @@ from consentry.planner.relations import (
     WorkingTable,
     list_relations,
 )
+from consentry.planner.rewrites import simplify_row_counts
 
 # Returns a query for the given columns of a scan.
 ScanFormatter = Callable[[Scan, Sequence[int]], str]
@@ -48,6 +53,15 @@ def format_relation(root: Relation, names: Sequence[str], format_scan: ScanForma
     items = (f"c{index} AS {format_identifier(name)}" for index, name in enumerate(names))
     sql = f"SELECT {', '.join(items)} FROM {formatter.sources[root]}"
     return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
+
+
+def add_measured_sql(
+    query: Query, root: Relation, size: Expression, format_scan: ScanFormatter
+) -> Query:
+    """`root` outputs the columns of `query`, then the hidden ones that `size` reads."""
+    names = [*(column.name for column in query.columns), GROUP_SIZE]
+    measured = simplify_row_counts(append_size(root, len(query.columns), size))
+    return structs.replace(query, measured_sql=format_relation(measured, names, format_scan))
 
 
 def can_format_relation(root: Relation, column_count: int) -> bool:

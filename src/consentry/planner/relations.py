@@ -253,21 +253,3 @@ def replace_relations(root: Relation, replacements: Mapping[Relation, Relation])
         root,
         lambda relation, inputs: replacements.get(relation) or replace(relation, inputs=inputs),
     )
-
-
-def unshare_scans(root: Relation) -> Relation:
-    """Give each consumer of a projected scan its own copy, so that the scan is not materialized."""
-
-    def copy_scan(relation: Relation) -> Relation | None:
-        if isinstance(relation, Scan):
-            return replace(relation)
-        if type(relation) is Project and (child := copy_scan(relation.inputs[0])):
-            return replace(relation, inputs=(child,))
-        return None
-
-    return rewrite_relations(
-        root,
-        lambda relation, inputs: replace(
-            relation, inputs=tuple(copy_scan(child) or child for child in inputs)
-        ),
-    )

@@ -12,7 +12,7 @@ from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.parameters import create_parameters
-from consentry.model.plan import RESULT_QUERY, PlanRequest, TableSchema
+from consentry.model.plan import PLANNER_VERSION, RESULT_QUERY, PlanRequest, TableSchema
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
@@ -53,6 +53,7 @@ class Drafter:
             tuple((parameter.name, parameter.type) for parameter in parameters),
             draft.reuse.save if draft.reuse else (),
             draft.share_join_keys,
+            PLANNER_VERSION,
         )
         plan = await resources.engine.create_plan(computation)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)

@@ -1,12 +1,16 @@
 """Runs plans as owners and an escrow would, beside a database that pools every owner's rows."""
 
+from functools import partial
+
 import duckdb
 import pyarrow
 from msgspec import structs
 
 from consentry.model.parameters import create_parameters, get_python_value
 from consentry.model.plan import (
+    GROUP_SIZE,
     JOIN_KEYS_RELATION,
+    PLANNER_VERSION,
     STAGED_ROW_ID,
     Column,
     PlanRequest,
@@ -74,14 +78,16 @@ class Alliance:
             rows = self.pooled.execute(f"DESCRIBE {owners[0]}.{table}").fetchall()
             self.columns[table] = tuple(Column(row[0], row[1]) for row in rows)
 
-    def create_request(self, sql, values=None, save=(), subjects=None, share=()):
+    def create_request(
+        self, sql, values=None, save=(), subjects=None, share=(), version=PLANNER_VERSION
+    ):
         queries = (("sql", sql),)
         tables = tuple(
             TableSchema(owner, table, self.columns[table], (subjects or {}).get(table))
             for owner, table in find_tables(queries)
         )
         types = tuple((item.name, item.type) for item in create_parameters(values or {}))
-        return PlanRequest(queries, tables, types, tuple(save), tuple(share))
+        return PlanRequest(queries, tables, types, tuple(save), tuple(share), version)
 
     def plan(self, sql, values=None, **options):
         return create_plan(self.create_request(sql, values, **options))
@@ -170,7 +176,8 @@ class Alliance:
         return self.measure_staged_group_size(plan, values)
 
     def measure_staged_group_size(self, plan, values=None):
-        sql = plan.queries[0].group_size_sql
+        (query,) = plan.queries
+        sql = query.group_size_sql or f"SELECT min({GROUP_SIZE}) FROM ({query.measured_sql})"
         return normalize_rows(fetch_table(self.escrow, sql, _get_bound_values(values))[1])[0][0]
 
     def assert_matches_pooled(self, plan, sql, values=None, intermediates=(), is_ordered=False):
@@ -180,17 +187,18 @@ class Alliance:
 
     def assert_staged_matches_pooled(self, plan, sql, values=None, is_ordered=False):
         values = _get_bound_values(values)
-        if size_sql := plan.queries[0].group_size_sql:
-            assert fetch_table(self.escrow, size_sql, values)[1].shape == (1, 1)
-        columns, rows = fetch_table(self.escrow, plan.queries[0].sql, values)
-        expected_columns, expected_rows = fetch_table(self.pooled, sql, values)
-        assert columns == expected_columns
-        assert [c.name for c in plan.queries[0].columns] == [c.name for c in expected_columns]
-        rows, expected_rows = normalize_rows(rows), normalize_rows(expected_rows)
-        if not is_ordered:
-            rows, expected_rows = sorted(rows, key=repr), sorted(expected_rows, key=repr)
-        assert rows == expected_rows
-        return len(rows)
+        (query,) = plan.queries
+        expected_columns, expected_table = fetch_table(self.pooled, sql, values)
+        assert [c.name for c in query.columns] == [c.name for c in expected_columns]
+        outputs = [fetch_table(self.escrow, query.sql, values)]
+        if query.measured_sql:
+            columns, table = fetch_table(self.escrow, query.measured_sql, values)
+            outputs.append((columns[:-1], table.drop_columns(GROUP_SIZE)))
+        arrange = list if is_ordered else partial(sorted, key=repr)
+        for columns, table in outputs:
+            assert columns == expected_columns
+            assert arrange(normalize_rows(table)) == arrange(normalize_rows(expected_table))
+        return expected_table.num_rows
 
 
 def _get_bound_values(values):

@@ -9,12 +9,20 @@ TABLES = [
     "SELECT account AS a, length(country) AS b, tags[1] AS c FROM {}.accounts",
     "SELECT account AS a, account AS b, 1 AS c FROM {}.accounts WHERE country != 'MX'",
 ]
+# Rows of constants, and a range inside a disjunction
+EXTRA_TABLES = [
+    "SELECT 3 AS a, NULL::INTEGER AS b, 5 AS c",
+    "FROM (VALUES (2, 2, 4)) v(a, b, c)",
+    "SELECT src AS a, dst AS b, 2 AS c FROM {}.payments "
+    "WHERE src BETWEEN 1 AND 6 AND kind = 'wire' OR dst < 3",
+]
 SCHEMAS = ["alliance", "alliance", "bank_01", "bank_02", "bank_03"]
 JOINS = ["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
 
 
 class QueryGenerator:
-    def __init__(self, seed):
+    def __init__(self, seed, tables=TABLES):
+        self.tables = tables
         self.random = random.Random(seed)
         self.ctes = []
 
@@ -82,7 +90,7 @@ class QueryGenerator:
     def generate_select(self, depth):
         choose = self.random.choice
         if depth == 0 or self.random.random() < 0.15:
-            return choose(TABLES).format(choose(SCHEMAS))
+            return choose(self.tables).format(choose(SCHEMAS))
         x = f"{self.generate_relation(depth - 1)} x"
         where = f"WHERE {self.generate_filter('x')}"
         if self.random.random() < 0.4:

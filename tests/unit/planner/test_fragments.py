@@ -35,7 +35,9 @@ EXPECTED_FRAGMENTS = {
     "SELECT ssn.upper() FROM alliance.accounts": ["accounts: ssn | None"],
     "SELECT c FROM alliance.accounts t(a, b, c)": ["accounts: ssn | None"],
     "SELECT list_transform([1], lambda x: ssn) FROM alliance.accounts": ["accounts: ssn | None"],
-    "SELECT 1 FROM alliance.accounts NATURAL JOIN (SELECT 'x' AS ssn)": ["accounts: ssn | None"],
+    "SELECT 1 FROM alliance.accounts NATURAL JOIN (SELECT 'x' AS ssn)": [
+        "accounts: ssn | ssn = 'x'"
+    ],
     # Joins
     "SELECT id FROM alliance.payments JOIN alliance.accounts ON src = account WHERE src = 3": [
         "payments: id src | src = 3",
@@ -179,3 +181,44 @@ print(encoding.compute_digest(create_plan(request)))"""
             env={"PYTHONHASHSEED": seed, "TZ": "Asia/Tokyo"},
         )
         assert output.decode().strip() == compute_digest(create_plan(request))
+
+
+def test_disjunction_of_ranges_is_evaluated_by_the_owner(alliance):
+    sql = "SELECT id FROM alliance.payments WHERE src BETWEEN 1 AND 3 AND kind = 'card' OR dst = 4"
+    plan = alliance.plan(sql)
+    assert plan.fragments[0].source_columns == ("id",)
+    alliance.assert_matches_pooled(plan, sql)
+
+
+def test_aggregates_of_a_shared_cte_are_computed_by_the_owners(alliance):
+    sql = (
+        "WITH p AS (FROM alliance.payments WHERE kind = 'card') "
+        "FROM (SELECT src AS k, sum(amount) AS a FROM p GROUP BY 1) "
+        "JOIN (SELECT dst AS k, sum(amount) AS b FROM p GROUP BY 1) USING (k)"
+    )
+    plan = alliance.plan(sql)
+    assert sorted(fragment.group_by for fragment in plan.fragments) == [("dst",), ("src",)]
+    alliance.assert_matches_pooled(plan, sql)
+
+
+def test_shared_cte_of_one_fragment_is_not_materialized(alliance):
+    sql = "WITH p AS (FROM alliance.payments) SELECT a.id FROM p a JOIN p b ON a.dst = b.src"
+    plan = alliance.plan(sql)
+    assert len(plan.fragments) == 1
+    assert "WITH" not in plan.queries[0].sql
+    alliance.assert_matches_pooled(plan, sql)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "alliance.payments, c WHERE amount > minimum",
+        "c, alliance.payments p WHERE p.amount > c.minimum",
+        "alliance.payments JOIN c ON amount > minimum",
+    ],
+)
+def test_filter_on_a_row_of_constants_is_evaluated_by_the_owner(alliance, source):
+    sql = f"WITH c AS (SELECT $n * 100 AS minimum) SELECT id, minimum FROM {source}"
+    plan = alliance.plan(sql, {"n": 7})
+    assert plan.fragments[0].row_filter == "amount > ($n * 100)"
+    assert alliance.assert_matches_pooled(plan, sql, {"n": 7}) > 0

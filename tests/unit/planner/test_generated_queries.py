@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from tests.unit.planner.query_generator import QueryGenerator
+from tests.unit.planner.query_generator import EXTRA_TABLES, TABLES, QueryGenerator
 
 SEED_COUNT = int(os.environ.get("PLANNER_SEED_COUNT", "80"))
 UNREAD_COLUMNS = {"memo", "paid_at", "name", "ssn", "score", "Home Address"}
@@ -28,7 +28,7 @@ def assert_releases_stay_within_flows(alliance, plan, values):
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_generated_query_returns_the_pooled_result_within_its_flows(alliance, seed):
-    generator = QueryGenerator(seed)
+    generator = QueryGenerator(seed, TABLES + EXTRA_TABLES * (seed % 2))
     sql, cte_names = generator.generate_query()
     values = {"minimum": 400} if "$minimum" in sql else {}
     plan = alliance.plan(sql, values)

@@ -26,9 +26,6 @@ EXPECTED_SIZES = {
     f"{TOTALS} HAVING total > 1000": (None, None),
     f"{TOTALS} ORDER BY total LIMIT 1": (5, 2),
     f"{TOTALS} ORDER BY total DESC LIMIT 1": (3, 3),
-    # Either group may pass these limits.
-    f"{TOTALS} LIMIT 1": (3, 2),
-    f"{TOTALS} ORDER BY total > 0 LIMIT 1": (3, 2),
     # Repeating rows does not enlarge a group.
     "SELECT code, sum(cost) FROM alliance.visits JOIN alliance.regions USING (region) "
     "GROUP BY code": (3, 2),
@@ -64,9 +61,20 @@ def clinics():
 
 @pytest.mark.parametrize("sql", EXPECTED_SIZES)
 @pytest.mark.parametrize("has_subject", [False, True])
-def test_group_size_is_the_smallest_group_behind_an_output_row(clinics, sql, has_subject):
-    plan = clinics.plan(sql, subjects={"visits": "person"} if has_subject else None)
+@pytest.mark.parametrize("version", [1, 2])
+def test_group_size_is_the_smallest_group_behind_an_output_row(clinics, sql, has_subject, version):
+    subjects = {"visits": "person"} if has_subject else None
+    plan = clinics.plan(sql, subjects=subjects, version=version)
     assert clinics.measure_group_size(plan) == EXPECTED_SIZES[sql][has_subject]
+
+
+@pytest.mark.parametrize("sql", [f"{TOTALS} LIMIT 1", f"{TOTALS} ORDER BY total > 0 LIMIT 1"])
+def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
+    assert clinics.measure_group_size(clinics.plan(sql, version=1)) == 3
+    plan = clinics.plan(sql)
+    clinics.stage(plan)
+    (row,) = clinics.escrow.sql(plan.queries[0].measured_sql).fetchall()
+    assert row in [("north", 170, 5), ("south", 190, 3)]
 
 
 @pytest.mark.parametrize(
@@ -83,7 +91,7 @@ def test_group_size_is_the_smallest_group_behind_an_output_row(clinics, sql, has
     ],
 )
 def test_group_size_is_absent_unless_output_rows_are_provably_aggregates(clinics, sql):
-    assert clinics.plan(sql).queries[0].group_size_sql is None
+    assert clinics.plan(sql).queries[0].measured_sql is None
 
 
 def test_subject_is_released_only_to_measure_groups(clinics):

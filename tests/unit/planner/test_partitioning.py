@@ -23,7 +23,7 @@ def assert_partitions_match_pooled(
     """Run every partition plan of `sql`, and return them."""
     request = alliance.create_request(sql, values, subjects=subjects)
     plan, partition_plans = create_plan(request), create_partition_plans(request, measures_groups)
-    has_size = measures_groups and plan.queries[0].group_size_sql is not None
+    has_size = measures_groups and plan.queries[0].measured_sql is not None
     expected_size = alliance.measure_group_size(plan, values) if has_size else None
     for partition_plan in partition_plans:
         for item, fragment in zip(
@@ -34,7 +34,7 @@ def assert_partitions_match_pooled(
             )
         alliance.stage_partials(partition_plan, PARTITION_COUNT, values)
         alliance.assert_staged_matches_pooled(partition_plan.merge, sql, values, is_ordered)
-        assert (partition_plan.merge.queries[0].group_size_sql is not None) == has_size
+        assert (partition_plan.merge.queries[0].measured_sql is not None) == has_size
         if has_size:
             assert alliance.measure_staged_group_size(partition_plan.merge, values) == expected_size
     return partition_plans

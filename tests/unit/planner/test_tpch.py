@@ -34,6 +34,6 @@ def test_tpch_query_returns_the_pooled_result(tpch, number):
     assert tpch.assert_matches_pooled(tpch.plan(sql), sql, is_ordered=True) > 0
 
 
-@pytest.mark.parametrize("number", [1, 3, 4, 10, 12, 13, 14, 16, 21])
+@pytest.mark.parametrize("number", [1, 3, 4, 10, 12, 13, 14, 16, 19, 21])
 def test_partitioned_tpch_query_returns_the_pooled_result(tpch, number):
     assert assert_partitions_match_pooled(tpch, QUERIES[number - 1], is_ordered=True)

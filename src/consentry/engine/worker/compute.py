@@ -55,8 +55,7 @@ def compute_result(
     """Return the summaries of the result and of the saved steps."""
     query = _get_result_query(request)
     with _open_job(request) as (session, steps):
-        check_group_size(session, query, request.conditions)
-        sql = query.sql
+        sql = check_group_size(session, query, request.conditions)
         if request.conditions.post:
             session.create_table("result", sql)
             session.drop_views()
@@ -93,9 +92,9 @@ def export_queries(request: ComputeRequest, files: dict[str, io.FileIO]) -> Step
     with _open_job(request) as (session, steps):
         for query in request.plan.queries:
             # A function can return any row that it reads, so its inputs must meet the group size.
-            check_group_size(session, query, request.conditions)
+            sql = check_group_size(session, query, request.conditions)
             with (
-                session.export_query(query.sql) as (schema, batches),
+                session.export_query(sql) as (schema, batches),
                 open(files[query.name].fileno(), "wb", closefd=False) as sink,
                 pyarrow.ipc.new_stream(sink, schema) as writer,
             ):

@@ -7,20 +7,30 @@ from consentry.engine.worker.objects import ResultSink
 from consentry.engine.worker.session import Batches, Session
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.plan import Query
+from consentry.model.plan import GROUP_SIZE, Query
+from consentry.model.sql import quote_identifier
 
 
-def check_group_size(session: Session, query: Query, conditions: Conditions) -> None:
-    if conditions.min_group_size is None or conditions.min_group_size <= 1:
-        return
-    # Without `group_size_sql`, every output row is a group of 1.
+def check_group_size(session: Session, query: Query, conditions: Conditions) -> str:
+    """Return the SQL that reads the checked output of `query`."""
+    if conditions.min_group_size is None or conditions.allows_single_values:
+        return query.sql
+    output_sql = query.sql
+    # Without a measurement, every output row is a group of 1.
     sql = query.group_size_sql or f"SELECT 1 FROM (\n{query.sql}\n) LIMIT 1"
+    if query.measured_sql is not None:
+        name = f"_measured_{query.name}"
+        session.create_table(name, query.measured_sql)
+        sql = f"SELECT min({GROUP_SIZE}) FROM {quote_identifier(name)}"
+        columns = (f"#{i} AS {quote_identifier(c.name)}" for i, c in enumerate(query.columns, 1))
+        output_sql = f"SELECT {', '.join(columns)} FROM {quote_identifier(name)}"
     sizes = session.open_reader(sql).read_all().column(0).to_pylist()
     if any(size is not None and size < conditions.min_group_size for size in sizes):
         raise _create_refusal(
             f"an output row is based on fewer than min_group_size={conditions.min_group_size} "
             "rows or subjects; aggregate over larger groups"
         )
+    return output_sql
 
 
 def check_postconditions(session: Session, conditions: Conditions) -> None:
