@@ -12,15 +12,16 @@ MESSAGE_BYTES_MAX = 4 << 20
 CALL_TIMEOUT_SECONDS = 5.0
 
 Ballot = tuple[int, str, int]  # (round, boot id, counter)
-# The lowest ballot. Every proposer may use it without a prepare phase, but needs all replicas.
-FAST_BALLOT: Ballot = (0, "", 0)
+LOWEST_BALLOT: Ballot = (0, "", 0)
+# Every proposer may use this round without a prepare phase, but needs one particular majority.
+FAST_ROUND_NUMBER = 0
 
 
 class Register(Struct, frozen=True, array_like=True):
     """The Paxos acceptor state of a key for which the replica holds no record yet."""
 
-    promised: Ballot = FAST_BALLOT
-    accepted: Ballot = FAST_BALLOT  # The ballot at which `proposal` was accepted
+    promised: Ballot = LOWEST_BALLOT
+    accepted: Ballot = LOWEST_BALLOT  # The ballot at which `proposal` was accepted
     proposal: Record | None = None
     dependency_keys: tuple[str, ...] = ()  # See `Accept`
 
@@ -41,6 +42,8 @@ class Accept(Struct, array_like=True, tag=2):
     # Records that must be on a majority before `proposal` is chosen, and may not be there yet.
     # The replica votes only if it holds them, and hands them to any proposer that adopts its vote.
     dependency_keys: tuple[str, ...] = ()
+    # In the fast round: the generation of each voter, by node index. The ballot holds their sum.
+    generations: tuple[int, ...] = ()
 
 
 class _Query(Struct, array_like=True):
@@ -90,7 +93,7 @@ class Rejection(Struct, array_like=True, tag=2):
     """The replica holds `records` of the guard or of the decided key, or promised a ballot."""
 
     records: list[Record]
-    promised: Ballot = FAST_BALLOT
+    promised: Ballot = LOWEST_BALLOT
 
 
 Outcome = Difference | Promise | Rejection | None

@@ -1,20 +1,19 @@
-"""The proposer of single-decree Fast Paxos, whose fast quorum is all replicas.
+"""The proposer of single-decree Fast Paxos, with one fast quorum: the lowest-numbered majority.
 
-A smaller fast quorum would be ambiguous after disk rollbacks: see journal/ledger.md.
+Every majority includes a member of it, so a classic round finds any value that a fast one chose.
 """
 
 import asyncio
 import contextlib
 import itertools
-from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from consentry.ledger.backoff import wait_before_retry
+from consentry.ledger.generations import read_generations
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
-    FAST_BALLOT,
+    FAST_ROUND_NUMBER,
     Accept,
     Append,
     Outcome,
@@ -24,7 +23,14 @@ from consentry.ledger.messages import (
     Rejection,
 )
 from consentry.ledger.quorum import Quorum
-from consentry.ledger.rounds import Failure, Round, RoundResult, create_unavailable_error
+from consentry.ledger.rounds import (
+    ATTEMPT_COUNT_MAX,
+    Failure,
+    Round,
+    RoundResult,
+    create_backoff,
+    create_unavailable_error,
+)
 from consentry.ledger.store import Store
 from consentry.model.environment import Environment
 from consentry.model.errors import UnavailableError
@@ -34,14 +40,13 @@ ABANDONED_SECONDS = 3.0
 
 
 def merge_registers(registers: Iterable[Register]) -> Register:
-    """Return the highest promise, with the most frequent proposal of the highest ballot.
+    """Return the highest promise, with a proposal of the highest ballot.
 
-    Only `FAST_BALLOT` can have several proposals. If one of them was chosen, every replica that
-    was not rolled back holds it, and those are a majority.
+    Only a fast ballot can have several proposals, and then it has chosen none of them.
     """
     registers = list(registers)
-    votes = Counter(replace(item, promised=FAST_BALLOT) for item in registers if item.proposal)
-    winner = max(votes, key=lambda vote: (vote.accepted, votes[vote]), default=Register())
+    votes = [register for register in registers if register.proposal is not None]
+    winner = max(votes, key=lambda vote: vote.accepted, default=Register())
     return replace(winner, promised=max(register.promised for register in registers))
 
 
@@ -58,6 +63,10 @@ class Proposer:
         self._store = store
         self._append = append
         self._counter = itertools.count()
+        self._generations = (0,) * quorum.majority
+
+    def refresh_generations(self) -> None:
+        self._generations = read_generations(self._store, self._quorum.majority)
 
     async def decide(self, proposals: Sequence[Record], appends: Sequence[Record]) -> list[Record]:
         chosen = {
@@ -65,7 +74,7 @@ class Proposer:
         }
         undecided = [proposal for proposal in proposals if proposal.key not in chosen]
         are_appends_stored = not appends
-        if undecided and self._quorum.are_all_peers_responsive():
+        if undecided and self._quorum.are_fast_voters_responsive():
             append_round, rounds = self._start_fast_rounds(undecided, appends)
             if append_round is not None:
                 are_appends_stored = isinstance(await append_round.future, list)
@@ -101,16 +110,18 @@ class Proposer:
         self, proposals: list[Record], appends: Sequence[Record]
     ) -> tuple[Round | None, list[Round]]:
         start_write = self._quorum.start_write
-        append_round = start_write(Append(list(appends)), needs_all=True) if appends else None
+        append_round = start_write(Append(list(appends))) if appends else None
         keys = tuple([record.key for record in appends])
-        operations = [Accept(proposal, FAST_BALLOT, keys) for proposal in proposals]
-        return append_round, [start_write(operation, needs_all=True) for operation in operations]
+        generations = self._generations
+        ballot = (FAST_ROUND_NUMBER, "", sum(generations))
+        operations = [Accept(proposal, ballot, keys, generations) for proposal in proposals]
+        return append_round, [start_write(operation) for operation in operations]
 
     async def _run_classic_rounds(self, own_proposal: Record) -> Record:
         """Return the chosen record. The dependencies of `own_proposal` are on a majority."""
         round_number = 1
-        retry_count = 0
-        while True:
+        backoff = create_backoff(self._environment.random)
+        for _ in range(ATTEMPT_COUNT_MAX):
             ballot = (round_number, self._environment.boot_id, next(self._counter))
             proposal = own_proposal
             result = await self._quorum.start_write(Prepare(proposal.key, ballot)).future
@@ -123,9 +134,10 @@ class Proposer:
                 raise create_unavailable_error()
             if isinstance(result, Rejection):
                 round_number = max(round_number, result.promised[0]) + 1
-            cause = f"contention for key {proposal.key!r}"
-            await wait_before_retry(self._environment, retry_count, cause)
-            retry_count += 1
+            await backoff.sleep()
+        raise UnavailableError(
+            f"no value was chosen for key {own_proposal.key!r} in {ATTEMPT_COUNT_MAX} rounds"
+        )
 
     async def _adopt_proposal(self, outcomes: list[Outcome], own_proposal: Record) -> Record:
         """Return the proposal that a quorum's promises allow, with its dependencies stored."""

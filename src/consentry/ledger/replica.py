@@ -1,10 +1,13 @@
 """The atomic steps of a replica: guarded append, queries, and the Paxos acceptor."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from consentry.ledger.index import Entry
+from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
-    FAST_BALLOT,
+    FAST_ROUND_NUMBER,
     Accept,
     Append,
     Difference,
@@ -19,13 +22,15 @@ from consentry.ledger.messages import (
     Register,
     Rejection,
 )
-from consentry.ledger.store import Store
+from consentry.ledger.store import Store, list_related_keys
 from consentry.model.errors import UnavailableError
 
 
 class Replica:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, node_index: int) -> None:
         self.store = store
+        self.node_index = node_index
+        self.generation: int | None = None  # Set once this boot may cast fast votes
         self.is_active = False
 
     def verify_active(self) -> None:
@@ -42,6 +47,17 @@ class Replica:
             return self._accept(operation), True
         entries, needs_sync = self.select_entries(operation)
         return self._compare(entries, operation.known), needs_sync
+
+    def prefetch_keys(self, operations: Sequence[Operation], copies: Sequence[Record]) -> None:
+        """Look up the keys of a batch with one statement, which costs far more than a key."""
+        keys = list_related_keys(copies)
+        for operation in operations:
+            if isinstance(operation, Append):
+                keys += operation.guard
+                keys += list_related_keys(operation.records)
+            elif isinstance(operation, Accept):
+                keys += list_related_keys((operation.proposal,))
+        self.store.index.cache_entries(keys)
 
     def select_entries(self, query: Query) -> tuple[list[Entry], bool]:
         """Return the matches of `query`, and whether they depend on an unsynced write."""
@@ -94,9 +110,12 @@ class Replica:
         if (chosen := self.store.get_record(proposal.key)) is not None:
             return Rejection([chosen])
         register = self.store.registers.get(proposal.key, Register())
-        is_second_fast_vote = ballot == FAST_BALLOT and register.proposal not in (None, proposal)
-        if ballot < register.promised or is_second_fast_vote:
+        if ballot < register.promised:
             return Rejection([], register.promised)
+        if ballot[0] == FAST_ROUND_NUMBER:
+            is_second_vote = register.proposal not in (None, proposal)
+            if is_second_vote or operation.generations[self.node_index] != self.generation:
+                return Rejection([], register.promised)
         keys = operation.dependency_keys
         if keys and len(self.store.index.find_entries(keys)) < len(keys):
             return Rejection([], register.promised)

@@ -1,15 +1,15 @@
 """The leaderless ledger of one node: a replica, and a coordinator of quorum operations."""
 
 import asyncio
-import itertools
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
 from consentry.ledger.anti_entropy import AntiEntropy
-from consentry.ledger.backoff import wait_before_retry
 from consentry.ledger.channel import Channel
 from consentry.ledger.database import Database
+from consentry.ledger.generations import GENERATION_PREFIX, claim_generation
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, LedgerStatus, Record
 from consentry.ledger.log import LogClient, LogServer
 from consentry.ledger.messages import (
@@ -25,6 +25,7 @@ from consentry.ledger.messages import (
     ListOpen,
     ListTopic,
     LogPage,
+    Outcome,
     Query,
     ReadKeys,
     ReadLast,
@@ -34,7 +35,14 @@ from consentry.ledger.paxos import Proposer
 from consentry.ledger.quorum import Quorum
 from consentry.ledger.recovery import Recovery
 from consentry.ledger.replica import Replica
-from consentry.ledger.rounds import Failure, create_unavailable_error
+from consentry.ledger.rounds import (
+    ATTEMPT_COUNT_MAX,
+    Failure,
+    Round,
+    RoundResult,
+    create_backoff,
+    create_unavailable_error,
+)
 from consentry.ledger.store import Store, get_precedence
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
@@ -48,7 +56,7 @@ class ReplicatedLedger:
         self._environment = environment
         self._transport = transport
         self._store = store = Store(database)
-        self._replica = replica = Replica(store)
+        self._replica = replica = Replica(store, environment.node.index)
         nodes = environment.roster.get_member(environment.member).node_ids
         peers = [node for node in nodes if node != environment.node]
         clients = [LogClient(node, transport, store) for node in peers]
@@ -116,11 +124,9 @@ class ReplicatedLedger:
             return
         _verify_size(records)
         operation = Append(list(records), list(guard))
-        for retry_count in itertools.count():
-            result = await self._quorum.start_write(operation, is_urgent=is_urgent).future
-            if not isinstance(result, Failure):
-                break
-            await self._wait_after_failure(result, retry_count)
+        start_round = partial(self._quorum.start_write, operation, is_urgent=is_urgent)
+        if isinstance(result := await start_round().future, Failure):
+            result = await self._repeat_round(result, start_round)
         if isinstance(result, Rejection):
             # The write-back makes the cause of the refusal visible to every later read.
             await self.append(result.records)
@@ -211,6 +217,10 @@ class ReplicatedLedger:
         self._store.listeners.append(self._call_listeners)
         self._anti_entropy.start()
         self._activated.set()
+        self._proposer.refresh_generations()
+        self.add_listener(GENERATION_PREFIX, lambda _: self._proposer.refresh_generations())
+        if self._quorum.is_fast_voter:
+            self._replica.generation = await claim_generation(self._environment, self)
         await self._proposer.complete_abandoned_decisions()
 
     def _call_listeners(self, record: Record, is_new_key: bool) -> None:
@@ -228,21 +238,26 @@ class ReplicatedLedger:
     def _execute_batch(self, peer: Peer, batch: LedgerBatch) -> BatchReply | Awaitable[BatchReply]:
         self._replica.verify_active()
         self._anti_entropy.compare_boot_hash(peer.node, batch.boot_hash)
+        self._replica.prefetch_keys(batch.operations, batch.copies)
         if batch.copies:
             self._store.store_records(batch.copies)
         results = [self._replica.execute(operation) for operation in batch.operations]
         reply = BatchReply(self._store.boot_hash, [outcome for outcome, _ in results])
-        if any(needs_sync for _, needs_sync in results):
-            return self._store.commits.resolve_when_synced(reply)
+        commits = self._store.commits
+        if any(needs_sync for _, needs_sync in results) and not commits.sync_if_idle():
+            return commits.resolve_when_synced(reply)
         return reply
 
     async def _run_query(self, query: Query) -> tuple[dict[str, Record], set[str]]:
         """Return the union of a majority's matches, and the keys on which they disagree."""
-        for retry_count in itertools.count():
-            round_, local_records = self._quorum.start_query(replace(query))
-            if not isinstance(result := await round_.future, Failure):
-                break
-            await self._wait_after_failure(result, retry_count)
+        local_records: list[Record] = []
+
+        def start_round() -> Round:
+            round_, local_records[:] = self._quorum.start_query(replace(query))
+            return round_
+
+        if isinstance(result := await start_round().future, Failure):
+            result = await self._repeat_round(result, start_round)
         assert isinstance(result, list)  # Replicas never reject a query.
         records = {record.key: record for record in local_records}
         disputed_keys: set[str] = set()
@@ -267,10 +282,23 @@ class ReplicatedLedger:
                 chunk.append(record)
         await self.append(chunk)
 
-    async def _wait_after_failure(self, failure: Failure, retry_count: int) -> None:
-        if failure is Failure.UNAVAILABLE:
+    async def _repeat_round(
+        self, result: RoundResult, start_round: Callable[[], Round]
+    ) -> list[Outcome] | Rejection:
+        """Repeat a round until `result` is conclusive. The replicas merge boot ids meanwhile."""
+        backoff = create_backoff(self._environment.random)
+        for _ in range(ATTEMPT_COUNT_MAX - 1):
+            if result is not Failure.INCONCLUSIVE:
+                break
+            await backoff.sleep()
+            result = await start_round().future
+        if result is Failure.INCONCLUSIVE:
+            raise UnavailableError(
+                f"the replicas' boot ids differ after {ATTEMPT_COUNT_MAX} rounds"
+            )
+        if isinstance(result, Failure):
             raise create_unavailable_error()
-        await wait_before_retry(self._environment, retry_count, "the replicas' boot ids differ")
+        return result
 
 
 def _verify_size(records: Sequence[Record]) -> None:

@@ -3,13 +3,24 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
+from random import Random
 
 from consentry.ledger.interface import Record
-from consentry.ledger.messages import Accept, Append, ListOpen, Operation, Outcome, Rejection
+from consentry.ledger.messages import (
+    FAST_ROUND_NUMBER,
+    Accept,
+    Append,
+    ListOpen,
+    Operation,
+    Outcome,
+    Rejection,
+)
 from consentry.model.errors import UnavailableError
+from consentry.model.tasks import Backoff
 
 # How long a round waits for the remaining replicas after a majority has answered inconclusively.
 GRACE_SECONDS = 0.04
+ATTEMPT_COUNT_MAX = 13  # Of inconclusive or contended rounds, for one operation
 
 
 class Failure(Enum):
@@ -18,6 +29,11 @@ class Failure(Enum):
 
 
 RoundResult = list[Outcome] | Rejection | Failure
+
+
+def create_backoff(random: Random) -> Backoff:
+    """Return the delays between the rounds of one operation."""
+    return Backoff(random, initial_seconds=0.004, max_seconds=0.4)
 
 
 def create_unavailable_error() -> UnavailableError:
@@ -31,12 +47,14 @@ class Round:
         "_failure_count",
         "_grace_timer",
         "_node_count",
+        "_on_finish",
         "_on_setback",
         "_outcomes_by_hash",
+        "_quorum_size",
         "_reply_count",
         "future",
+        "is_fast",
         "operation",
-        "quorum_size",
     )
 
     def __init__(
@@ -45,13 +63,16 @@ class Round:
         node_count: int,
         quorum_size: int,
         on_setback: Callable[["Round"], None],
+        on_finish: Callable[["Round"], None],
     ) -> None:
         """`on_setback` is called when the replicas asked so far may not suffice."""
         self.operation = operation
-        self.quorum_size = quorum_size
+        self.is_fast = isinstance(operation, Accept) and operation.ballot[0] == FAST_ROUND_NUMBER
+        self._quorum_size = quorum_size
         self.future: asyncio.Future[RoundResult] = asyncio.get_running_loop().create_future()
         self._node_count = node_count
         self._on_setback = on_setback
+        self._on_finish = on_finish
         self._outcomes_by_hash: dict[int, list[Outcome]] = {}
         self._reply_count = 0
         self._failure_count = 0
@@ -85,18 +106,18 @@ class Round:
         outcomes = self._outcomes_by_hash.setdefault(boot_hash, [])
         outcomes.append(outcome)
         self._reply_count += 1
-        if len(outcomes) == self.quorum_size:
+        if len(outcomes) == self._quorum_size:
             self.finish(outcomes)
-        elif self._reply_count == self._node_count // 2 + 1:
+        elif self._reply_count == self._quorum_size:
             loop = self.future.get_loop()
             self._grace_timer = loop.call_later(GRACE_SECONDS, self.finish, Failure.INCONCLUSIVE)
             self._on_setback(self)
 
     def add_failure(self) -> None:
         self._failure_count += 1
-        if self._failure_count > self._node_count - self.quorum_size:
+        if self._failure_count > self._node_count - self._quorum_size:
             self.finish(Failure.UNAVAILABLE)
-        else:
+        elif not self.future.done():
             self._on_setback(self)
 
     def finish(self, result: RoundResult) -> None:
@@ -104,3 +125,4 @@ class Round:
             self._grace_timer.cancel()
         if not self.future.done():
             self.future.set_result(result)
+        self._on_finish(self)

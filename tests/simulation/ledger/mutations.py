@@ -61,10 +61,11 @@ _EDITS = {
         Edit("ledger.redo_log:RedoLog.__init__", "if self.offset and", "if False and")
     ],
     "no_write_back": [Edit(f"{_LEDGER}._write_back", "record.key in disputed_keys", "False")],
-    "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised or", "")],
-    "second_fast_vote": [Edit(_ACCEPT, "or is_second_fast_vote", "")],
-    "fast_quorum_is_majority": [
-        Edit("ledger.paxos:Proposer._start_fast_rounds", "needs_all=True", "needs_all=False")
+    "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised", "False")],
+    "second_fast_vote": [Edit(_ACCEPT, "is_second_vote or", "")],
+    "fast_quorum_is_any_majority": [
+        Edit(_ACCEPT, "or operation.generations[self.node_index] != self.generation", ""),
+        Edit("ledger.rounds:Round.__init__", "== FAST_ROUND_NUMBER", "< 0"),
     ],
     "accepted_value_ignored": [
         Edit(
@@ -102,8 +103,11 @@ _EDITS = {
     "registers_not_recovered": [
         Edit(f"{_RECOVERY}._try_finish", "store.store_register(key, merged)", "pass")
     ],
-    "fast_votes_not_counted": [
-        Edit("ledger.paxos:merge_registers", "(vote.accepted, votes[vote])", "vote.accepted")
+    "fast_ballot_ignores_generations": [
+        Edit("ledger.paxos:Proposer._start_fast_rounds", "sum(generations)", "0")
+    ],
+    "fast_vote_for_old_generation": [
+        Edit(_ACCEPT, "or operation.generations[self.node_index] != self.generation", "")
     ],
     "quorum_ignores_boot_hash": [
         Edit("ledger.rounds:Round.add_reply", "setdefault(boot_hash,", "setdefault(0,")

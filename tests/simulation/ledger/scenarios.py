@@ -173,6 +173,29 @@ async def restore_conflicting_fast_vote(seed):
     await scenario.finish()
 
 
+async def propose_with_old_generations(seed):
+    """As above, but node 1 has missed node 0's generation, so its ballot equals the lost vote's."""
+    scenario = await Scenario.start(seed, 5)
+    first, second, *_ = scenario.machines
+    decide = scenario.history.decide
+    scenario.isolate(0)
+    scenario.start_operation(0, decide, ["decision"], b"lost")
+    await asyncio.sleep(0.1)
+    first.backups.append(first.disk.image)
+    first.restore()
+    scenario.isolate()
+    scenario.delays = {(0, 1, LedgerBatch): HOLD_SECONDS}
+    await scenario.world.boot_all()
+    await asyncio.sleep(1)
+    assert await scenario.start_operation(1, decide, ["decision"], b"chosen")
+    second.crash()  # Before it has stored or sent the chosen record
+    scenario.restore(0)
+    await scenario.world.boot_all()
+    scenario.isolate(1, 2)
+    await scenario.start_operation(0, decide, ["decision"], b"late")
+    await scenario.finish()
+
+
 async def pull_from_shortened_log(seed):
     """Node 1's backup has a cursor beyond the end of the log that node 2 has since rebuilt."""
     scenario = await Scenario.start(seed, 5)
@@ -261,9 +284,10 @@ SCENARIOS = {
     "vote_acknowledged_before_sync": lose_power_after_decision,
     "dependencies_not_adopted": adopt_proposal_of_isolated_coordinator,
     "no_recovery": return_with_old_disk_beside_uninformed_nodes,
-    "fast_quorum_is_majority": split_fast_votes,
+    "fast_quorum_is_any_majority": split_fast_votes,
     "registers_not_recovered": restore_conflicting_fast_vote,
-    "fast_votes_not_counted": restore_conflicting_fast_vote,
+    "fast_ballot_ignores_generations": restore_conflicting_fast_vote,
+    "fast_vote_for_old_generation": propose_with_old_generations,
     "failed_commit_acknowledged": interrupt_writes_of_single_node,
     "frame_reported_before_sync": interrupt_writes_of_single_node,
     "running_sync_not_awaited": interrupt_writes_of_single_node,

@@ -118,7 +118,7 @@ async def test_uncontended_decide_takes_one_round_and_repeats_locally(scenario):
     records = create_records(3)
     assert await call(machine, "decide", records, create_records(1, "side/")) == records
     assert await call(machine, "decide", create_records(3, value=b"other")) == records
-    assert network.message_count - before == 8
+    assert network.message_count - before == 4
 
 
 @simulate
@@ -181,7 +181,7 @@ async def test_restart_lists_no_old_records(scenario):
     scenario.machines[1].crash()
     await scenario.world.boot_all()
     await asyncio.sleep(20)
-    assert {key.partition("/")[0] for key in listed_keys} == {"boot"}
+    assert {key.partition("/")[0] for key in listed_keys} == {"boot", "generation"}
 
 
 @simulate
