@@ -78,6 +78,7 @@ class Store:
         self.index.cache_entries(list_related_keys(records))
         # All reads come first, so that a failed one leaves no partial write.
         accepted: dict[str, tuple[Record, int]] = {}
+        superseded = []
         for record in records:
             key, checksum = record.key, compute_checksum(record)
             if key in accepted:
@@ -91,9 +92,11 @@ class Store:
             if previous is None or get_precedence(record) < get_precedence(previous):
                 accepted[key] = record, checksum
             else:
-                self.fingerprints.add_merged(compute_fingerprint(key, checksum))
+                superseded.append(compute_fingerprint(key, checksum))
         if accepted:
             self.commits.verify_writable()
+        for fingerprint in superseded:
+            self.fingerprints.add_merged(fingerprint)
         for record, checksum in accepted.values():
             self._insert(record, checksum)
 

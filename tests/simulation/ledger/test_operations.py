@@ -168,6 +168,18 @@ async def test_full_disk_fails_requests_until_space_returns(scenario):
 
 
 @simulate
+async def test_refused_duplicates_are_repaired_when_space_returns(scenario):
+    first, second, *_ = scenario.machines
+    second.disk.is_full = True
+    await call(first, "append", create_records(1, "failed/"))
+    await call(first, "append", create_records(1) * 2)
+    await asyncio.sleep(2)
+    second.disk.is_full = False
+    await asyncio.sleep(40)
+    assert second.ledger.get_local("key/00000")
+
+
+@simulate
 async def test_restart_lists_no_old_records(scenario):
     await call(scenario.machines[0], "append", create_records(2500))
     await asyncio.sleep(20)
