@@ -334,17 +334,33 @@ def run(context):
 
 
 @pytest.mark.parametrize("function", [None, Function("run", RETURN_INPUT_SOURCE)])
-def test_null_slots_of_a_result_hold_no_other_value(run_scenario, function):
-    sql = "SELECT id + CASE WHEN id % 2500 < 2048 THEN 1 END AS n FROM alliance.t"
+def test_result_bytes_hold_no_value_of_an_excluded_row(run_scenario, function):
+    marker = b"MARKER"
+    number = int.from_bytes(b"\0\0" + marker, "little")
+    # Adding NULL leaves the slot with the value of an earlier row, which the outer filter drops.
+    sql = """
+        FROM (
+            SELECT id, n, n::HUGEINT AS wide, n::DECIMAL(38, 0) AS exact, [n] AS items,
+                array_value(n, n) AS pair, {'n': n, 'text': text} AS fields, text,
+                union_value(n := n)::UNION(n BIGINT, text VARCHAR) AS choice, encode(text) AS data,
+                map([1], [n]) AS entries, CASE WHEN n IS NOT NULL THEN {'n': n} END AS optional
+            FROM (SELECT id, value + zero AS n, text || zero AS text FROM alliance.t) OFFSET 0)
+        WHERE id >= 2048"""
 
     @run_scenario()
     async def _(escrow, owner):
-        owner.write_part(ROWS_SQL.format(10_000))
-        actual = await run_analysis(escrow, [owner], sql, function=function)
-        assert actual.equals(run_pooled([owner], sql))
-        for column in actual.combine_chunks().columns:
-            slots = memoryview(column.chunk(0).buffers()[1]).cast("B").cast("q")[: len(column)]
-            assert slots.tolist() == column.fill_null(0).to_pylist()
+        owner.write_part(
+            f"SELECT range AS id, if(id < 2048, {number}, 1) AS value, "
+            f"repeat(if(id < 2048, '{marker.decode()}', 'shown'), 3) AS text, "
+            "if(id < 2048 OR id % 3 = 0, 0, NULL) AS zero FROM range(6001)"
+        )
+        async with open_workspace(escrow) as workspace:
+            job = await stage_job(escrow, [owner], workspace, sql, function=function)
+            result = (await workspace.compute(job)).result
+        assert (await read_result(escrow, result)).equals(run_pooled([owner], sql))
+        data, is_last = await escrow.engine.read_result(result, 0)
+        assert is_last
+        assert marker not in data
 
 
 def test_striped_step_with_packed_columns_equals_pooled_duckdb(run_scenario):

@@ -14,6 +14,7 @@ import pyarrow
 
 from consentry.engine.messages import FunctionOutcome
 from consentry.engine.worker import sandbox
+from consentry.engine.worker.compaction import compact_batch
 from consentry.model.contract import Function
 from consentry.model.functions import is_contract_function
 from consentry.model.parameters import get_python_value
@@ -85,7 +86,8 @@ def _call_function(context: _Context, output_file: io.FileIO) -> FunctionOutcome
             open(output_file.fileno(), "wb", closefd=False) as sink,
             pyarrow.ipc.new_stream(sink, table.schema) as writer,
         ):
-            writer.write_table(table)
+            for batch in table.to_batches():
+                writer.write_batch(compact_batch(batch))
     except MemoryError:
         return FunctionOutcome.EXCEEDED_MEMORY
     except BaseException:
