@@ -136,6 +136,8 @@ def test_sandbox_denies_the_network_other_files_and_other_processes(run_scenario
             "list_spill": lambda: os.listdir(parameters["spill_directory"]),
             "write_file": lambda: open(parameters["new_file"], "w"),
             "read_node": lambda: open(f"/proc/{parameters['node_pid']}/status"),
+            "list_connections": lambda: open("/proc/self/net/tcp"),
+            "reserve_disk": lambda: os.posix_fallocate(context._files["sql"].fileno(), 0, 1),
             "signal_node": lambda: os.kill(parameters["node_pid"], 0),
             "fork": lambda: os.fork() or os._exit(0),
             "close_liveness_socket": lambda: os.close(200),
@@ -164,8 +166,21 @@ def test_sandbox_denies_the_network_other_files_and_other_processes(run_scenario
                 "node_pid": os.getpid(),
             }
             outcomes = await run_function(escrow, owner, body, parameters=parameters)
-        assert len(outcomes) == 15
+        assert len(outcomes) == 17
         assert outcomes == {name: ["denied"] for name in outcomes}
+
+
+def test_result_holds_no_value_that_the_function_filtered_out(run_scenario):
+    body = """
+        frame = context.read().to_pandas().astype({"id": "category"})
+        return frame[frame.key == 1][["id"]]
+        """
+
+    @run_scenario()
+    async def _(escrow, owner):
+        owner.write_part(ROWS_SQL)
+        table = await run_analysis(escrow, [owner], QUERIES, function=create_function(body))
+        assert table["id"].chunk(0).dictionary.to_pylist() == [1, 3, 5, 7, 9]
 
 
 def test_each_job_gets_a_new_process(run_scenario):

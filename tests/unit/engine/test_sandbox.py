@@ -1,3 +1,5 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from consentry.engine.worker import sandbox
@@ -8,3 +10,8 @@ def test_kernel_without_landlock_is_refused(monkeypatch, tmp_path):
     monkeypatch.setattr(sandbox, "_CREATE_RULESET", -1)  # Fails with ENOSYS
     with pytest.raises(RefusedError, match=r"sandbox is unavailable \(Landlock"):
         sandbox.restrict_writes(str(tmp_path))
+
+
+def test_process_with_a_second_thread_is_not_half_confined(tmp_path):
+    with ThreadPoolExecutor(1) as executor, pytest.raises(RuntimeError, match="thread_count"):
+        executor.submit(sandbox.restrict_writes, str(tmp_path)).result()

@@ -47,6 +47,8 @@ _SYSTEM_PATHS = (
     "/sys/devices/system/cpu",
     "/sys/fs/cgroup",
 )
+# Not all of /proc/self, whose `net` lists every connection of the machine.
+_PROCESS_FILES = ("cgroup", "maps", "stat", "statm", "status")
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -74,7 +76,10 @@ def enter_sandbox(writable_directory: str | None, private_paths: Iterable[str]) 
     for path in private_paths:
         if any(map(Path(path).resolve().is_relative_to, get_library_paths())):
             raise _create_refusal("the node's files are inside a library directory")
-    rules = dict.fromkeys([*map(str, get_library_paths()), "/proc/self"], _READ)
+    process_paths = [f"/proc/self/{name}" for name in _PROCESS_FILES]
+    for path in process_paths:
+        os.open(path, os.O_PATH)  # A rule names an inode, which procfs replaces once it is unused
+    rules = dict.fromkeys([*map(str, get_library_paths()), *process_paths], _READ)
     if writable_directory is not None:
         rules[writable_directory] = _SPILL
     with open(os.devnull, "wb") as null_file:
@@ -102,6 +107,8 @@ def limit_memory(byte_count: int) -> None:
 
 def _restrict_files(rules: dict[str, int]) -> None:
     version = _call_landlock(_CREATE_RULESET, 0, 0, _CREATE_RULESET_VERSION)
+    if (thread_count := len(os.listdir("/proc/self/task"))) != 1:
+        raise RuntimeError(f"Landlock would confine only one of thread_count={thread_count}")
     handled_access = (1 << _ACCESS_BIT_COUNTS.get(version, 16)) - 1
     ruleset = _call_landlock(_CREATE_RULESET, struct.pack("Q", handled_access), 8, 0)
     for path, access in rules.items():

@@ -1,7 +1,8 @@
 """The system call allowlist of a sandboxed worker, as a classic BPF program.
 
 There is no call that creates a socket or a process, signals another process, or changes a file's
-metadata. Everything else fails with EPERM. Landlock decides which paths the file calls may use.
+metadata, and no `fallocate`, which can exceed RLIMIT_FSIZE. Everything else fails with EPERM.
+Landlock decides which paths the file calls may use.
 """
 
 import errno
@@ -41,7 +42,6 @@ _UNCONDITIONAL_CALLS: dict[str, tuple[int, int | None]] = {
     "unlink": (87, None),
     "unlinkat": (263, 35),
     "ftruncate": (77, 46),
-    "fallocate": (285, 47),
     "fsync": (74, 82),
     "fdatasync": (75, 83),
     "fadvise64": (221, 223),
