@@ -14,7 +14,6 @@ from consentry.escrow.messages import ExecuteRun
 from consentry.model.consent import Partition, Snapshots
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
-from consentry.model.identity import NodeId
 
 ResultT = TypeVar("ResultT")
 
@@ -77,7 +76,7 @@ class AttemptRunner:
             self._attempts.return_permits(held)
 
         held = self._attempts.register_attempt(
-            [NodeId(name, request.node_indexes.get(name, 0)) for name in entry.contract.approvers],
+            [request.get_first_node(name) for name in entry.contract.approvers],
             stop_attempt,
             kind="execution",
             contract_id=entry.contract_id,

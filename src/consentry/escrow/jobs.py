@@ -105,7 +105,14 @@ class Jobs:
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
         with self._admission.create_reservation(entry.contract.requester, may_queue) as reservation:
             await reservation.acquire_slot()
+            self._preconnect(entry, request, candidate.plan if candidate else entry.contract.plan)
             return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
+
+    def _preconnect(self, entry: SignedContract, request: ExecuteRun, plan: Plan) -> None:
+        """Open the data connections while the permits are being obtained."""
+        for owner in entry.contract.owners:
+            if stream_count := len(plan.get_fragments(owner)):
+                self._resources.engine.preconnect(request.get_first_node(owner), stream_count)
 
     async def _stage_whole(
         self,

@@ -7,6 +7,7 @@ from msgspec import Struct
 from consentry.consent.messages import Delegation
 from consentry.escrow.objects import PartialOutput
 from consentry.model.consent import Partition, Snapshots
+from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
@@ -35,6 +36,9 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     is_forwarded: bool = False
     # Set if only the requester has approved so far. `snapshots` is then empty.
     delegation: Delegation | None = None
+
+    def get_first_node(self, approver: str) -> NodeId:
+        return NodeId(approver, self.node_indexes.get(approver, 0))
 
 
 class AwaitJob(Request[ExecutionReply | None], frozen=True):

@@ -140,6 +140,9 @@ class FakeEngine:
     def serve_streams(self, handler):
         self.handler = handler
 
+    def preconnect(self, node, stream_count):
+        """Simulated streams need no connection."""
+
     def create_workspace(self):
         return FakeWorkspace(self._machine)
 
