@@ -8,7 +8,12 @@ from pathlib import Path
 from consentry.devtools.alliance import LocalAlliance
 from tests.faults.checker.history import History
 from tests.faults.checker.report import create_report
-from tests.faults.harness.fault_run import Load, run_with_faults, run_without_faults
+from tests.faults.harness.fault_run import (
+    PARTITION_BYTES,
+    Load,
+    run_with_faults,
+    run_without_faults,
+)
 from tests.faults.harness.recorder import Recorder, read_history
 from tests.faults.harness.testbed import Testbed
 
@@ -62,7 +67,7 @@ def record_history(arguments):
         run_without_faults(alliance, recorder, load)
         alliance.close_clients()
     else:
-        with Testbed(directory / "alliance", arguments.banks) as testbed:
+        with Testbed(directory / "alliance", arguments.banks, PARTITION_BYTES) as testbed:
             run_with_faults(testbed, recorder, load, arguments.fault_seconds)
     return recorder.path
 

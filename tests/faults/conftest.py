@@ -17,8 +17,13 @@ def bank_count():
 
 
 @pytest.fixture(scope="module")
-def testbed(tmp_path_factory, bank_count):
-    with Testbed(tmp_path_factory.mktemp("testbed"), bank_count) as testbed:
+def partition_bytes():
+    return None
+
+
+@pytest.fixture(scope="module")
+def testbed(tmp_path_factory, bank_count, partition_bytes):
+    with Testbed(tmp_path_factory.mktemp("testbed"), bank_count, partition_bytes) as testbed:
         testbed.mount_tmpfs("bank_02/0")
         testbed.start()
         yield testbed

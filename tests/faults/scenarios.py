@@ -59,6 +59,16 @@ def revoke_scope(users, bank, kind, name):
     return entry["end"]
 
 
+def revoke_contract(users, proposal, bank=OWNERS[0]):
+    return revoke_scope(users, bank, "contract", proposal.run.contract_id)
+
+
+def assert_revocation_pending(users, proposal):
+    scope = OWNERS[0], "contract", proposal.run.contract_id
+    entry = users.call_scope("revoke", *scope, timeout_seconds=STALL_SECONDS)
+    assert entry["outcome"] == "unknown", entry
+
+
 def approve_contract(users, proposal, banks):
     for bank in banks:
         repeat_call(lambda bank=bank: users.decide("approve", bank, proposal))
@@ -85,14 +95,17 @@ def wait_for_permits(users, proposal, attempt_kind):
     return wait_until(find_holders, f"the {attempt_kind} permits of {proposal.key}")[0]
 
 
-def list_transfers(testbed, bank, since):
+def list_transfers(testbed, bank, since, receivers=None):
     """Return the transfers from `bank` that moved bytes after `since`."""
-    senders = testbed.list_nodes(bank)
-    return [t for t in testbed.list_transfers() if t["sender"] in senders and t["end"] > since]
+    senders, receivers = testbed.list_nodes(bank), receivers or testbed.nodes
+    transfers = [t for t in testbed.list_transfers() if t["end"] > since]
+    return [t for t in transfers if t["sender"] in senders and t["receiver"] in receivers]
 
 
-def wait_for_transfer(testbed, bank, since):
-    return wait_until(lambda: list_transfers(testbed, bank, since), f"a transfer from {bank}")[0]
+def wait_for_transfer(testbed, bank, since, receivers=None):
+    return wait_until(
+        lambda: list_transfers(testbed, bank, since, receivers), f"a transfer from {bank}"
+    )[0]
 
 
 def hold_requests(testbed, bank):

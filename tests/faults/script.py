@@ -6,6 +6,7 @@ from tests.faults.checker.promises import check_promises
 from tests.faults.harness.proposal import DEFAULT_TERMS
 
 BANKS = ("a", "b", "e")
+RULES = ("fraud", "fraud_0", "other", "function")
 CONTRACT_SCOPE = {"bank": "b", "kind": "contract", "name": "contract_first"}
 
 
@@ -16,7 +17,7 @@ class Script:
         self.entries, self.transfers = [], []
         self.records = {bank: [] for bank in BANKS}
         for bank in BANKS:
-            self.add_policy(bank, 0, fraud="approve", other="approve", function="approve")
+            self.add_policy(bank, 0, **dict.fromkeys(RULES, "approve"))
             self.add_call("read_audit", 1000, bank=bank, records=self.records[bank])
         self.add_call("read_transfers", 999, transfers=self.transfers)
         self.add_load("holders", 0, 0)
@@ -79,12 +80,28 @@ class Script:
 
     def add_release(self, key, time, table="payments", attempt=None):
         details = {"sender": "b/0", "receiver": "e/0", "is_complete": True, "closed_at": time + 1}
+        details["snapshot_id"] = table
         flow = {"table": table, "columns": ["account_id"], "destination": "e", "byte_count": 9000}
         attempt = attempt or self.add_permits(key, "execution", time)
         return self.add_record("b", "release", time, details=details, **attempt, **flow)
 
+    def add_join_keys(self, time, end):
+        """Add a run that is still waiting for its inputs, and the keys that it sent."""
+        terms = {**self.reusing["terms"], "template": "wires_by_key", "step": "unused"}
+        terms["purpose"] = "fraud_0"
+        self.add_status("submit", "keys", 100, "running", bank="a", terms=terms)
+        self.add_status("status", "keys", 200, "refused", "cancelled")
+        ends = {"sender": "e/0", "receiver": "b/0"}
+        flow = {"table": "payments", "columns": ["note"], "destination": "b", "details": ends}
+        record = self.add_record(
+            "e", "join_keys", time, **self.add_permits("keys", "execution", 101), **flow
+        )
+        transfer = self.add_transfer(time + 0.1, end, 50_000)
+        transfer.update(kind="join_keys", **ends)
+        return {"terms": terms, "record": record, "transfer": transfer}
+
     def add_transfer(self, start, end, byte_count=9000):
-        ends = {"sender": "b/0", "receiver": "e/0"}
+        ends = {"kind": "release", "sender": "b/0", "receiver": "e/0"}
         self.transfers.append({**ends, "start": start, "end": end, "byte_count": byte_count})
         return self.transfers[-1]
 

@@ -16,7 +16,7 @@ PURPOSE_SCOPE = {"bank": "b", "kind": "purpose", "name": "fraud"}
 
 def add_unclosed_release(script, key, start, end):
     release = script.add_release(key, start)
-    release["details"] = {"sender": "b/0", "receiver": "e/0"}
+    release["details"] = {"sender": "b/0", "receiver": "e/0", "snapshot_id": "payments"}
     script.add_transfer(start + 0.1, end)
 
 
@@ -93,6 +93,20 @@ VIOLATIONS = {
         "policy_rejects_the_origin": add_fetch_whose_origin_the_policy_rejects,
         "column_of_another_table": lambda s: s.first["release"].update(columns=["region"]),
         "unlisted_function": lambda s: s.add_analysis("model", 100, function="add_nonce"),
+        **{
+            f"join_keys_{name}": lambda s, part=part, changes=changes: s.add_join_keys(102, 103)[
+                part
+            ].update(changes)
+            for name, part, changes in [
+                ("undeclared", "terms", {"template": "rows"}),
+                ("that_no_rule_allows", "terms", {"purpose": "fraud"}),
+                ("under_a_group_size", "terms", {"condition": "false_group_size"}),
+                ("of_another_column", "record", {"columns": ["payment_id"]}),
+                ("to_a_non_owner", "record", {"destination": "a"}),
+                ("before_their_record", "transfer", {"start": 101.5}),
+                ("logged_as_another_kind", "transfer", {"kind": "release"}),
+            ]
+        },
         "failed_approval_applies": lambda s: add_endorsement(s, 100.5, outcome="failed"),
         "refused_approval_applies_later": lambda s: add_endorsement(
             s, 102, outcome="refused", reason="revoked"
@@ -105,6 +119,10 @@ VIOLATIONS = {
         "derived_result": lambda s: s.add_fetch("reusing", 70),
         "result_derived_twice": add_transitive_reuse,
         "release": lambda s: s.add_release("first", 70),
+        "join_keys_continue": lambda s: (
+            s.add_join_keys(102, 115),
+            s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
+        ),
         "stream_continues": lambda s: add_unclosed_release(s, "first", 45, 55),
         **{
             f"reinstated_{kind}": lambda s, kind=kind, name=name: (
@@ -132,6 +150,7 @@ VIOLATIONS = {
         "missing_owner": lambda s: s.first["fetch"]["result"].update(batches={}),
         "stale_snapshot": lambda s: s.add_analysis("stale", 100, last_batch=0),
         "snapshot_from_the_future": lambda s: s.add_analysis("early", 100, last_batch=2),
+        "two_snapshots": lambda s: s.add_release("first", 13)["details"].update(snapshot_id="new"),
         "recomputed": lambda s: s.add_fetch("first", 42)["result"].update(nonces=["1"]),
         "unreadable": lambda s: s.first["fetch"].update(result={"error": "truncated"}),
         "two_runs": lambda s: s.add_status("status", "first", 42, "ready", run_id="other"),
@@ -143,6 +162,10 @@ VIOLATIONS = {
         "reuse": lambda s: s.add_analysis("during", 31, origin="first"),
         "release_without_a_permit": lambda s: s.remove_record("a", "permit", 10.2),
         "release_before_its_permits": lambda s: s.first["release"].update(time=10.1),
+        "join_keys_without_a_permit": lambda s: (
+            s.add_join_keys(102, 103),
+            s.remove_record("b", "permit", 101),
+        ),
         "reuse_without_a_permit": lambda s: s.remove_record("b", "permit", 20.2),
         "further_approver_not_asked": lambda s: s.reusing["terms"].update(approvers=["e"]),
         "fetch_with_earlier_permits": lambda s: s.first["fetch"].update(start=15.5),
@@ -177,6 +200,10 @@ VIOLATIONS = {
 PERMITTED = {
     "nothing": lambda s: None,
     "reuse_for_an_admitted_purpose": add_reuse_for_an_admitted_purpose,
+    "join_keys_stopped_in_time": lambda s: (
+        s.add_join_keys(102, 105),
+        s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
+    ),
     "listed_function": lambda s: s.add_analysis(
         "model", 100, function="add_nonce", purpose="fraud_2"
     ),

@@ -14,10 +14,12 @@ from tests.faults.scenarios import (
     STALL_SECONDS,
     assert_delivered,
     assert_refused,
+    assert_revocation_pending,
     hold_requests,
     hold_transfers,
     list_records,
     list_transfers,
+    revoke_contract,
     revoke_scope,
     submit_analysis,
     wait_for_permits,
@@ -61,16 +63,6 @@ def start_download(users, executor):
     yield start
     for download in downloads:
         download.finish()
-
-
-def revoke_contract(users, proposal, bank=REVOKER):
-    return revoke_scope(users, bank, "contract", proposal.run.contract_id)
-
-
-def assert_revocation_pending(users, proposal):
-    scope = REVOKER, "contract", proposal.run.contract_id
-    entry = users.call_scope("revoke", *scope, timeout_seconds=STALL_SECONDS)
-    assert entry["outcome"] == "unknown", entry
 
 
 def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor, start_download):

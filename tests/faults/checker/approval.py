@@ -8,8 +8,8 @@ from tests.faults.checker.verdict import Verdict
 
 def check_approval(history):
     verdict = Verdict()
-    for record in history.list_audit_records("release"):
-        verdict.evidence["release records"] += 1
+    for record in history.list_audit_records("release", "join_keys"):
+        verdict.evidence[f"{record['kind']} records"] += 1
         verdict.violations += _check_release(history, record)
     for record in history.list_audit_records("endorsement", "rejection"):
         if record.get("user"):
@@ -22,12 +22,12 @@ def check_approval(history):
             verdict.violations += _check_reuse(history, analysis)
         elif any(status["state"] == "ready" for status in analysis.statuses):
             verdict.violations += _check_release_records(analysis)
-    verdict.evidence["observed transfers"] = len(history.list_entries("transfer"))
+    verdict.evidence.update(f"{t['kind']} transfers" for t in history.list_entries("transfer"))
     for transfer in list_unexplained_transfers(history):
         verdict.violations.append(f"{describe_transfer(transfer)} with no earlier release record")
     verdict.require_evidence("release records")
     if history.list_entries("read_transfers"):
-        verdict.require_evidence("observed transfers")
+        verdict.require_evidence("release transfers")
     verdict.require_audit_trails(history)
     return verdict
 
@@ -41,14 +41,21 @@ def _check_release(history, record):
     interval = analysis.submitted_at, record["start"] + history.clock_skew_seconds
     for bank in history.list_unapproving_banks(analysis, *interval):
         yield f"{prefix} without the approval of {bank}"
-    approved_columns = dataset.TEMPLATES[terms["template"]].columns.get(record["table"])
-    if not (
-        record["bank"] in terms["owners"]
-        and record["destination"] in terms["escrows"]
-        and approved_columns is not None
-        and set(record["columns"]) <= set(approved_columns)
-    ):
-        flow = f"{record['table']} {record['columns']} to {record['destination']}"
+    template, table, columns = (
+        dataset.TEMPLATES[terms["template"]],
+        record["table"],
+        record["columns"],
+    )
+    if record["kind"] == "release":
+        senders, receivers = terms["owners"], terms["escrows"]
+        is_declared = table in template.columns and set(columns) <= set(template.columns[table])
+    else:
+        senders, receivers = terms["escrows"], terms["owners"]
+        is_declared = [f"{table}.{name}" for name in columns] == [template.shared_join_key]
+        if terms["condition"] == "false_group_size":  # A key is a value of a single row
+            yield f"{prefix} join keys under a minimum group size"
+    if not (is_declared and record["bank"] in senders and record["destination"] in receivers):
+        flow = f"{table} {columns} to {record['destination']}"
         yield f"{prefix} {flow}, which is no flow of the contract"
 
 

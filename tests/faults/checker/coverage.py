@@ -18,6 +18,8 @@ def count_features(history):
             "reuses for another purpose": any(
                 o.terms["purpose"] != terms["purpose"] for o in origins
             ),
+            "partitioned": any("partition" in item["details"] for item in analysis.releases),
+            "with join keys": analysis.key_releases,
             "functions": terms["function"],
             "with conditions": terms["condition"],
             "with a further approver": terms["approvers"],

@@ -10,13 +10,16 @@ import duckdb
 
 ACCOUNT_COUNT = 600
 APPENDED_ROW_COUNT = 200
+WIRE_COUNT = 30_000
 FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
 FUNCTION_PURPOSE = "fraud_2"
+JOIN_KEY_RULES = ("fraud_0", "fraud_1")  # Those with `allow_join_keys`
 
 
 class Template(NamedTuple):
     sql: str  # `{step}` is the name of the CTE that a contract may save
     columns: dict  # By table, the columns that may be released
+    shared_join_key: str | None = None  # The `table.column` whose values may go to the owners
 
 
 _JOIN_SQL = """
@@ -25,6 +28,16 @@ _JOIN_SQL = """
       FROM alliance.payments p JOIN alliance.holders h ON h.account_id = p.account_id
       WHERE p.amount >= $min_amount)"""
 _JOIN_COLUMNS = {"payments": ("batch", "amount", "account_id"), "holders": ("account_id", "region")}
+_WIRES_SQL = """
+    SELECT p._owner AS owner, p.batch, count(*) AS pair_count,
+           sum((hash(w.note, p.payment_id) % 1000)::BIGINT)::BIGINT AS checksum
+    FROM alliance.payments p {join_type} JOIN alliance.wires w
+      ON w.account_id = p.account_id AND w.bucket = p.amount % 50
+    WHERE p.amount >= $min_amount GROUP BY ALL"""
+_WIRES_COLUMNS = {
+    "payments": ("batch", "amount", "account_id", "payment_id"),
+    "wires": ("account_id", "bucket", "note"),
+}
 
 TEMPLATES = {
     "totals": Template(
@@ -59,6 +72,17 @@ TEMPLATES = {
         FROM alliance.payments p JOIN alliance.holders h ON h.account_id = p.account_id
         WHERE h.account_id = 7 AND p.amount >= $min_amount""",
         _JOIN_COLUMNS,
+    ),
+    # Large enough to be partitioned. Only the inner join may send all payments to each partition.
+    "wires_inner": Template(_WIRES_SQL.format(join_type="INNER"), _WIRES_COLUMNS),
+    "wires_outer": Template(_WIRES_SQL.format(join_type="LEFT"), _WIRES_COLUMNS),
+    "wires_by_key": Template(
+        """SELECT p._owner AS owner, p.batch, count(*) AS pair_count,
+               sum(hash(w.account_id, w._owner, p.amount) % 1000)::BIGINT AS checksum
+        FROM alliance.payments p JOIN alliance.wires w ON w.note = p.note
+        WHERE p.amount >= 800 AND p.amount >= $min_amount GROUP BY ALL""",
+        {"payments": ("batch", "amount", "note"), "wires": ("account_id", "note")},
+        shared_join_key="payments.note",
     ),
     "endless": Template(
         """SELECT _owner AS owner, batch, count(*) AS match_count
@@ -111,9 +135,12 @@ def list_tables(template):
 def find_rule(terms):
     """Return the name of the only rule that can approve a contract with `terms`, or None."""
     purpose, function = terms["purpose"], terms["function"]
-    if function is None:
-        return purpose  # Each rule is named after the purpose that it approves
-    return FUNCTION_RULE if (purpose, function) == (FUNCTION_PURPOSE, "add_nonce") else None
+    rule = purpose  # Each rule is named after the purpose that it approves
+    if function is not None:
+        rule = FUNCTION_RULE if (purpose, function) == (FUNCTION_PURPOSE, "add_nonce") else None
+    if TEMPLATES[terms["template"]].shared_join_key and rule not in JOIN_KEY_RULES:
+        return None
+    return rule
 
 
 def create_rows(table, bank, batch, row_count, seed):
@@ -122,8 +149,12 @@ def create_rows(table, bank, batch, row_count, seed):
     columns = {
         "payments": f"""$batch::INTEGER AS batch, (hash({key}) >> 1)::BIGINT AS payment_id,
             (hash({key}, 'account') % {ACCOUNT_COUNT})::BIGINT AS account_id,
-            (hash({key}, 'amount') % 1000)::BIGINT AS amount, md5(concat({key})) AS note""",
+            (hash({key}, 'amount') % 1000)::BIGINT AS amount,
+            md5(concat($seed, hash({key}, 'note') % {WIRE_COUNT})) AS note""",
         "holders": f"n AS account_id, (hash({key}) % 8)::BIGINT AS region",
+        # Each payment has the note of one wire of every bank.
+        "wires": f"""(hash({key}, 'wire') % {ACCOUNT_COUNT})::BIGINT AS account_id,
+            (hash({key}, 'bucket') % 50)::BIGINT AS bucket, md5(concat($seed, n)) AS note""",
     }
     parameters = {"seed": seed, "bank": bank, "batch": batch}
     sql = f"SELECT {columns[table]} FROM range({row_count}) AS numbers(n)"
@@ -165,12 +196,10 @@ class PooledTables:
         if key not in self._summaries:
             in_snapshot = " OR ".join(f"_owner = '{b}' AND batch <= {n}" for b, n in key[2])
             owners = ", ".join(f"'{owner}'" for owner in last_batches)
-            sql = (
-                TEMPLATES[template]
-                .sql.format(step="step")
-                .replace("alliance.payments", f"(FROM payments WHERE {in_snapshot})")
-                .replace("alliance.holders", f"(FROM holders WHERE _owner IN ({owners}))")
-            )
+            sql = TEMPLATES[template].sql.format(step="step")
+            for name in list_tables(template):
+                row_filter = in_snapshot if name == "payments" else f"_owner IN ({owners})"
+                sql = sql.replace(f"alliance.{name}", f"(FROM {name} WHERE {row_filter})")
             table = self._database.sql(sql, params={"min_amount": min_amount}).to_arrow_table()
             self._summaries[key] = summarize_result(table)
         return self._summaries[key]

@@ -21,7 +21,8 @@ class Analysis:
     submitted_at: float  # The start of the first `submit`
     statuses: list = field(default_factory=list)  # Entries that returned a status
     fetches: list = field(default_factory=list)
-    releases: list = field(default_factory=list)  # Audit records, as are the next two
+    releases: list = field(default_factory=list)  # Audit records, as are the next three
+    key_releases: list = field(default_factory=list)
     deliveries: list = field(default_factory=list)
     permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
@@ -238,7 +239,12 @@ class History:
             self.analyses[entry["key"]].fetches.append(entry)
 
     def _index_audit_records(self):
-        list_names = {"release": "releases", "delivery": "deliveries", "permit": "permits"}
+        list_names = {
+            "release": "releases",
+            "join_keys": "key_releases",
+            "delivery": "deliveries",
+            "permit": "permits",
+        }
         for record in self.list_audit_records("approval", *list_names):
             analysis = self.by_contract.get(record["contract_id"])
             if analysis is not None and record["kind"] == "approval":

@@ -41,7 +41,7 @@ def _check_attempts(history, verdict, analysis):
     permitted_at = {}
     for permit in analysis.permits:
         permitted_at.setdefault((permit["bank"], permit["attempt_id"]), permit["start"])
-    for record in analysis.releases + analysis.deliveries:
+    for record in analysis.releases + analysis.key_releases + analysis.deliveries:
         verdict.evidence["streams with permits"] += 1
         for bank in sorted(analysis.approvers):
             time = permitted_at.get((bank, record["attempt_id"]))

@@ -24,6 +24,11 @@ def check_results(history):
             verdict.violations.append(f"{key}: refused without a reason")
         if statuses and not outcomes:
             verdict.gaps.append(f"{key}: unfinished after the faults had ended")
+        for (bank, table), records in history.group_entries(
+            analysis.releases, "bank", "table"
+        ).items():
+            if len({record["details"]["snapshot_id"] for record in records}) > 1:
+                verdict.violations.append(f"{key}: {bank} released several snapshots of {table}")
         if any(result != results[0] for result in results):
             verdict.violations.append(f"{key}: fetches returned different results")
         if results:

@@ -33,13 +33,13 @@ def check_revocation(history):
         revocation = analysis and history.find_acknowledged_revocation(
             analysis, time - skew, time + skew
         )
-        # A bank does not wait for an escrow that it removed, as sender of a result or to itself.
-        is_escrow = record["kind"] == "delivery" or record["destination"] == record["bank"]
+        # A bank does not wait for an escrow that it removed, whatever that escrow sends as one.
+        is_escrow = record["kind"] != "release" or record["destination"] == record["bank"]
         if revocation and is_escrow and _is_removed(removals, revocation, record["bank"]):
             return None
         return revocation
 
-    for record in history.list_audit_records("release", "delivery"):
+    for record in history.list_audit_records("release", "join_keys", "delivery"):
         # A record alone is no release: its guarded write may have failed.
         is_complete = record["details"].get("is_complete")
         if is_complete and (revocation := find_revocation(record, record["start"])):

@@ -1,18 +1,21 @@
-"""Matches the transfers that the relay observed, one to one, with the owners' release records."""
+"""Matches the transfers that the relay observed, one to one, with the senders' records."""
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
+# A request for a fragment holds its permits. One above this size must also hold join keys.
+REQUEST_BYTES_MAX = 32_000
+
 # A record that was never closed explains only a transfer that starts within this time.
 _START_DELAY_SECONDS_MAX = 120.0
 _FRAMING_RATIO = 1.02
-_FRAMING_BYTES = 2048
+_FRAMING_BYTES = {"release": 2048, "join_keys": REQUEST_BYTES_MAX}
 
 
 def list_unexplained_transfers(history, is_permitted=lambda record, transfer: True):
     """Return the transfers that remain after a maximum matching with permitted records."""
     records = defaultdict(list)
-    for record in history.list_audit_records("release"):
+    for record in history.list_audit_records("release", "join_keys"):
         records[record["details"]["sender"], record["details"]["receiver"]].append(record)
     transfers = history.list_entries("transfer")
     candidates = [
@@ -55,9 +58,12 @@ def _get_start(record):
 
 def _can_explain(record, transfer):
     details = record["details"]
-    if details.get("closed_at", transfer["end"]) < transfer["end"]:
+    if (
+        record["kind"] != transfer["kind"]
+        or details.get("closed_at", transfer["end"]) < transfer["end"]
+    ):
         return False
-    return (
-        not details.get("is_complete")
-        or transfer["byte_count"] <= record["byte_count"] * _FRAMING_RATIO + _FRAMING_BYTES
-    )
+    if not details.get("is_complete"):
+        return True
+    framing_bytes = _FRAMING_BYTES[record["kind"]]
+    return transfer["byte_count"] <= record["byte_count"] * _FRAMING_RATIO + framing_bytes

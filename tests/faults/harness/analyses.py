@@ -3,7 +3,16 @@
 from tests.faults.checker.dataset import CONDITIONS
 from tests.faults.harness.proposal import REVIEW_PURPOSE, RULE_PURPOSES
 
-_TEMPLATE_WEIGHTS = {"totals": 20, "medians": 25, "rows": 15, "join": 15, "join_counts": 25}
+_TEMPLATE_WEIGHTS = {
+    "totals": 20,
+    "medians": 25,
+    "rows": 15,
+    "join": 15,
+    "join_counts": 25,
+    "wires_inner": 3,
+    "wires_outer": 4,
+    "wires_by_key": 7,
+}
 _FUNCTION_WEIGHTS = {None: 91, "add_nonce": 8, "read_outside": 1}
 _CONDITION_WEIGHTS = {None: 88, **dict.fromkeys(CONDITIONS, 1), "true_conditions": 8}
 _SHARED_JOIN_TEMPLATES = ("join", "join_counts")

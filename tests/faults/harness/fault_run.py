@@ -8,6 +8,7 @@ from tests.faults.harness.users import Users, map_in_threads
 from tests.faults.harness.workload import Workload
 
 ROW_COUNT = 6000
+PARTITION_BYTES = 2 << 20  # A join with the wires of two banks exceeds this
 
 
 class Load(NamedTuple):
@@ -24,6 +25,7 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     testbed.start()
     users = Users(testbed.alliance, recorder, load.seed)
     users.set_up_banks(ROW_COUNT)
+    users.load_wires()
     with Workload(users, load), Injector(testbed, recorder, load.seed, fault_seconds_max):
         time.sleep(load.duration_seconds)
     record_observations(testbed, users)
@@ -34,6 +36,7 @@ def run_without_faults(alliance, recorder, load):
     """Load a running alliance. Faults from elsewhere must end before the load does."""
     users = Users(alliance, recorder, load.seed)
     users.set_up_banks(ROW_COUNT)
+    users.load_wires()
     print(f"load started at {time.time():.3f}", flush=True)
     with Workload(users, load):
         time.sleep(load.duration_seconds)

@@ -1,5 +1,6 @@
 """Injects a seeded sequence of faults. Except in an outage, each bank keeps a majority."""
 
+import heapq
 import random
 import threading
 import time
@@ -121,10 +122,12 @@ class Injector:
 
     @contextmanager
     def _corrupt_part(self, nodes):
+        """The two largest parts are one of `wires` and one of `payments`."""
         for node in nodes:
-            with suppress(FileNotFoundError, ValueError):  # A merge may have removed the part
+            with suppress(FileNotFoundError):  # A merge may have removed the part
                 parts = self._testbed.list_parts(node)
-                self._testbed.corrupt_part(max(parts, key=lambda path: path.stat().st_size))
+                for path in heapq.nlargest(2, parts, key=lambda path: path.stat().st_size):
+                    self._testbed.corrupt_part(path)
         yield
 
     def _fill_disk(self, nodes):

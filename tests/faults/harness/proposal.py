@@ -38,11 +38,11 @@ class Proposal:
         return dataset.find_rule(self.terms) not in (*RULE_PURPOSES, dataset.FUNCTION_RULE)
 
     def create_contract(self):
-        terms = self.terms
+        terms, template = self.terms, dataset.TEMPLATES[self.terms["template"]]
         contract = {
             "title": self.key,
             "parameters": {"min_amount": terms["min_amount"]},
-            "sql": dataset.TEMPLATES[terms["template"]].sql.format(step=terms["step"]),
+            "sql": template.sql.format(step=terms["step"]),
             "valid_for": f"{terms['valid_seconds']}s",
             **{name: terms[name] for name in ("purpose", "owners", "escrows", "approvers")},
         }
@@ -53,6 +53,8 @@ class Proposal:
             }
             if terms["reuse_purposes"]:
                 contract["reuse"]["purposes"] = terms["reuse_purposes"]
+        if template.shared_join_key:
+            contract["share_join_keys"] = [template.shared_join_key]
         if terms["function"]:
             contract["function"] = {"name": terms["function"], "source": dataset.FUNCTION_SOURCE}
         if terms["condition"]:

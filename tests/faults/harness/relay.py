@@ -14,6 +14,7 @@ import struct
 import time
 from dataclasses import dataclass
 
+from tests.faults.checker.transfers import REQUEST_BYTES_MAX
 from tests.faults.harness.socket_owners import SocketOwners
 
 ADVERTISED_HOST = "127.0.0.1"
@@ -54,7 +55,7 @@ class _End:
         self.is_backed_up = False  # The other socket's send buffer is full
         self.is_past_handshake = False
         self.record_bytes_left = 0
-        self.response_bytes = 0  # Since the other end last sent
+        self.burst_bytes = 0  # Since the other end last sent
         self.transfer = None
 
 
@@ -141,7 +142,7 @@ class Relay:
                 and rule.channel in (None, end.channel)
                 and (
                     rule.after_bytes is None
-                    or (end.transfer is not None and end.response_bytes >= rule.after_bytes)
+                    or (end.transfer is not None and end.burst_bytes >= rule.after_bytes)
                 )
             ):
                 return rule
@@ -168,11 +169,8 @@ class Relay:
             end.other.is_reset = True
             return
         end.socket.recv(byte_count)
-        if end.is_data_sender:
-            self._record_response(end, byte_count, now)
-        elif end.other.response_bytes:
-            end.other.is_past_handshake = True
-            end.other.response_bytes, end.other.transfer = 0, None
+        if end.channel == "data":
+            self._record_bytes(end, byte_count, now)
 
     def _peek_bytes(self, end):
         """Return the next bytes. Those of a data sender do not extend past one TLS record."""
@@ -192,15 +190,23 @@ class Relay:
                 return b""
         return end.socket.recv(end.record_bytes_left, socket.MSG_PEEK)
 
-    def _record_response(self, end, byte_count, now):
-        end.record_bytes_left -= byte_count
-        end.response_bytes += byte_count
-        if not end.is_past_handshake or end.response_bytes <= CONTROL_BYTES_MAX:
+    def _record_bytes(self, end, byte_count, now):
+        """A large response holds a fragment, and a large request holds join keys."""
+        if end.other.burst_bytes:
+            end.other.is_past_handshake = True
+            end.other.burst_bytes, end.other.transfer = 0, None
+        end.burst_bytes += byte_count
+        if end.is_data_sender:
+            end.record_bytes_left -= byte_count
+        byte_count_max = CONTROL_BYTES_MAX if end.is_data_sender else REQUEST_BYTES_MAX
+        if not end.is_past_handshake or end.burst_bytes <= byte_count_max:
             return
         if end.transfer is None:
-            end.transfer = {"sender": end.node, "receiver": end.other.node, "start": now}
+            kind = "release" if end.is_data_sender else "join_keys"
+            ends = {"sender": end.node, "receiver": end.other.node}
+            end.transfer = {"kind": kind, **ends, "start": now}
             self._transfers.append(end.transfer)
-        end.transfer.update(end=now, byte_count=end.response_bytes)
+        end.transfer.update(end=now, byte_count=end.burst_bytes)
 
     def _update_interest(self, end):
         if end.socket.fileno() < 0:

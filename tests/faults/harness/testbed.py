@@ -36,7 +36,7 @@ class Testbed:
 
     __test__ = False
 
-    def __init__(self, directory, bank_count):
+    def __init__(self, directory, bank_count, partition_bytes=None):
         self.directory = Path(directory).resolve()
         prepare_alliance(
             self.directory,
@@ -46,6 +46,7 @@ class Testbed:
                 synthetic_row_count=0,
                 node_thread_count=2,
                 node_job_count=4,
+                node_partition_bytes=partition_bytes,
             ),
         )
         self.alliance = LocalAlliance(self.directory)

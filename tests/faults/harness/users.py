@@ -8,7 +8,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import msgspec
 import pyarrow
@@ -73,6 +73,9 @@ class Users:
             self._load_batch(bank, "payments", row_count)
 
         map_in_threads(set_up_bank, self.banks)
+
+    def load_wires(self):
+        map_in_threads(lambda bank: self._load_batch(bank, "wires", dataset.WIRE_COUNT), self.banks)
 
     def create_proposal(self, bank, owners, escrows, template="medians", **terms):
         key = f"{self._prefix}_{next(self._numbers)}"
@@ -158,19 +161,8 @@ class Users:
     def apply_policy(self, bank, **changed_actions):
         """Return once `bank` has a rule for each of `RULE_PURPOSES`, by default `approve`."""
         actions = {**dict.fromkeys(RULE_PURPOSES, "approve"), **changed_actions}
-        rules = [
-            {"name": purpose, "when": f'contract.purpose == "{purpose}"', "action": action}
-            for purpose, action in actions.items()
-        ]
-        rules.append(
-            {
-                "name": dataset.FUNCTION_RULE,
-                "when": f'contract.purpose == "{dataset.FUNCTION_PURPOSE}"',
-                "action": "approve",
-                "function_hashes": [self._function_hash],
-            }
-        )
         actions[dataset.FUNCTION_RULE] = "approve"
+        rules = [self._create_rule(name, action) for name, action in actions.items()]
         policy = {"trusted_escrows": ["*"], "host_for": ["*"], "rules": rules}
 
         def apply():
@@ -184,8 +176,9 @@ class Users:
         """Return once the next batch is acknowledged. Only one thread may append to a bank."""
         self._load_batch(bank, "payments", row_count)
 
-    def cycle_member(self, bank, member, wait_while_removed):
-        """Remove `member` from the roster of `bank`, and then add it again."""
+    @contextmanager
+    def remove_member(self, bank, member):
+        """Remove `member` from the roster of `bank`, and add it again on exit."""
         admin = self._connect(bank, "admin")
         entries = [entry for entry in self._roster.entries if entry.member.name == member]
 
@@ -198,8 +191,10 @@ class Users:
             lambda: change_roster("remove_member", lambda: admin.remove_member(member)),
             is_determinate,
         )
-        wait_while_removed()
-        repeat_call(lambda: change_roster("add_member", lambda: admin.add_members(entries)))
+        try:
+            yield
+        finally:
+            repeat_call(lambda: change_roster("add_member", lambda: admin.add_members(entries)))
 
     def list_audit_records(self, bank, **filters):
         auditor = self._connect(bank, "auditor")
@@ -224,6 +219,15 @@ class Users:
                     entry["problem"] = f"exit code {process.returncode}: {process.stderr[-2000:]}"
                     return
         path.unlink()
+
+    def _create_rule(self, name, action):
+        purpose, options = name, {}
+        if name == dataset.FUNCTION_RULE:
+            purpose, options = dataset.FUNCTION_PURPOSE, {"function_hashes": [self._function_hash]}
+        elif name in dataset.JOIN_KEY_RULES and action == "approve":
+            options = {"allow_join_keys": True}
+        when = f'contract.purpose == "{purpose}"'
+        return {"name": name, "when": when, "action": action, **options}
 
     def _create_downloader(self, bank, node_index, wait_between_reads):
         return closing(Downloader(self._connect(bank).profile, node_index, wait_between_reads))

@@ -168,7 +168,7 @@ class Workload:
         scope_kinds.rotate()
         bank, other = generator.sample(users.banks, 2)
         names = {
-            "table": generator.choice(["payments", "holders"]),
+            "table": generator.choice(["payments", "holders", "wires"]),
             "counterparty": other,
             "escrow": other,
             "purpose": generator.choice(RULE_PURPOSES),
@@ -197,8 +197,7 @@ class Workload:
 
     def _cycle_roster(self, generator):
         bank, member = generator.sample(self._users.banks, 2)
-
-        def probe_removal():
+        with self._users.remove_member(bank, member):
             runs = [
                 proposal
                 for proposal in list(self._ready_runs)
@@ -206,8 +205,6 @@ class Workload:
             ]
             self._probe_runs(runs[::-1])
             self._stopped.wait(generator.uniform(0, 3))
-
-        self._users.cycle_member(bank, member, probe_removal)
 
 
 def _call_later(delay_seconds, function, *arguments):
