@@ -102,18 +102,17 @@ def test_run_continues_without_the_gateways_that_recorded_it(testbed, users):
 
 
 def test_stream_cut_at_a_batch_boundary_is_not_taken_as_complete(testbed, users):
-    """Arrow reads such a stream without an error. The relay ends it with a FIN, not a reset."""
+    """Arrow reads such a stream without an error. The relay ends it with a FIN, not a reset.
+
+    The relay cannot see batches, so it cuts the stream after each of the sender's writes in turn.
+    """
     owner = SECOND_ESCROW
     users.append_batch(owner, SEVERAL_BATCHES_ROW_COUNT)
     started_at = time.time()
     with hold_transfers(testbed, owner, is_cut=True):
-        proposal = submit_analysis(users, "medians", owners=(OWNER, owner))
-        wait_until(
-            lambda: any(t.get("is_cut") for t in list_transfers(testbed, owner, started_at)),
-            "a cut transfer",
-        )
-        assert_stalled(users, proposal)
-    assert_delivered(users, proposal)
+        assert_delivered(users, submit_analysis(users, "medians", owners=(OWNER, owner)))
     transfers = list_transfers(testbed, owner, started_at)
-    cut_bytes = max(t["byte_count"] for t in transfers if t.get("is_cut"))
-    assert cut_bytes < 0.9 * max(t["byte_count"] for t in transfers)
+    cut_sizes = [transfer["byte_count"] for transfer in transfers if transfer.get("is_cut")]
+    whole_sizes = [transfer["byte_count"] for transfer in transfers if not transfer.get("is_cut")]
+    assert sum(size < 0.9 * max(whole_sizes) for size in cut_sizes) >= 2
+    assert max(whole_sizes) > max(cut_sizes)

@@ -24,6 +24,7 @@ CONTROL_BYTES_MAX = 1024
 
 _READ_BYTES = 1 << 18
 _TLS_HEADER = struct.Struct("!3xH")
+_FULL_RECORD_BYTES = 1 << 14  # A shorter TLS record ends a write
 _ABORTIVE_CLOSE = struct.pack("ii", 1, 0)
 
 
@@ -35,7 +36,9 @@ class Rule:
     receivers: frozenset[str]
     channel: str | None = None  # "peer" or "data"; None for both
     after_bytes: int | None = None  # Applies only to a transfer that has reached this size
-    is_cut: bool = False  # With `after_bytes`: end it cleanly at the next batch boundary instead
+    # With `after_bytes`: end it cleanly after one of the sender's writes instead, which is where a
+    # batch can end. Each transfer is cut after a later write than the one before.
+    is_cut: bool = False
 
 
 class _End:
@@ -55,6 +58,7 @@ class _End:
         self.is_backed_up = False  # The other socket's send buffer is full
         self.is_past_handshake = False
         self.record_bytes_left = 0
+        self.is_record_short = False
         self.burst_bytes = 0  # Since the other end last sent
         self.transfer = None
 
@@ -66,6 +70,7 @@ class Relay:
         self._listeners = {}
         self._ends = {}
         self._rules = {}
+        self._cut_offsets = {}  # By rule
         self._transfers = []
         for node in json.loads(cluster_path.read_bytes())["nodes"]:
             for channel in ("peer", "data"):
@@ -182,9 +187,11 @@ class Relay:
                 return b""
             if len(header) < _TLS_HEADER.size:
                 raise BlockingIOError
+            rule = self._find_rule(end, is_cut=True) if end.is_record_short else None
             end.record_bytes_left = _TLS_HEADER.size + _TLS_HEADER.unpack(header)[0]
-            is_boundary = end.record_bytes_left <= CONTROL_BYTES_MAX  # A header or the trailer
-            if is_boundary and self._find_rule(end, is_cut=True):
+            end.is_record_short = end.record_bytes_left < _FULL_RECORD_BYTES
+            if rule and end.burst_bytes > self._cut_offsets.get(rule, 0):
+                self._cut_offsets[rule] = end.burst_bytes
                 end.transfer["is_cut"] = True
                 end.other.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))
                 return b""
