@@ -19,6 +19,7 @@ from consentry.transport.interface import Transport
 IN_FLIGHT_BATCHES_MAX = 2
 # A peer whose oldest unanswered batch is older than this is avoided.
 LATE_SECONDS = 0.04
+_COPY_BATCH_BYTES = 256 << 10  # This many are sent at once, which also bounds the peer's stall
 _RECORD_OVERHEAD_BYTES = 256
 
 
@@ -41,6 +42,7 @@ class Channel:
         self.rounds: list[Round] = []
         self._copies: list[Record] = []
         self._copy_bytes = 0
+        self._is_send_scheduled = False
         self._send_times: list[float] = []
         self.mean_reply_seconds = 0.0
         self._is_usable = True  # Whether the last batch succeeded with the local boot hash
@@ -57,6 +59,13 @@ class Channel:
         if records and self._copy_bytes < MESSAGE_BYTES_MAX:
             self._copies += records
             self._copy_bytes += _estimate_bytes(records)
+            if self._copy_bytes >= _COPY_BATCH_BYTES and not self._is_send_scheduled:
+                self._is_send_scheduled = True
+                asyncio.get_running_loop().call_soon(self._send_full_batch)
+
+    def _send_full_batch(self) -> None:
+        self._is_send_scheduled = False
+        self.send_batch()
 
     def remove_finished_rounds(self) -> None:
         waiting = []
@@ -72,6 +81,7 @@ class Channel:
         if len(self._send_times) >= IN_FLIGHT_BATCHES_MAX:
             return
         self.remove_finished_rounds()
+        are_copies_due = are_copies_due or self._copy_bytes >= _COPY_BATCH_BYTES
         if not self.rounds and not (self._copies and are_copies_due):
             return
         byte_count = round_count = 0
@@ -103,5 +113,5 @@ class Channel:
             self._on_boot_hash(self._node, reply.boot_hash)
             for round_, outcome in zip(rounds, reply.outcomes, strict=True):
                 round_.add_reply(reply.boot_hash, outcome)
-        if self.rounds:
+        if self.rounds or self._copy_bytes >= _COPY_BATCH_BYTES:
             self.send_batch()

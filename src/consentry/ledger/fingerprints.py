@@ -1,9 +1,13 @@
 """Fingerprints of recent records, with which replicas confirm cheaply that they lack nothing."""
 
+import asyncio
 import itertools
 import zlib
+from collections import deque
 
-FINGERPRINT_COUNT_MAX = 32768
+RETENTION_SECONDS = 45.0  # Three periods of anti-entropy
+FINGERPRINT_COUNT_MAX = 1 << 19  # Only over 10,000 records a second reach this
+_SEGMENT_SIZE = 1024
 
 
 def compute_fingerprint(key: str, checksum: int) -> int:
@@ -16,20 +20,23 @@ class RecentFingerprints:
     def __init__(self, sequence: int) -> None:
         self._base_sequence = sequence
         self._log: list[int] = []
-        self._merged: set[int] = set()  # Of stored records, and of those that lost a conflict
+        self._segment_end_times: deque[float] = deque()
+        self.merged: set[int] = set()  # Of stored records
+        self._superseded: set[int] = set()  # Of records that lost a conflict
 
     def append(self, fingerprint: int) -> None:
         """Add the record with the next log sequence."""
         self._log.append(fingerprint)
-        self.add_merged(fingerprint)
+        self.merged.add(fingerprint)
+        if len(self._log) % _SEGMENT_SIZE == 0:
+            self._drop_old_segments()
 
-    def add_merged(self, fingerprint: int) -> None:
-        self._merged.add(fingerprint)
-        if max(len(self._merged), len(self._log)) > FINGERPRINT_COUNT_MAX:
-            dropped_count = max(0, len(self._log) - FINGERPRINT_COUNT_MAX // 2)
-            self._base_sequence += dropped_count
-            del self._log[:dropped_count]
-            self._merged = set(self._log)
+    def add_superseded(self, fingerprint: int) -> None:
+        if len(self._superseded) == _SEGMENT_SIZE:
+            self.merged -= self._superseded
+            self._superseded.clear()
+        self._superseded.add(fingerprint)
+        self.merged.add(fingerprint)
 
     def list_range(self, start_sequence: int, end_sequence: int) -> list[int]:
         """Return those after `start_sequence` up to `end_sequence`, or none if not covered."""
@@ -39,4 +46,13 @@ class RecentFingerprints:
 
     def count_merged(self, fingerprints: list[int]) -> int:
         """Return the length of the prefix of `fingerprints` that this replica has merged."""
-        return len(list(itertools.takewhile(self._merged.__contains__, fingerprints)))
+        return len(list(itertools.takewhile(self.merged.__contains__, fingerprints)))
+
+    def _drop_old_segments(self) -> None:
+        now, end_times = asyncio.get_running_loop().time(), self._segment_end_times
+        end_times.append(now)
+        while now - end_times[0] > RETENTION_SECONDS or len(self._log) > FINGERPRINT_COUNT_MAX:
+            end_times.popleft()
+            self.merged.difference_update(self._log[:_SEGMENT_SIZE])
+            del self._log[:_SEGMENT_SIZE]
+            self._base_sequence += _SEGMENT_SIZE

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable
 
+from consentry.ledger.fingerprints import compute_fingerprint
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
@@ -116,8 +117,12 @@ class LogClient:
             end = start.sequence + self._store.fingerprints.count_merged(request.fingerprints)
             if cursor.boot_id == start.boot_id and start.sequence <= cursor.sequence < end:
                 self._store_cursor(cursor := Cursor(start.boot_id, end))
-        if cursor.boot_id != start.boot_id or cursor.sequence < request.end_sequence:
-            await self.pull()
+            # Later records are not pulled, since their copies are still under way.
+            while cursor.boot_id != start.boot_id or cursor.sequence < request.end_sequence:
+                page = await self._pull_page(None)
+                if page.is_last:
+                    break
+                cursor = page.cursor
 
     def _store_cursor(self, cursor: Cursor) -> None:
         # The cursor follows its records in the redo log, so it never outlives them.
@@ -130,9 +135,10 @@ class LogClient:
         store = self._store
         request = LedgerListLog(self._cursor, boot, store.boot_hash)
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
-        entries = store.index.find_entries(list(page.checksums))
-        held = {entry.key: entry.checksum for entry in entries}
-        keys = [key for key, checksum in page.checksums.items() if held.get(key) != checksum]
+        checksums, merged = page.checksums, store.fingerprints.merged
+        keys = [key for key in checksums if compute_fingerprint(key, checksums[key]) not in merged]
+        held = {entry.key: entry.checksum for entry in store.index.find_entries(keys)}
+        keys = [key for key in keys if held.get(key) != checksums[key]]
         while keys:
             fetch = LedgerFetch(page.cursor.boot_id, keys)
             records = await self._transport.call(self.node, fetch, CALL_TIMEOUT_SECONDS)

@@ -96,7 +96,7 @@ class Store:
         if accepted:
             self.commits.verify_writable()
         for fingerprint in superseded:
-            self.fingerprints.add_merged(fingerprint)
+            self.fingerprints.add_superseded(fingerprint)
         for record, checksum in accepted.values():
             self._insert(record, checksum)
 
