@@ -130,7 +130,7 @@ def check_predicates(table_scan, predicates):
 def test_comparisons_with_every_constant_equal_duckdb(table_scan):
     generator = random.Random(1)
     predicates = [
-        f"c{index} {operator} {constant}"
+        f" {operator} ".join(generator.sample([f"c{index}", constant], 2))
         for index in range(len(COLUMN_VALUES))
         for constant in CONSTANTS
         for operator in generator.sample(OPERATORS, 3)
@@ -154,7 +154,9 @@ def test_comparisons_with_cast_constants_equal_duckdb(table_scan):
     [
         "c1 >= CAST($small AS INTEGER) AND c11 < CAST(CAST($iso AS VARCHAR) AS TIMESTAMP)",
         "(c1 > 0 OR c9 = 'a') AND c5 <> 1.5",
-        "c5 BETWEEN 1 AND CAST($exact AS DECIMAL(3,2)) OR c15 IS NULL",
+        "c5 <= CAST($exact AS DECIMAL(3,2)) OR c15 IS NULL",
+        "NOT (c1 IN (1, 2)) AND NOT (c7 > 0.1 AND c14)",
+        "NOT c14 OR 1 < c2",
         "c9 IN ('a', 'é') AND c14 IS NOT NULL",
         "c12 >= CAST($zoned AS TIMESTAMP WITH TIME ZONE)",
         "c7 > 1 OR c10 = DATE '2026-10-01'",
@@ -162,6 +164,30 @@ def test_comparisons_with_cast_constants_equal_duckdb(table_scan):
 )
 def test_compound_predicate_is_supported_and_equals_duckdb(table_scan, predicate):
     assert check_predicates(table_scan, [predicate]) == 1
+
+
+@pytest.mark.parametrize("scale", [2, 6])
+def test_comparisons_of_decimals_with_doubles_equal_duckdb(tmp_path, scale):
+    generator = random.Random(scale)
+    values = [
+        Decimal(generator.randrange(-(10**digit_count), 10**digit_count)).scaleb(-scale)
+        for digit_count in list(range(1, 19)) * 3
+    ]
+    scan = create_part_scan(
+        tmp_path / "part",
+        f"SELECT row_number() OVER () AS id, "
+        f"(value::DECIMAL(18,{scale}) + step)::DECIMAL(18,{scale}) AS exact, "
+        f"exact::DOUBLE AS real FROM unnest({[f'{value:f}' for value in values]}) a(value), "
+        f"unnest([0, {Decimal(1).scaleb(-scale):f}]) b(step)",
+    )
+    database.set_lossless_export(True)
+    scan = replace(scan, table_columns=describe_part(scan.part_paths[0]))
+    count = 0
+    for value in values:
+        parameters = create_parameters({"exact": value, "real": float(value)})
+        predicates = ["exact = $real", "exact > $real", "real = $exact", f"real > {value:f}"]
+        count += check_predicates(replace(scan, parameters=parameters), predicates)
+    assert count > 150
 
 
 def test_output_has_the_types_and_values_of_duckdb(table_scan):
@@ -190,8 +216,8 @@ def test_output_has_the_types_and_values_of_duckdb(table_scan):
         "WITH source AS (SELECT 1 AS c1) SELECT c1 FROM source",
         "SELECT c1 FROM source; SELECT 1",
         "SELECT c1 FROM source WHERE c1 IN (FROM join_keys)",
-        "SELECT c1 FROM source WHERE c1 NOT IN (1)",
-        "SELECT c1 FROM source WHERE NOT (c1 > 0 AND c2 > 0)",
+        "SELECT c1 FROM source WHERE c1",
+        "SELECT c1 FROM source WHERE c1 IN (1, NULL)",
         "SELECT c1 FROM source WHERE c1 = c2",
         "SELECT c1 FROM source WHERE c9 = 'a' COLLATE nocase",
     ],

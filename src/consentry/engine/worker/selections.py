@@ -16,7 +16,7 @@ from pyarrow.compute import call_function
 from consentry.engine.worker.constants import UnsupportedError, cast_exactly, create_scalar
 from consentry.model.plan import Column
 from consentry.planner.database import Json, SqlError, parse_statements
-from consentry.planner.syntax import parse_query
+from consentry.planner.syntax import parse_expression, parse_query
 
 Arrays = Mapping[Column, pyarrow.Array]
 Values = Mapping[str, Any]  # Parameter values by lower-case name
@@ -39,6 +39,12 @@ _COMPARISONS = {
     "COMPARE_LESSTHANOREQUALTO": "less_equal",
     "COMPARE_GREATERTHAN": "greater",
     "COMPARE_GREATERTHANOREQUALTO": "greater_equal",
+}
+_MIRRORS = {
+    "less": "greater",
+    "less_equal": "greater_equal",
+    "greater": "less",
+    "greater_equal": "less_equal",
 }
 # In SQL a NaN is greater than every number. In Arrow it is neither greater nor less.
 _COMPLEMENTS = {"greater": "less_equal", "greater_equal": "less"}
@@ -109,16 +115,19 @@ class _Compiler:
         kind = node["type"]
         if kind in _CONJUNCTIONS:
             return _combine(_CONJUNCTIONS[kind], *map(self.compile_predicate, node["children"]))
+        if kind in _COMPARISONS and node["right"]["class"] == "COLUMN_REF":
+            function = _MIRRORS.get(_COMPARISONS[kind], _COMPARISONS[kind])
+            return self._compile_comparison(function, node["right"], node["left"])
         if kind in _COMPARISONS:
             return self._compile_comparison(_COMPARISONS[kind], node["left"], node["right"])
-        if kind == "COMPARE_BETWEEN":
-            lower = self._compile_comparison("greater_equal", node["input"], node["lower"])
-            upper = self._compile_comparison("less_equal", node["input"], node["upper"])
-            return _combine("and_kleene", lower, upper)
         if kind == "COMPARE_IN" and len(node["children"]) <= 1 + _IN_LIST_SIZE_MAX:
             operand, *items = node["children"]
             equalities = (self._compile_comparison("equal", operand, item) for item in items)
             return _combine("or_kleene", *equalities)
+        if kind == "COLUMN_REF":
+            return self._compile_comparison("equal", node, parse_expression("true"))
+        if kind == "OPERATOR_NOT":
+            return _negate(self.compile_predicate(node["children"][0]))
         if kind in _NULL_TESTS:
             column = self.resolve_column(node["children"][0])
             return lambda _: lambda arrays: call_function(_NULL_TESTS[kind], [arrays[column]])
@@ -137,6 +146,11 @@ def _compile_constant(node: Json) -> Callable[[Values], Any]:
             return lambda values: values.get(name.lower())
         case {"class": "CONSTANT", "literal": {"kind": "STRING", "text": text}}:
             return lambda _: text
+        case {
+            "class": "CONSTANT",
+            "literal": {"kind": "BOOLEAN", "text": "true" | "false" as text},
+        }:
+            return lambda _: text == "true"
         case {"class": "CONSTANT", "literal": {"kind": "INTEGER", "text": text}} if (
             text.removeprefix("-").isdigit()
         ):
@@ -159,6 +173,14 @@ def _combine(function: str, *factories: _PredicateFactory) -> _PredicateFactory:
         return lambda arrays: reduce(
             lambda *masks: call_function(function, masks), [item(arrays) for item in predicates]
         )
+
+    return create_predicate
+
+
+def _negate(factory: _PredicateFactory) -> _PredicateFactory:
+    def create_predicate(values: Values) -> Predicate:
+        predicate = factory(values)
+        return lambda arrays: call_function("invert", [predicate(arrays)])
 
     return create_predicate
 
