@@ -29,7 +29,6 @@ DEFAULT_ROW_COUNT = 2000
 DEFAULT_BASE_PORT = 10000
 PORTS_PER_NODE = 3
 _BUSY_NODE_COUNT = 6  # Nodes that are assumed to use a machine's memory and cores at one time
-_THREAD_COUNT_MAX = 16
 
 DEFAULT_POLICY: dict[str, Any] = {
     "trusted_escrows": ["*"],
@@ -198,7 +197,7 @@ def _choose_limits(options: AllianceOptions, nodes_per_host: int) -> NodeLimits 
     share_count = min(nodes_per_host, _BUSY_NODE_COUNT)
     return NodeLimits(
         memory_bytes=options.node_memory_bytes or machine.memory_bytes // share_count,
-        thread_count=options.node_thread_count or min(machine.thread_count, _THREAD_COUNT_MAX),
+        thread_count=options.node_thread_count or machine.thread_count,
         job_count=options.node_job_count or max(machine.job_count // share_count, 2),
         partition_bytes=options.node_partition_bytes or machine.partition_bytes,
     )
