@@ -5,6 +5,8 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import nullcontext
 
+import psutil
+
 from bench import cpu, driver
 from bench.clients import Outcome
 from bench.disturbances import Disturbances, Pause
@@ -58,11 +60,13 @@ async def measure_arrivals(
     """Run `arrivals`, and return their outcomes and figures. Checks follow the timed window."""
     log_progress(f"Running {len(arrivals)} analyses")
     before, client_seconds = cpu.sample_cpu(testbed.alliance), testbed.client_pool.get_cpu_seconds()
+    disk_before = psutil.disk_io_counters()
     async with disturbances.run() if disturbances else nullcontext():
         outcomes = await driver.run_open_loop(testbed, arrivals, submit_timeout_seconds)
         wall_seconds = time.monotonic() - outcomes[0].scheduled_at
     await asyncio.sleep(_SETTLE_SECONDS)
     after = cpu.sample_cpu(testbed.alliance)
+    disk_after = psutil.disk_io_counters()
     delivered_count = count_delivered(outcomes)
     seconds_by_kind = cpu.compute_seconds_by_kind(before, after)
     seconds_by_kind["client"] = testbed.client_pool.get_cpu_seconds() - client_seconds
@@ -74,6 +78,10 @@ async def measure_arrivals(
         "cpu_ms_per_analysis": {
             kind: round(1000 * seconds / max(delivered_count, 1))
             for kind, seconds in seconds_by_kind.items()
+        },
+        "disk_per_analysis": {
+            "writes": (disk_after.write_count - disk_before.write_count) / len(outcomes),
+            "written_mb": (disk_after.write_bytes - disk_before.write_bytes) / len(outcomes) / 1e6,
         },
         "busiest_cpu_seconds": cpu.find_busiest_processes(before, after, _LISTED_COUNT),
         "slowest": await _describe_slowest(
