@@ -1,8 +1,8 @@
 """Mutual TLS 1.3 between nodes, with one certificate authority per member.
 
-Each context trusts exactly one member's root, so authorities with equal subject names or key
-identifiers cannot shadow each other, and a node pays only for the members that it talks to. A
-client selects the server's context by sending its own root's fingerprint as the server name. That
+A context trusts a member's root from the first connection with that member. OpenSSL finds issuers
+by name, so a root whose subject is not derived from its member's name gets contexts of its own,
+where it cannot shadow another. A client names its own root's fingerprint as the server name. That
 claim is not trusted: `authenticate` identifies the member by the root that verified the chain.
 """
 
@@ -12,8 +12,11 @@ import socket
 import ssl
 import struct
 from collections.abc import Iterable
+from functools import cached_property
 from pathlib import Path
 from typing import Any, cast
+
+from cryptography import x509
 
 from consentry.model.errors import AuthenticationError
 from consentry.model.identity import MemberInfo, NodeId
@@ -22,6 +25,7 @@ from consentry.model.tls import create_tls_context
 NODE_URI_PREFIX = "consentry:node:"  # Followed by the node index, as a subject alternative name
 
 _NODE_URI_PATTERN = re.compile(re.escape(NODE_URI_PREFIX) + "([0-9]{1,3})")
+_SHARED_ROOTS = ""
 _LINGER_ZERO = struct.pack("ii", 1, 0)
 
 TlsConnection = ssl.SSLObject | ssl.SSLSocket
@@ -37,6 +41,28 @@ def set_abortive_close(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_ZERO)
 
 
+def create_certificate_name(member: str, common_name: str) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(x509.NameOID.ORGANIZATION_NAME, member),
+            x509.NameAttribute(x509.NameOID.COMMON_NAME, common_name),
+        ]
+    )
+
+
+def create_authority_name(member: str) -> x509.Name:
+    return create_certificate_name(member, "Consentry member authority")
+
+
+def _create_context(*, is_server: bool) -> ssl.SSLContext:
+    context = create_tls_context(is_server=is_server)
+    context.check_hostname = False  # `authenticate` checks the node identity instead
+    context.verify_mode = ssl.CERT_REQUIRED
+    if is_server:
+        context.num_tickets = 0  # A resumed session has no verified chain
+    return context
+
+
 def _format_server_name(fingerprint: str) -> str:
     return f"{fingerprint[:32]}.{fingerprint[32:]}.invalid"  # A DNS label has at most 63 bytes
 
@@ -50,7 +76,8 @@ class TlsIdentity:
         self._member = member
         self._certificate_path = certificate_path
         self._key_path = key_path
-        self._contexts: dict[tuple[str | None, bool], ssl.SSLContext] = {}
+        self._contexts: dict[tuple[str, bool], ssl.SSLContext] = {}  # By root, and `is_server`
+        self._fingerprints: dict[str, str] = {}
         self.replace_members(members)
 
     @property
@@ -58,11 +85,18 @@ class TlsIdentity:
         """The `server_hostname` that this node must send when it connects as a client."""
         return _format_server_name(self._fingerprints[self._member])
 
+    @cached_property
+    def _accept_context(self) -> ssl.SSLContext:
+        context = _create_context(is_server=True)
+        context.sni_callback = self._select_context
+        return context
+
     def replace_members(self, members: Iterable[MemberInfo]) -> None:
         members = list(members)
-        self._fingerprints = {
-            member.name: compute_fingerprint(member.ca_certificate) for member in members
-        }
+        fingerprints = {item.name: compute_fingerprint(item.ca_certificate) for item in members}
+        if not self._fingerprints.items() <= fingerprints.items():
+            self._contexts.clear()  # A root cannot be unloaded.
+        self._fingerprints = fingerprints
         self._members_by_server_name = {
             _format_server_name(self._fingerprints[member.name]): member for member in members
         }
@@ -76,11 +110,11 @@ class TlsIdentity:
         if member not in self._fingerprints:
             raise AuthenticationError(f"member {member!r} is not in the roster")
         info = self._members_by_server_name[_format_server_name(self._fingerprints[member])]
-        return self._get_context(info.ca_certificate, is_server=False)
+        return self._get_context(info, is_server=False)
 
     def get_server_context(self) -> ssl.SSLContext:
         """Return the context for accepted connections. It trusts no root until one is selected."""
-        return self._get_context(None, is_server=True)
+        return self._accept_context
 
     def authenticate(self, connection: TlsConnection, expected: NodeId | None = None) -> NodeId:
         """Return the peer of a completed handshake, which must be `expected` if that is given."""
@@ -107,21 +141,20 @@ class TlsIdentity:
             raise AuthenticationError(f"expected node {expected}, but reached {node}")
         return node
 
-    def _get_context(self, ca_certificate: str | None, *, is_server: bool) -> ssl.SSLContext:
-        context = self._contexts.get((ca_certificate, is_server))
+    def _get_context(self, member: MemberInfo, *, is_server: bool) -> ssl.SSLContext:
+        root = member.ca_certificate
+        context = self._contexts.get((root, is_server))
         if context is not None:
             return context
-        context = create_tls_context(is_server=is_server)
-        context.check_hostname = False  # `authenticate` checks the node identity instead
-        context.verify_mode = ssl.CERT_REQUIRED
-        if is_server:
-            context.num_tickets = 0  # A resumed session has no verified chain
-        if ca_certificate is None:
-            context.sni_callback = self._select_context
-        else:
+        # Loading the node's key costs four times as much as adding a root.
+        subject = x509.load_pem_x509_certificate(root.encode()).subject
+        shared_key = _SHARED_ROOTS if subject == create_authority_name(member.name) else root
+        context = self._contexts.get((shared_key, is_server))
+        if context is None:
+            context = _create_context(is_server=is_server)
             context.load_cert_chain(self._certificate_path, self._key_path)
-            context.load_verify_locations(cadata=ca_certificate)
-        self._contexts[ca_certificate, is_server] = context
+        context.load_verify_locations(cadata=root)
+        self._contexts[root, is_server] = self._contexts[shared_key, is_server] = context
         return context
 
     def _select_context(
@@ -131,5 +164,5 @@ class TlsIdentity:
         if member is None:
             return ssl.ALERT_DESCRIPTION_UNKNOWN_CA
         # OpenSSL verifies the client against the store of the context that is set here.
-        connection.context = self._get_context(member.ca_certificate, is_server=True)
+        connection.context = self._get_context(member, is_server=True)
         return None

@@ -46,6 +46,39 @@ async def test_authorities_with_equal_subjects_identify_their_own_members(tmp_pa
                 assert await transport.call(callee, Identify()) == caller
 
 
+@run_async
+async def test_copied_subject_does_not_shadow_a_root_in_the_shared_context(tmp_path):
+    with Network(tmp_path) as network:
+        subjects = {"copy": "b", "a": "a", "b": "b"}
+        nodes = [network.add_member(name, subject=subjects[name])[0] for name in subjects]
+        transports = {node: network.start_node(node) for node in nodes}
+        for caller, transport in transports.items():
+            for callee in nodes:
+                assert await transport.call(callee, Identify()) == caller
+        get_context = network.create_identity(nodes[1]).get_client_context
+        assert get_context("a") is get_context("b") is not get_context("copy")
+
+
+@pytest.mark.parametrize("is_impostor_the_server", [False, True])
+@run_async
+async def test_root_in_the_shared_context_vouches_only_for_its_member(
+    tmp_path, is_impostor_the_server
+):
+    with Network(tmp_path) as network:
+        (node,), (other,), (claimed,) = map(network.add_member, ("bank", "other", "claimed"))
+        transport, other_transport = network.start_node(node), network.start_node(other)
+        await asyncio.gather(transport.call(other, Echo()), other_transport.call(node, Echo()))
+        impostor = network.start_node(claimed, issuer="other")
+        if is_impostor_the_server:
+            with pytest.raises(
+                UnavailableError, match="expected node claimed/0, but reached other"
+            ):
+                await transport.call(claimed, Block())
+            assert network.blocked_count == 0
+        else:
+            assert await impostor.call(node, Identify()) == other
+
+
 @pytest.mark.parametrize(
     "certificate_options",
     [
