@@ -16,6 +16,7 @@ RESPONSE = 2
 ERROR = 3  # The payload is an `ErrorInfo`
 PING = 4
 PONG = 5
+HEARTBEAT = 6  # Unrequested, from a server that is still working on a request
 
 Frame = tuple[int, int, bytes, bytes]  # Kind, call id, method, payload
 
@@ -54,7 +55,7 @@ class FrameDecoder:
                 raise ProtocolError(
                     f"a frame of {payload_size} bytes exceeds the limit of {PAYLOAD_BYTES_MAX}"
                 )
-            if kind > PONG:
+            if kind > HEARTBEAT:
                 raise ProtocolError(f"unknown frame kind {kind}")
             method_start = end
             payload_start = method_start + method_size

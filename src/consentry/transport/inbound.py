@@ -13,6 +13,7 @@ from consentry.transport import framing
 from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, configure_socket
 from consentry.transport.dispatch import Dispatcher, encode_message
 from consentry.transport.framing import Frame, ProtocolError
+from consentry.transport.heartbeats import Heartbeats
 from consentry.transport.interface import Lane, Peer
 from consentry.transport.tls import TlsIdentity
 
@@ -32,6 +33,7 @@ class Server:
     def __init__(self, identity: TlsIdentity, dispatcher: Dispatcher) -> None:
         self.identity = identity
         self.dispatcher = dispatcher
+        self.heartbeats = Heartbeats()
         self._loop = asyncio.get_running_loop()
         self._listener: socket.socket | None = None
         self._connection_ids = itertools.count(1)
@@ -148,7 +150,11 @@ class InboundConnection(Connection):
                 except ConsentryError as error:
                     self._respond(call_id, False, error)
                 else:
-                    respond = partial(self._respond, call_id, request.lane is Lane.URGENT)
+                    if request.lane is Lane.NORMAL:
+                        self._server.heartbeats.add_request(self)
+                        respond = partial(self._finish_normal_request, call_id)
+                    else:
+                        respond = partial(self._respond, call_id, request.lane is Lane.URGENT)
                     dispatcher.dispatch(peer, request, respond)
             elif kind == framing.PING:
                 self.send(_PONG_FRAME, is_urgent=True)
@@ -156,6 +162,10 @@ class InboundConnection(Connection):
                 raise ProtocolError(f"unexpected frame kind {kind} from a client")
         if self.backlog_bytes > 2 * BACKLOG_BYTES_MAX:
             raise ProtocolError("the peer does not read its responses")
+
+    def _finish_normal_request(self, call_id: int, outcome: object) -> None:
+        self._server.heartbeats.remove_request(self)
+        self._respond(call_id, False, outcome)
 
     def _respond(self, call_id: int, is_urgent: bool, outcome: object) -> None:
         try:

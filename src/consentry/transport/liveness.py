@@ -23,6 +23,9 @@ _REPEAT_PING_INTERVAL_SECONDS = 0.06
 _PING_INTERVAL_PER_WATCH_SECOND = 0.25
 _RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
 _POLL_DELAY_SECONDS = 0.001
+# A suspected peer that sends something is not probed for this long. It exceeds a recheck of
+# `confirm_silence`, which therefore starts again even if every pong is late.
+_TRUST_SECONDS = 0.4
 
 
 class DecayingPeak:
@@ -67,6 +70,7 @@ class FailureDetector:
         self._round_trip_seconds = _INITIAL_ROUND_TRIP_SECONDS
         self._receive_time = 0.0
         self._failure_time = 0.0
+        self._next_probe_time_min = 0.0
         self._ping_time: float | None = None  # Of the one unanswered ping
         self._probe_time: float | None = None  # Since when a sign of life is expected
         self._watchers: dict[asyncio.Future[None], float] = {}  # Value: start time
@@ -92,7 +96,9 @@ class FailureDetector:
     def record_receive(self) -> None:
         self._receive_time = monotonic()
         self._probe_time = None
-        self.is_suspected = False
+        if self.is_suspected:
+            self.is_suspected = False
+            self._next_probe_time_min = self._receive_time + _TRUST_SECONDS
 
     def record_connect(self, duration_seconds: float) -> None:
         """Record a TCP handshake. It is no sign of life: a paused peer's kernel completes it."""
@@ -155,6 +161,7 @@ class FailureDetector:
         now = monotonic()
         if self._probe_time is None:
             ping_time = self._receive_time + self._get_ping_interval(now)
+            ping_time = max(ping_time, self._next_probe_time_min)
             if now < ping_time:
                 self._set_timer(ping_time - now)
                 return

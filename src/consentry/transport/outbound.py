@@ -151,7 +151,7 @@ class OutboundConnection(Connection):
                 calls.finish(call_id, _decode_error(payload))
             elif kind == framing.PONG:
                 self._detector.record_pong()
-            else:
+            elif kind != framing.HEARTBEAT:
                 raise ProtocolError(f"unexpected frame kind {kind} from a server")
 
     def _handle_close(self, reason: str) -> None:

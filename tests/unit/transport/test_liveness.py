@@ -5,9 +5,9 @@ from collections import Counter
 
 from consentry.model.identity import NodeId
 from consentry.transport import liveness
-from consentry.transport.hedging import call_member
+from consentry.transport.hedging import call_member, hedge
 from consentry.transport.liveness import FailureDetector, LoadEstimate
-from tests.unit.transport.network_harness import Echo, Network, run_async, wait_until
+from tests.unit.transport.network_harness import Block, Echo, Network, run_async, wait_until
 
 
 class Pinger:
@@ -94,6 +94,39 @@ async def test_call_member_avoids_a_paused_node_and_a_stopped_one_until_they_ret
         network.start_node(paused)
         network.start_node(stopped)
         await wait_until(lambda: client.rank_nodes("bank") == order)
+
+
+@run_async
+async def test_long_request_is_not_repeated_while_pings_are_lost(tmp_path, monkeypatch):
+    """A bulk transfer saturates the link into the serving node."""
+    with Network(tmp_path) as network:
+        (client_node,) = network.add_member("client")
+        (node,) = network.add_member("bank")
+        network.start_node(node)
+        client = network.start_node(client_node)
+        await client.call(node, Echo())
+        operation = hedge(client, [node, node], lambda _: client.call(node, Block(), 60))
+        call = asyncio.create_task(operation)
+        await asyncio.sleep(2)
+        monkeypatch.setattr(client._links[node].detector, "_send_ping", lambda: None)
+        # A new watch, as of a short call, still raises an alarm.
+        await client.wait_until_silent(node)
+        await asyncio.sleep(3)
+        assert network.blocked_count == 1
+        network.unblocked.set_result(None)
+        await call
+
+
+@run_async
+async def test_heartbeats_stop_with_the_last_request(tmp_path):
+    with Network(tmp_path) as network:
+        client, server, node = network.start_pair()
+        calls = [client.call(node, Block(), 60) for _ in range(2)]
+        await wait_until(lambda: network.blocked_count == 2)
+        assert server._server.heartbeats._timer is not None
+        network.unblocked.set_result(None)
+        await asyncio.gather(*calls)
+        assert server._server.heartbeats._timer is None
 
 
 @run_async

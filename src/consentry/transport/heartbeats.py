@@ -1,0 +1,59 @@
+"""Tells callers that their long requests are still being served.
+
+A bulk transfer into a node delays and drops the pings that reach it, but not what the node sends.
+"""
+
+import asyncio
+from dataclasses import dataclass
+
+from consentry.transport import framing
+from consentry.transport.connection import Connection
+
+_TICK_SECONDS = 0.25
+_INTERVAL_PER_BUSY_SECOND = 0.125  # Half of the rate at which a watcher's ping interval grows
+_INTERVAL_SECONDS_MAX = 0.6
+_HEARTBEAT_FRAME = framing.encode_frame(framing.HEARTBEAT)
+
+
+@dataclass(slots=True)
+class _BusyPeriod:
+    start_time: float
+    send_time: float  # Of the last response or heartbeat
+    request_count: int = 0
+
+
+class Heartbeats:
+    """One timer for all connections, which runs only while a request is unanswered."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._periods: dict[Connection, _BusyPeriod] = {}
+        self._timer: asyncio.TimerHandle | None = None
+
+    def add_request(self, connection: Connection) -> None:
+        if (period := self._periods.get(connection)) is None:
+            now = self._loop.time()
+            period = self._periods[connection] = _BusyPeriod(now, now)
+        period.request_count += 1
+        if self._timer is None:
+            self._timer = self._loop.call_later(_TICK_SECONDS, self._send_heartbeats)
+
+    def remove_request(self, connection: Connection) -> None:
+        period = self._periods[connection]
+        period.request_count -= 1
+        period.send_time = self._loop.time()
+        if period.request_count == 0:
+            del self._periods[connection]
+        if not self._periods and self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def _send_heartbeats(self) -> None:
+        now = self._loop.time()
+        for connection, period in self._periods.items():
+            interval = (now - period.start_time) * _INTERVAL_PER_BUSY_SECOND
+            interval = min(max(interval, 0.8 * _TICK_SECONDS), _INTERVAL_SECONDS_MAX)
+            if now - period.send_time >= interval:
+                period.send_time = now
+                connection.send(_HEARTBEAT_FRAME, is_urgent=True)
+        self._timer = self._loop.call_later(_TICK_SECONDS, self._send_heartbeats)
