@@ -1,7 +1,7 @@
 """The holder's side of permits: the attempts in this node's memory."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NoReturn
@@ -51,6 +51,7 @@ class HeldAttempt:
     stop: Callable[[], Awaitable[None]]  # Returns once the attempt can move no more bytes
     grants: dict[str, PermitGrant] = field(default_factory=dict)
     permits: dict[str, Permit] = field(default_factory=dict)  # Of `grants`
+    driver: NodeId | None = None  # Known if the run's approvals were delegated
 
     @property
     def permit_set(self) -> PermitSet:
@@ -65,6 +66,14 @@ class HeldAttempt:
     def get_tags(self, owner: str) -> dict[str, bytes]:
         """Return `ReleaseRequest.tags` for `owner`."""
         return {issuer: grant.tags.get(owner, b"") for issuer, grant in self.grants.items()}
+
+
+def notify_driver(resources: Resources, held: HeldAttempt, hint: Request[None]) -> None:
+    async def send_hint(driver: NodeId) -> None:
+        await resources.transport.call(driver, hint)
+
+    if held.driver is not None:
+        resources.tasks.start(send_hint(held.driver))
 
 
 class Attempts:
@@ -96,14 +105,16 @@ class Attempts:
         self._attempts[held.attempt_id] = held
         return held
 
-    async def acquire_permits(self, held: HeldAttempt) -> dict[str, Permit]:
-        """Ask every approver. The first refusal or unreachable approver ends the wait."""
-        await gather_or_cancel(self._acquire_permit(held, node) for node in held.approvers.values())
-        return {member: held.permits[member] for member in held.approvers}
+    async def acquire_permits(
+        self, held: HeldAttempt, members: Iterable[str] | None = None
+    ) -> None:
+        """Ask `members`, by default all approvers. The first refusal or failure ends the wait."""
+        members = held.approvers if members is None else members
+        await gather_or_cancel(self._acquire_permit(held, held.approvers[name]) for name in members)
 
     async def propose_attempt(
         self, held: HeldAttempt, contract: Signed, delegation: Delegation
-    ) -> dict[str, Permit]:
+    ) -> None:
         """Like `acquire_permits`, for a run that only the requester's member has approved.
 
         Every failure is a `MemberUnavailableError`, after which the driver asks the approvers.
@@ -128,13 +139,8 @@ class Attempts:
                 held.approvers[member] = NodeId(member, grant.approval.node_index)
 
         await gather_or_cancel(map(propose_to_approver, list(held.approvers.values())))
-
-        async def report_approvals() -> None:
-            driver = NodeId(requester, delegation.driver_index)
-            await resources.transport.call(driver, ReportApprovals(held.attempt.run_id, replies))
-
-        resources.tasks.start(report_approvals())
-        return {member: held.permits[member] for member in held.approvers}
+        held.driver = NodeId(requester, delegation.driver_index)
+        notify_driver(resources, held, ReportApprovals(held.attempt.run_id, replies))
 
     async def _acquire_permit(
         self,

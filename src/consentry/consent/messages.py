@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from consentry.engine.interface import JoinKeys
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Attempt
+from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
 from consentry.model.storage import Catalog
 from consentry.model.views import ExpectedDecision, Holding
@@ -101,7 +102,7 @@ class Delegation(Struct, frozen=True):
     """Lets an escrow obtain the other approvals of a run together with the first permits."""
 
     requester_approval: Signed
-    driver_index: int  # The requester's node that receives `ReportApprovals`
+    driver_index: int  # The requester's node that receives `ReportApprovals` and `AnnounceResult`
 
 
 class ReportApprovals(Request[None], frozen=True):
@@ -109,6 +110,13 @@ class ReportApprovals(Request[None], frozen=True):
 
     run_id: str
     replies: dict[str, ApprovalReply]  # By approver
+
+
+class AnnounceResult(Request[None], frozen=True):
+    """Escrow to driver: a hint that this result is being stored, for a fetch that waits."""
+
+    run_id: str
+    result: ResultReference
 
 
 class ReleaseRequest(Struct, frozen=True):

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from consentry.consent.closing import IssuedPermits
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import NotifyChange, Ping, ReportApprovals
+from consentry.consent.messages import AnnounceResult, NotifyChange, Ping, ReportApprovals
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.api import WAIT_SECONDS_MAX
@@ -110,6 +110,7 @@ class Coordinator:
         resources.transport.register(TakeOverRuns, self._handle_takeover)
         resources.transport.register(NotifyChange, self._handle_change)
         resources.transport.register(ReportApprovals, self._handle_report)
+        resources.transport.register(AnnounceResult, self._handle_result)
         resources.ledger.add_listener(get_run_key(""), lambda _: self._has_open_runs.set())
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
@@ -151,9 +152,13 @@ class Coordinator:
                 _logger.info("run %s", status.reason or status.state, extra={"run_id": run.run_id})
         return report
 
+    def get_driver(self, run_id: str) -> Driver | None:
+        active = self._active.get(run_id)
+        return active.driver if active else None
+
     async def get_run(self, run_id: str) -> RunRecord:
-        if (active := self._active.get(run_id)) is not None:
-            return active.driver.run
+        if (driver := self.get_driver(run_id)) is not None:
+            return driver.run
         record = await self._resources.find_record(get_run_key(run_id))
         if record is None:
             raise NotFoundError(f"run {run_id!r} does not exist")
@@ -250,8 +255,13 @@ class Coordinator:
                 active.driver.collector.notify_change()
 
     def _handle_report(self, peer: Peer, report: ReportApprovals) -> None:
-        if (active := self._active.get(report.run_id)) is not None:
-            active.driver.accept_report(peer.member, report)
+        if (driver := self.get_driver(report.run_id)) is not None:
+            driver.accept_report(peer.member, report)
+
+    def _handle_result(self, peer: Peer, hint: AnnounceResult) -> None:
+        driver = self.get_driver(hint.run_id)
+        if driver is not None and hint.result.escrow == peer.member:
+            driver.expect_result(hint.result)
 
     def _observe_outcome(self, record: Record) -> None:
         active = self._active.get(record.key.removeprefix(get_outcome_key("")))

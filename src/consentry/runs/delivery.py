@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -20,8 +20,8 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId, User
-from consentry.model.runs import ResultReference
-from consentry.model.tasks import Backoff, wait_for_first
+from consentry.model.runs import ResultReference, get_requester
+from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator, create_not_recipient_error
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
@@ -29,6 +29,7 @@ from consentry.transport.interface import Peer, Request
 
 _RECEIPT_PREFIX = "receipt/"
 _ATTEMPTS_PER_CHUNK = 4
+_COMMIT_TIMEOUT_SECONDS = 5.0
 _CHUNK_TIMEOUT_SECONDS = 60.0
 
 
@@ -36,6 +37,11 @@ def _get_receipt_key(recipient: str, fetch_id: str) -> str:
     if not re.fullmatch(r"[0-9a-f]{32}", fetch_id):
         raise InvalidRequestError("fetch_id must be 32 hexadecimal digits in lower case")
     return f"{_RECEIPT_PREFIX}{fetch_id}/{recipient}"
+
+
+def _check_refusal(status: RunStatus) -> None:
+    if status.reason is not None:
+        raise RefusedError(status.reason, status.member, status.message or "")
 
 
 @dataclass(slots=True)
@@ -61,7 +67,9 @@ class Fetch:
         fetch_id: str,
         reset_client: Callable[[], None],
         on_close: Callable[[], object],
+        wait_for_commit: Callable[[], Awaitable[None]],
     ) -> None:
+        self._wait_for_commit = wait_for_commit
         self._resources = resources
         self._attempts = attempts
         self._status = status
@@ -173,7 +181,7 @@ class Fetch:
         )
         delivery = _Delivery(held)
         self._deliveries.append(delivery)
-        await self._attempts.acquire_permits(held)
+        await self._acquire_permits(held)
         request = OpenDelivery(held.permit_set, self._chunk_index)
 
         async def open_at_node(node: NodeId) -> tuple[NodeId, ResultChunk]:
@@ -183,6 +191,19 @@ class Fetch:
         delivery.sender, chunk = await hedge(transport, nodes, open_at_node)
         delivery.stream_key = chunk.stream_key
         return chunk
+
+    async def _acquire_permits(self, held: HeldAttempt) -> None:
+        """The requester's member permits only the committed result. The others need not wait."""
+        requester = get_requester(self._status.run_id)
+
+        async def acquire_after_commit() -> None:
+            await self._wait_for_commit()
+            await self._attempts.acquire_permits(held, [requester])
+
+        others = [member for member in held.approvers if member != requester]
+        await gather_or_cancel(
+            [acquire_after_commit(), self._attempts.acquire_permits(held, others)]
+        )
 
     async def _request_chunk(
         self, delivery: _Delivery, node: NodeId, request: Request[ResultChunk]
@@ -231,21 +252,32 @@ class Deliveries:
         status = report.status
         if "analyst" not in user.roles or not is_recipient(recipient, report.recipients):
             raise create_not_recipient_error(resources.member, recipient)
-        if status.reason is not None:
-            raise RefusedError(status.reason, status.member, status.message or "")
-        if report.result is None:
+        _check_refusal(status)
+        driver = self._coordinator.get_driver(run_id)
+        result = report.result or (driver.expected_result if driver else None)
+        if result is None:
             raise ConflictError(f"run {run_id} has no result yet; its state is {status.state}")
+
+        async def wait_for_commit() -> None:
+            if report.result is None and driver is not None:
+                wait = self._coordinator.wait_for_run(run_id, user.name, _COMMIT_TIMEOUT_SECONDS)
+                _check_refusal((latest := await wait).status)
+                if latest.result != result:
+                    driver.expected_result = None
+                    raise ConflictError(f"run {run_id} has not committed its announced result")
+
         if key in self._fetches or resources.ledger.get_local(key) is not None:
             raise InvalidRequestError(f"fetch_id {fetch_id} was already used")
         fetch = self._fetches[key] = Fetch(
             resources,
             self._attempts,
             status,
-            report.result,
+            result,
             recipient,
             fetch_id,
             reset_client,
             lambda: self._fetches.pop(key),
+            wait_for_commit,
         )
         try:
             await fetch.prefetch_chunk()
@@ -253,6 +285,24 @@ class Deliveries:
             fetch.close()
             raise
         return fetch
+
+    async def wait_for_result(self, user: User, run_id: str, wait_seconds: float) -> None:
+        """Return once `open_fetch` can start, which may be just before the run's commit.
+
+        Call this after `open_fetch` has raised `ConflictError`, and so has authorized `user`.
+        """
+        coordinator = self._coordinator
+
+        async def wait_for_outcome() -> None:
+            status = (await coordinator.get_report(run_id, user.name, wait_seconds)).status
+            if not status.is_finished:
+                raise status.create_pending_error()
+
+        waits: list[Awaitable[object]] = [wait_for_outcome()]
+        driver = coordinator.get_driver(run_id)
+        if driver is not None and not driver.has_expected_result.is_set():
+            waits.append(driver.has_expected_result.wait())
+        await wait_for_first(waits)
 
     async def confirm_receipt(self, user: User, fetch_id: str) -> None:
         """Record that the connection has ended, so that no issuer has to wait for its gateway."""

@@ -69,6 +69,9 @@ class Driver:
         self._contracts = contracts
         self.progress = Progress(resources.environment, {resources.member: None})
         self.collector = ApprovalCollector(resources, router, run, self.progress)
+        # The result that will probably be committed. It is set only once.
+        self.expected_result: ResultReference | None = None
+        self.has_expected_result = asyncio.Event()
         self._called_escrows: dict[str, None] = {}
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
@@ -95,6 +98,11 @@ class Driver:
                 self.collector.accept_reply(approver, report.replies[approver], self.collector.slot)
             self._show_execution(escrow)
 
+    def expect_result(self, result: ResultReference) -> None:
+        if result.escrow in self._called_escrows and not self.has_expected_result.is_set():
+            self.expected_result = result
+            self.has_expected_result.set()
+
     async def drive_run(self) -> Outcome:
         resources = self._resources
         random = resources.environment.random
@@ -105,6 +113,7 @@ class Driver:
         try:
             result = await wait_for_first([self._obtain_result(entry), self._watch_expiry(entry)])
             self.progress.add_event("ready")
+            self.expect_result(result)
         except RefusedError as error:
             refusal = RefusedError(error.reason, error.member, str(error)[:_MESSAGE_LENGTH_MAX])
             self.progress.add_event("refused", error.member)

@@ -3,7 +3,12 @@
 import asyncio
 import contextlib
 
-from consentry.model.errors import ConflictError, RevocationPendingError, UnavailableError
+from consentry.model.errors import (
+    ConflictError,
+    RevocationPendingError,
+    RunPendingError,
+    UnavailableError,
+)
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT, create_chunk, get_result_id
 from tests.simulation.loop import NO_PROCESS
 
@@ -53,8 +58,7 @@ class ClientConnection:
             self._process.call_later(world.network.draw_latency(), self._close_fetch)
         world.loop.create_task(call_any_node(world, self._member, self._confirm_receipt))
         if task.done():
-            # A node may learn of a run's outcome later than the node that reported it.
-            with contextlib.suppress(UnavailableError, ConflictError):
+            with contextlib.suppress(UnavailableError, ConflictError, RunPendingError):
                 task.result()
         if len(self._chunks) < RESULT_CHUNK_COUNT:
             return None
@@ -69,9 +73,14 @@ class ClientConnection:
     async def _serve(self, machine, services):
         """Do what the HTTP handler does."""
         try:
-            self._fetch = await services.deliveries.open_fetch(
-                self._user, self._run_id, self._fetch_id, self._reset
-            )
+            deliveries, arguments = services.deliveries, (self._user, self._run_id)
+            try:
+                self._fetch = await deliveries.open_fetch(*arguments, self._fetch_id, self._reset)
+            except ConflictError:
+                await deliveries.wait_for_result(*arguments, 3.0)
+                if not self._is_open:
+                    return
+                self._fetch = await deliveries.open_fetch(*arguments, self._fetch_id, self._reset)
             while self._is_open and (chunk := await self._fetch.read_chunk()):
                 self._write(chunk)
                 self._world.report_event("write", machine)
