@@ -159,10 +159,8 @@ class Gateway:
         if run.gateway_index == self._resources.environment.node.index:
             self._coordinator.drive_run(run)
         # Other nodes must find the run, and take it over, if this node fails after answering.
-        append = self._resources.tasks.start(self._resources.ledger.append([record]))
-        status = await self.get_status(user, run.run_id)
-        await append
-        return status
+        await self._resources.ledger.append([record])
+        return await self.get_status(user, run.run_id)
 
 
 def _may_supervise(user: User) -> bool:

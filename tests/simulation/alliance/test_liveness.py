@@ -123,6 +123,9 @@ def test_run_finishes_when_two_escrow_nodes_forward_it_to_each_other(seed):
                 await gateway.transport.call(node, request, TIMEOUT_SECONDS)
 
             [gateway], requests = world.list_machines(REQUESTER), []
+            world.network.get_extra_delay = lambda _, __, request, is_reply: float(
+                isinstance(request, ExecuteRun) and request.is_forwarded
+            )
             world.network.request_observers.append(send_to_both_holders)
             analysis = workload.run_analysis(workload.create_draft(), 0)
             analyst = await world.wait_for(analysis, TIMEOUT_SECONDS, "the run")
