@@ -16,7 +16,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from msgspec import Struct
 
 from consentry.model.errors import InvalidRequestError
-from consentry.transport.tls import NODE_URI_PREFIX
+from consentry.transport.tls import NODE_URI_PREFIX, create_authority_name, create_certificate_name
 
 AUTHORITY_VALIDITY = timedelta(days=20 * 365)
 NODE_VALIDITY = timedelta(days=397)
@@ -34,7 +34,7 @@ class KeyPair(Struct, frozen=True):
 
 def create_authority(member: str) -> KeyPair:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _create_name(member, "Consentry member authority")
+    name = create_authority_name(member)
     builder = _create_builder(name, name, key, AUTHORITY_VALIDITY, is_authority=True)
     return _sign_certificate(builder, key, key)
 
@@ -46,7 +46,7 @@ def issue_node_certificate(
     issuer, issuer_key = _load_authority(authority)
     key = ec.generate_private_key(ec.SECP256R1())
     member = str(issuer.subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)[0].value)
-    subject = _create_name(member, f"Consentry node {index}")
+    subject = create_certificate_name(member, f"Consentry node {index}")
     names = [
         x509.UniformResourceIdentifier(f"{NODE_URI_PREFIX}{index}"),
         *map(_create_host_name, hosts),
@@ -83,15 +83,6 @@ def _load_authority(authority: KeyPair) -> tuple[x509.Certificate, ec.EllipticCu
     key = serialization.load_pem_private_key(authority.key_pem.encode(), password=None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)
     return x509.load_pem_x509_certificate(authority.certificate_pem.encode()), key
-
-
-def _create_name(member: str, common_name: str) -> x509.Name:
-    return x509.Name(
-        [
-            x509.NameAttribute(NameOID.ORGANIZATION_NAME, member),
-            x509.NameAttribute(NameOID.COMMON_NAME, common_name),
-        ]
-    )
 
 
 def _create_host_name(host: str) -> x509.GeneralName:
