@@ -29,7 +29,7 @@ from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.consent import Approval, Attempt
 from consentry.model.contract import Contract
-from consentry.model.encoding import compute_digest, decode
+from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
     InvalidContractError,
@@ -41,7 +41,6 @@ from consentry.model.overload import CpuMeter
 from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_slot_key
 from consentry.model.signing import Signed
 from consentry.model.storage import TableInfo
-from consentry.model.version import VERSION
 from consentry.model.views import ExpectedDecision
 from consentry.transport.interface import Peer
 
@@ -204,25 +203,8 @@ class Approvals:
             raise InvalidContractError(
                 f"the contract's created_at is in the future of the clock of {resources.member}"
             )
-        await self._verify_plan(contract)
+        await self._contracts.verify_plan(contract)
         return entry
-
-    async def _verify_plan(self, contract: Contract) -> None:
-        """The requester's description of the flows is not trusted: each member derives its own.
-
-        The member's other nodes learn of the match, so a failover starts no planner.
-        """
-        resources = self._resources
-        # With the version, so that a corrected planner checks each template again.
-        key = f"plan/{compute_digest((VERSION, contract.computation, contract.plan))}"
-        if resources.ledger.get_local(key) is not None:
-            return
-        if await resources.engine.create_plan(contract.computation) != contract.plan:
-            raise InvalidContractError(
-                f"the contract's flows differ from those that {resources.member} derives from its "
-                "SQL; check that both members run the same Consentry version"
-            )
-        resources.ledger.publish([resources.create_record(key, None)])
 
     async def _list_tables(self, contract: Contract) -> dict[str, TableInfo]:
         if self._resources.member not in contract.owners:

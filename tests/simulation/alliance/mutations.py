@@ -213,7 +213,7 @@ MUTATIONS = {
         pinned_snapshots_not_checked=[Edit(f"{_PERMITS}._get_pin", "!= pin.snapshots", "is None")],
         slot_not_checked=[Edit(f"{_PERMITS}._get_pin", "pin.run_id != attempt.run_id", "False")],
         requester_plan_trusted=[
-            Edit("consent.approvals:Approvals._verify_plan", "!= contract.plan", "is None")
+            Edit("consent.contracts:Contracts.verify_plan", "!= contract.plan", "is None")
         ],
         gateway_trusted_to_close=[
             Edit(
