@@ -7,13 +7,14 @@ from functools import reduce
 from typing import TypeVar
 
 from consentry.consent.attempts import Attempts, HeldAttempt
-from consentry.consent.contracts import SignedContract
+from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Workspace
 from consentry.escrow.messages import ExecuteRun
 from consentry.model.consent import Partition, Snapshots
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
+from consentry.model.tasks import gather_or_cancel
 
 ResultT = TypeVar("ResultT")
 
@@ -42,8 +43,9 @@ class Execution:
 
 
 class AttemptRunner:
-    def __init__(self, resources: Resources, attempts: Attempts) -> None:
+    def __init__(self, resources: Resources, contracts: Contracts, attempts: Attempts) -> None:
         self._resources = resources
+        self._contracts = contracts
         self._attempts = attempts
 
     async def run_attempt(
@@ -60,11 +62,16 @@ class AttemptRunner:
         workspace = resources.engine.create_workspace()
 
         async def execute() -> ResultT:
-            if request.delegation is None:
-                await self._attempts.acquire_permits(held)
-            else:
-                await self._attempts.propose_attempt(held, entry.signed, request.delegation)
-            return await operation(Execution(entry, held, workspace))
+            permits = (
+                self._attempts.acquire_permits(held)
+                if request.delegation is None
+                else self._attempts.propose_attempt(held, entry.signed, request.delegation)
+            )
+            # All approvers may be dishonest, and the worker that runs their SQL serves others too.
+            await gather_or_cancel([permits, self._contracts.verify_plan(entry.contract)])
+            execution = Execution(entry, held, workspace)
+            await resources.engine.check_postconditions(execution.conditions.post, None)
+            return await operation(execution)
 
         async def stop_attempt() -> None:
             task.cancel()

@@ -26,7 +26,7 @@ def start_escrow(
     limits: EscrowLimits,
 ) -> None:
     admission = Admission(limits)
-    runner = AttemptRunner(resources, attempts)
+    runner = AttemptRunner(resources, contracts, attempts)
     stager = Stager(resources, attempts, KeySender(resources, releases))
     intermediates = Intermediates(resources, limits.intermediate_bytes)
     retention = Retention(resources, intermediates)

@@ -4,7 +4,12 @@ import asyncio
 from dataclasses import replace
 
 from consentry.engine.interface import JobOutput, JoinKeys, StagedPart
-from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import (
+    InvalidContractError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.storage import Blob
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.data import (
@@ -136,6 +141,10 @@ class FakeEngine:
         await self._machine.world.sleep_in_worker()
         version = self._machine.world.engine_versions.get(self._machine.node, "1")
         return planner.create_partition_plans(request, version)
+
+    async def check_postconditions(self, statements, result_columns):
+        if statements:
+            raise InvalidContractError("the simulated planner accepts no postcondition")
 
     def serve_streams(self, handler):
         self.handler = handler

@@ -1,13 +1,16 @@
-"""An escrow repeats no work without need, and keeps no partial output without need."""
+"""An escrow runs no unchecked SQL, repeats no finished work and keeps no spent partial output."""
 
 import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from consentry.consent.permits import Permits
 from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP
+from consentry.model.contract import Conditions
 from consentry.model.errors import DiskWriteError, RefusalReason
+from tests.simulation.alliance import planner
 from tests.simulation.alliance.engine import FakeWorkspace
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_disclosure import call_escrow, record_execution_requests
@@ -54,6 +57,30 @@ def test_requester_cannot_repeat_a_successful_computation():
                 replies = [await call_escrow(workload.world, REQUESTER, requests[0]) for _ in "ab"]
             assert replies[0].result == replies[1].result is not None
             assert workload.world.counts["computations"] == 1
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("altered_part", ["plan", "postcondition"])
+def test_escrow_checks_the_sql_of_a_requester_that_is_its_only_approver(altered_part):
+    async def create_altered_plan(request):
+        plan = planner.create_plan(request)
+        return replace(plan, queries=(replace(plan.queries[0], sql="FROM secret LIMIT 3"),))
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, conditions = workload.world, Conditions()
+            world.checker.dishonest_member = REQUESTER
+            [machine] = world.list_machines(REQUESTER)
+            if altered_part == "plan":
+                machine.engine.create_plan = create_altered_plan
+            else:
+                machine.engine.check_postconditions = mock.AsyncMock()
+                conditions = Conditions(post=("FROM secret",))
+            draft = workload.create_draft(owners=(REQUESTER,), conditions=conditions)
+            analyst = await workload.run_analysis(draft)
+            assert analyst.status.reason is RefusalReason.EXECUTION_FAILED
+            assert world.counts["computations"] == world.counts["released batches"] == 0
 
     run_simulation(run_scenario())
 
