@@ -6,6 +6,7 @@ from pathlib import Path
 
 from bench import driver
 from bench.baselines import open_baselines
+from bench.clients import Outcome
 from bench.report import Report, get_percentile, summarize_seconds
 from bench.testbed import Settings, Testbed, open_testbed
 from bench.workload import (
@@ -51,27 +52,30 @@ async def measure_reuse(settings: Settings, repeat_count: int) -> Report:
     async with open_testbed(settings) as testbed:
         table_set = await testbed.load_size_class("medium")
         owners = get_largest_banks(table_set)
-        # A purpose of this run's own, so that joins saved by earlier runs are not usable.
-        purpose = f"fraud_reuse_{time.time_ns()}"
 
-        def create_variant(example_name: str, is_reuse_allowed: bool) -> Analysis:
-            template = load_examples()[example_name]
+        def create_example(name: str, purpose: str, is_reuse_allowed: bool) -> Analysis:
+            template = load_examples()[name]
             parameters = {**template["parameters"], "min_amount": 1}
             template = {**template, "purpose": purpose, "parameters": parameters}
             return create_analysis(template, table_set, owners, is_reuse_allowed=is_reuse_allowed)
 
-        later = create_variant("high_risk_corridors", is_reuse_allowed=False)
-        await _measure_repeats(testbed, later, 1)
-        computed = await _measure_repeats(testbed, later, repeat_count)
-        saving = await _measure_repeats(testbed, create_variant("mule_fan_in", True), 1)
-        reused = await _measure_repeats(testbed, later, repeat_count)
-        return {
-            "input_mb": table_set.get_input_bytes(owners) / 1e6,
-            "without_reuse": computed,
-            "saving": saving,
-            "with_reuse": reused,
-            "speedup": computed["p50_seconds"] / reused["p50_seconds"],
-        }
+        phases: dict[str, list[Outcome]] = {"without_reuse": [], "saving": [], "with_reuse": []}
+        since = time.time()
+        for _ in range(1 + repeat_count):
+            purpose = f"fraud_reuse_{time.time_ns()}"  # No join saved earlier admits it.
+            later = create_example("high_risk_corridors", purpose, is_reuse_allowed=False)
+            saving = create_example("mule_fan_in", purpose, is_reuse_allowed=True)
+            for outcomes, analysis in zip(phases.values(), (later, saving, later), strict=True):
+                outcomes.append(await driver.run_analysis(testbed, analysis))
+        report = {"input_mb": later.input_bytes / 1e6}
+        for name, (first, *outcomes) in phases.items():
+            driver.check_results(testbed, [first])
+            report[name] = {
+                "first_seconds": first.seconds,
+                **await _summarize_runs(testbed, outcomes, since),
+            }
+        speedup = report["without_reuse"]["p50_seconds"] / report["with_reuse"]["p50_seconds"]
+        return {**report, "speedup": speedup}
 
 
 async def measure_released_bytes(settings: Settings) -> Report:
@@ -79,7 +83,11 @@ async def measure_released_bytes(settings: Settings) -> Report:
     async with open_testbed(settings) as testbed:
         table_set = await testbed.load_size_class("medium")
         owners = get_largest_banks(table_set)
-        run = await _measure_repeats(testbed, create_analysis(SELECTIVE_JOIN, table_set, owners), 1)
+        since = time.time()
+        outcome = await driver.run_analysis(
+            testbed, create_analysis(SELECTIVE_JOIN, table_set, owners)
+        )
+        run = await _summarize_runs(testbed, [outcome], since)
         inputs = [create_analysis({"sql": sql}, table_set, owners) for sql in SELECTIVE_JOIN_INPUTS]
         with PooledDatabase(testbed.data_directory) as database:
             needed_bytes = sum(database.run_contract(item.contract).nbytes for item in inputs)
@@ -91,14 +99,12 @@ async def measure_released_bytes(settings: Settings) -> Report:
         }
 
 
-async def _measure_repeats(testbed: Testbed, analysis: Analysis, repeat_count: int) -> Report:
-    since = time.time()
-    outcomes = await driver.run_closed_loop(testbed, [analysis] * repeat_count, 1)
+async def _summarize_runs(testbed: Testbed, outcomes: list[Outcome], since: float) -> Report:
     driver.check_results(testbed, outcomes)
     released_bytes = await testbed.count_released_bytes(driver.get_contract_ids(outcomes), since)
     return {
         **summarize_seconds([outcome.seconds for outcome in outcomes]),
-        "released_bytes": released_bytes // repeat_count,
+        "released_bytes": released_bytes // len(outcomes),
     }
 
 
