@@ -2,7 +2,7 @@
 
 import os
 import tempfile
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -18,7 +18,7 @@ from bench.report import Report, format_report
 from bench.single import SELECTIVE_JOIN
 from consentry.devtools.synthetic.dataset import Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset
-from consentry.engine.interface import StagedInput
+from consentry.engine.interface import KeyFilter, Scan, StagedInput, Workspace
 from consentry.model import plan as plans
 from consentry.model.encoding import encode
 from consentry.model.parameters import create_parameters
@@ -26,106 +26,117 @@ from consentry.model.tasks import gather_or_cancel
 from tests.integration.engine import harness
 from tests.integration.engine.harness import Member
 
-# Each joins `transactions.counterparty_account_id` to the `account_id` of a small fragment.
+# Title -> (SQL, the column in `share_join_keys`)
 QUERIES = {
-    "filtered_payments": SELECTIVE_JOIN["sql"],
-    "watchlist_payments": """
+    "filtered_payments": (SELECTIVE_JOIN["sql"], "accounts.account_id"),
+    "watchlist_payments": (
+        """
         SELECT w.category, t.channel, count(*) AS payment_count, sum(t.amount) AS total_amount,
           count(DISTINCT t.account_id) AS payer_count
         FROM alliance.transactions t
         JOIN alliance.watchlist w ON w.account_id = t.counterparty_account_id
         GROUP BY w.category, t.channel ORDER BY w.category, t.channel""",
+        "watchlist.account_id",
+    ),
 }
 
 # A blocked Bloom filter: a key sets 4 bits of one 64-bit word, and there is a word per 5 keys.
-_KEYS_PER_WORD = 5
 _MASK_SQL = " | ".join(f"(1::UBIGINT << (hash({{key}}) >> {6 * i} & 63))" for i in range(4))
+_BUILD_SQL = f"""
+    WITH keys AS ({{keys_sql}}),
+    size AS (SELECT (count(*) // 5 + 1)::UBIGINT AS word_count FROM keys),
+    words AS (
+      SELECT (hash(key) >> 24) % word_count AS index, bit_or({_MASK_SQL.format(key="key")}) word
+      FROM keys, size GROUP BY index)
+    SELECT list(coalesce(word, 0) ORDER BY index)::VARCHAR AS words
+    FROM (SELECT unnest(range(word_count::BIGINT)) AS index FROM size)
+    LEFT JOIN words USING (index)"""
+_PREDICATE_SQL = (
+    "~($words::UBIGINT[])[1 + ((hash({key}) >> 24) % len($words::UBIGINT[])::UBIGINT)::BIGINT] "
+    f"& ({_MASK_SQL}) = 0"
+)
+
+# Returns a function that narrows a scan of the flow's target, and the bytes that an owner receives.
+Reducer = Callable[
+    [Member, Workspace, plans.Plan, list[StagedInput]],
+    Awaitable[tuple[Callable[[Scan], Scan], int]],
+]
 
 
-@dataclass(frozen=True)
-class KeyEncoding:
-    build_sql: str  # Returns the text of `$keys` from the relation `keys(key)`
-    predicate_sql: str  # True for at least the values of `{key}` that are in `$keys`
+async def reduce_by_exact_keys(escrow, workspace, plan, inputs):
+    """The product's mechanism."""
+    (flow,) = plan.key_flows
+    job = data_plane.create_job(escrow, plan.create_key_plan(flow), inputs)
+    keys = await workspace.collect_keys(job)
+    fragment = replace(plan.get_fragment(flow.target_fragment), sql=flow.reduced_sql)
+    key_filter = KeyFilter(flow.source_column.type, keys)
+    return partial(replace, fragment=fragment, key_filter=key_filter), len(keys.data)
 
 
-ENCODINGS = {
-    "exact_keys": KeyEncoding(
-        "SELECT coalesce(list(key), [])::VARCHAR FROM keys",
-        "{key} IN (SELECT unnest($keys::BIGINT[]))",
-    ),
-    "bloom_filter": KeyEncoding(
-        f"""
-        WITH size AS (SELECT (count(*) // {_KEYS_PER_WORD} + 1)::UBIGINT AS word_count FROM keys),
-        words AS (
-          SELECT (hash(key) >> 24) % word_count AS index, bit_or({_MASK_SQL.format(key="key")}) word
-          FROM keys, size GROUP BY index)
-        SELECT list(coalesce(word, 0) ORDER BY index)::VARCHAR
-        FROM (SELECT unnest(range(word_count::BIGINT)) AS index FROM size)
-        LEFT JOIN words USING (index)""",
-        "~($keys::UBIGINT[])[1 + ((hash({key}) >> 24) % len($keys::UBIGINT[])::UBIGINT)::BIGINT] "
-        f"& ({_MASK_SQL}) = 0",
-    ),
+async def reduce_by_bloom_filter(escrow, workspace, plan, inputs):
+    (flow,) = plan.key_flows
+    sql = _BUILD_SQL.format(keys_sql=flow.keys_sql)
+    query = plans.Query(plans.RESULT_QUERY, sql, (plans.Column("words", "VARCHAR"),))
+    key_plan = replace(plan.create_key_plan(flow), queries=(query,))
+    words = (await data_plane.compute_result(escrow, workspace, key_plan, inputs))[0][0].as_py()
+    target = plan.get_fragment(flow.target_fragment)
+    predicate = _PREDICATE_SQL.format(key=flow.target_column)
+    fragment = replace(target, sql=f"FROM ({target.sql}) WHERE {predicate}")
+    parameters = create_parameters({"words": words})
+    return partial(replace, fragment=fragment, parameters=parameters), len(words)
+
+
+REDUCERS: dict[str, Reducer | None] = {
+    "no_reduction": None,
+    "exact_keys": reduce_by_exact_keys,
+    "bloom_filter": reduce_by_bloom_filter,
 }
 
 
-def split_fragments(plan: plans.Plan) -> list[plans.Fragment]:
-    """Return the fragment that supplies the keys, and the one that they reduce."""
-    return sorted(plan.fragments, key=lambda fragment: fragment.table == "transactions")
-
-
-def format_build_sql(encoding: KeyEncoding, relation: str) -> str:
-    keys_sql = f"SELECT DISTINCT account_id AS key FROM {relation} WHERE account_id IS NOT NULL"
-    return f"WITH keys AS ({keys_sql}) FROM ({encoding.build_sql}) AS encoded(keys)"
-
-
 async def run_join(
-    query: Query, escrow: Member, owners: list[Member], encoding: KeyEncoding | None
+    query: Query, escrow: Member, owners: list[Member], reducer: Reducer | None
 ) -> tuple[pyarrow.Table, Report]:
-    """Without `encoding` this is the product's data path."""
     plan = await query.create_plan()
-    small, large = split_fragments(plan)
+    (flow,) = plan.key_flows
+    source, target = map(plan.get_fragment, (flow.source_fragment, flow.target_fragment))
     async with harness.open_workspace(escrow) as workspace:
 
-        async def pull(fragment, owner, parameters=()) -> StagedInput:
-            request = encode(query.create_scan(fragment, owner, parameters))
-            part = await workspace.pull(owner.node, request, is_large=fragment is large)
+        async def pull(fragment, owner, narrow_scan=lambda scan: scan) -> StagedInput:
+            request = encode(narrow_scan(query.create_scan(fragment, owner)))
+            part = await workspace.pull(owner.node, request, is_large=fragment is target)
             return StagedInput(fragment.name, owner.name, part)
 
-        keys = ""
-        if encoding is None:
+        key_byte_count = 0
+        if reducer is None:
             inputs = await gather_or_cancel(
-                pull(fragment, owner) for owner in owners for fragment in (small, large)
+                pull(fragment, owner) for owner in owners for fragment in (source, target)
             )
         else:
-            inputs = await gather_or_cancel(pull(small, owner) for owner in owners)
-            columns = (plans.Column("keys", "VARCHAR"),)
-            key_query = plans.Query("sql", format_build_sql(encoding, small.name), columns)
-            key_plan = plans.Plan((small,), (key_query,), ())
-            keys = (await data_plane.compute_result(escrow, workspace, key_plan, inputs))[0][0]
-            keys = keys.as_py()
-            predicate = encoding.predicate_sql.format(key="counterparty_account_id")
-            reduced = replace(large, sql=f"FROM ({large.sql}) WHERE {predicate}")
-            parameters = create_parameters({"keys": keys})
-            inputs += await gather_or_cancel(pull(reduced, owner, parameters) for owner in owners)
+            inputs = await gather_or_cancel(pull(source, owner) for owner in owners)
+            narrow_scan, key_byte_count = await reducer(escrow, workspace, plan, inputs)
+            inputs += await gather_or_cancel(pull(target, owner, narrow_scan) for owner in owners)
         result = await data_plane.compute_result(escrow, workspace, plan, inputs)
     return result, {
         "released_mb": data_plane.count_megabytes(inputs),
-        "keys_to_all_owners_mb": len(keys) * len(owners) / 1e6,
+        "keys_to_all_owners_mb": key_byte_count * len(owners) / 1e6,
     }
 
 
-def measure_disclosure(fragment: plans.Fragment, data_directory: Path) -> Report:
+def measure_disclosure(plan: plans.Plan, data_directory: Path) -> Report:
     """Count the accounts that an owner finds by testing every account id against the keys."""
+    (flow,) = plan.key_flows
+    source = plan.get_fragment(flow.source_fragment)
     with duckdb.connect() as connection:
-        connection.read_parquet(f"{data_directory}/*/{fragment.table}.parquet").to_view("source")
+        connection.read_parquet(f"{data_directory}/*/{source.table}.parquet").to_view("source")
         connection.read_parquet(f"{data_directory}/*/accounts.parquet").to_view("accounts")
-        report = {"accounts": len(connection.view("accounts"))}
-        for name, encoding in ENCODINGS.items():
-            (keys,) = connection.execute(format_build_sql(encoding, f"({fragment.sql})")).fetchone()
-            sql = f"FROM accounts WHERE {encoding.predicate_sql.format(key='account_id')}"
-            (count,) = connection.execute(f"SELECT count(*) {sql}", {"keys": keys}).fetchone()
-            report[f"matched_by_{name}"] = count
-    return report
+        connection.sql(source.sql).to_view(source.name)
+        [(words,)] = connection.execute(_BUILD_SQL.format(keys_sql=flow.keys_sql)).fetchall()
+        sql = f"SELECT count(*) FROM accounts WHERE {_PREDICATE_SQL.format(key='account_id')}"
+        return {
+            "accounts": len(connection.view("accounts")),
+            "matched_by_exact_keys": len(connection.sql(flow.keys_sql)),
+            "matched_by_bloom_filter": connection.execute(sql, {"words": words}).fetchall()[0][0],
+        }
 
 
 async def compare_queries(dataset: Dataset, directory: Path, repeat_count: int) -> None:
@@ -135,16 +146,17 @@ async def compare_queries(dataset: Dataset, directory: Path, repeat_count: int) 
     limits = dict.fromkeys(names, Limits(cpus, len(cpus), 8 << 30))
     async with data_plane.run_nodes(directory, limits) as (escrow, *owners):
         data_plane.link_tables(data_directory, owners)
-        for title, sql in QUERIES.items():
+        for title, (sql, key_name) in QUERIES.items():
             query = Query(sql, owners)
+            query.request = replace(query.request, shared_join_keys=(key_name,))
             variants = {
-                name: partial(run_join, query, escrow, owners, encoding)
-                for name, encoding in {"no_reduction": None, **ENCODINGS}.items()
+                name: partial(run_join, query, escrow, owners, reducer)
+                for name, reducer in REDUCERS.items()
             }
             expected = query.run_pooled(data_directory)
             await data_plane.compare_variants(title, variants, expected, repeat_count)
-            small, _ = split_fragments(await query.create_plan())
-            print(format_report({"disclosure": measure_disclosure(small, data_directory)}, "  "))
+            disclosure = measure_disclosure(await query.create_plan(), data_directory)
+            print(format_report({"disclosure": disclosure}, "  "))
 
 
 @click.command(help=__doc__)
