@@ -128,3 +128,39 @@ class QueryGenerator:
                 f"(SELECT * FROM {x} {where}) {set_operator} (SELECT * FROM {y})",
             ]
         )
+
+
+class JoinGenerator(QueryGenerator):
+    """Generates unfiltered joins and groupings, whose keys the partitions have to agree on."""
+
+    def generate_query(self, depth=3):
+        return self.generate_select(depth), []
+
+    def generate_select(self, depth):
+        choose = self.random.choice
+        if depth == 0:
+            return choose(TABLES[:2] + TABLES[3:4]).format(choose(["bank_01", "bank_02"]))
+        x = f"({self.generate_select(depth - 1)}) x"
+        y = f"({self.generate_select(choose([0, 0, min(depth - 1, 1)]))}) y"
+        first, second = self.random.sample("abc", 2)
+        keys = choose([f"x.{first}", f"x.{first}, x.{second}"])
+        operator = choose(["=", "=", "IS NOT DISTINCT FROM"])
+        condition = f"{self.choose_column('x')} {operator} {self.choose_column('y')}"
+        condition += choose(["", "", " AND x.b = y.b"])
+        outputs = ", ".join(f"{self.choose_column('xy')} AS {name}" for name in "abc")
+        total = choose(["count(*)", "count(DISTINCT c)", "max(b)", "quantile_disc(c, 0.5)"])
+        return choose(
+            [
+                *[f"SELECT {outputs} FROM {x} {choose(JOINS[2:])} {y} ON {condition}"] * 5,
+                f"SELECT {outputs} FROM {x}, {y} WHERE {condition}",
+                f"SELECT * FROM {x} {choose(['SEMI', 'ANTI'])} JOIN {y} ON {condition}",
+                f"SELECT * FROM {x} WHERE a {choose(['', 'NOT'])} IN (SELECT b FROM {y})",
+                f"SELECT * FROM {x} {choose(['UNION ALL', 'EXCEPT'])} SELECT * FROM {y}",
+                f"SELECT a, b, count(*) OVER (PARTITION BY {keys})::INTEGER AS c FROM {x}",
+                *[
+                    f"SELECT x.{first} AS a, {total}::INTEGER AS b, count(*)::INTEGER AS c "
+                    f"FROM {x} GROUP BY {keys}"
+                ]
+                * 3,
+            ]
+        )

@@ -5,9 +5,9 @@ from msgspec import structs
 
 from consentry.model.errors import InvalidContractError
 from consentry.planner.api import create_partition_plans
-from tests.unit.planner.query_generator import QueryGenerator
+from tests.unit.planner.query_generator import JoinGenerator, QueryGenerator
 
-SEED_COUNT = int(os.environ.get("PLANNER_SEED_COUNT", "60"))
+SEED_COUNT = int(os.environ.get("PLANNER_SEED_COUNT", "40"))
 KEYS = ["accounts.account"]
 LISTED = "(FROM bank_01.accounts WHERE country = 'US')"
 JOIN = f"SELECT id FROM alliance.payments JOIN {LISTED} ON account = dst"
@@ -98,9 +98,9 @@ def test_reduced_fragment_shares_no_keys(alliance):
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_reduced_generated_query_returns_the_pooled_result(alliance, seed):
-    generator = QueryGenerator(seed)
-    inner_sql, _ = generator.generate_query(depth=1 + seed % 3)
+@pytest.mark.parametrize("generator_type", [QueryGenerator, JoinGenerator])
+def test_reduced_generated_query_returns_the_pooled_result(alliance, generator_type, seed):
+    inner_sql, _ = generator_type(seed).generate_query(depth=1 + seed % 3)
     # The outer join restricts the first column, so that most seeds have a flow.
     sql = f"SELECT t.* FROM ({inner_sql}) t(k) JOIN (FROM bank_02.accounts) ON account = k"
     values = {"minimum": 400} if "$minimum" in sql else {}

@@ -6,7 +6,7 @@ from msgspec import structs
 
 from consentry.model.plan import choose_partition_plan
 from consentry.planner.api import create_partition_plans, create_plan
-from tests.unit.planner.query_generator import QueryGenerator
+from tests.unit.planner.query_generator import JoinGenerator, QueryGenerator
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 
 SEED_COUNT = int(os.environ.get("PLANNER_SEED_COUNT", "60"))
@@ -112,6 +112,13 @@ def choose_plan(partition_plans, account_bytes):
             id="preserved_side_is_not_broadcast",
         ),
         pytest.param(
+            "SELECT account, median(id) FROM alliance.payments LEFT JOIN alliance.accounts "
+            "ON account = src AND id > 50 GROUP BY 1, dst",
+            20,
+            ["accounts broadcast", "payments hash dst"],
+            id="null_extended_group_key_is_not_hashed",
+        ),
+        pytest.param(
             "SELECT id FROM alliance.payments WHERE dst IN (SELECT account FROM alliance.accounts)",
             900,
             ["accounts hash account", "payments hash dst"],
@@ -152,6 +159,7 @@ def test_key_that_fails_on_a_dropped_row_does_not_fail_the_hash(alliance):
     [
         f"SELECT country, sum(amount) {PAID_ACCOUNTS} GROUP BY 1",
         f"SELECT a.kind, count(*) {PAIRS} GROUP BY 1",
+        f"SELECT avg(n) FROM (SELECT account, src, count(*) AS n {PAID_ACCOUNTS} GROUP BY ALL)",
         f"SELECT account, sum(amount) {PAID_ACCOUNTS} GROUP BY 1 ORDER BY 2, 1 LIMIT 3",
     ],
 )
@@ -183,6 +191,12 @@ def test_query_has_no_partition_plan(alliance, sql):
     assert create_partition_plans(alliance.create_request(sql), False) == ()
 
 
+def test_merge_never_counts_row_ids_of_different_partitions(alliance):
+    sql = f"SELECT avg(n) FROM (SELECT src, count(*) AS n {PAID_ACCOUNTS} GROUP BY 1)"
+    assert assert_partitions_match_pooled(alliance, sql)
+    assert create_partition_plans(alliance.create_request(sql), True) == ()
+
+
 def test_query_that_saves_a_step_has_no_partition_plan(alliance):
     sql = f"WITH paid AS (SELECT id, name {PAID_ACCOUNTS}) SELECT * FROM paid"
     assert create_partition_plans(alliance.create_request(sql), False)
@@ -203,3 +217,9 @@ def test_partitioned_generated_query_returns_the_pooled_result(alliance, seed):
     assert_partitions_match_pooled(
         alliance, sql, values, measures_groups=seed % 2 == 1, is_ordered=sql.endswith("OFFSET 1")
     )
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_partitioned_generated_join_returns_the_pooled_result(alliance, seed):
+    sql, _ = JoinGenerator(seed).generate_query(depth=2 + seed % 2)
+    assert_partitions_match_pooled(alliance, sql, measures_groups=seed % 3 == 0)
