@@ -3,6 +3,8 @@
 from tests.faults.checker.dataset import CONDITIONS
 from tests.faults.harness.proposal import REVIEW_PURPOSE, RULE_PURPOSES
 
+SHORT_VALIDITY_SECONDS = 4
+
 _TEMPLATE_WEIGHTS = {
     "totals": 20,
     "medians": 25,
@@ -41,7 +43,7 @@ def _draw_any_parties(generator, banks):
         "escrows": generator.sample(others, 2),
         "approvers": generator.sample(others, generator.random() < 0.1),
         "purpose": generator.choice([*RULE_PURPOSES, *RULE_PURPOSES[:-1], REVIEW_PURPOSE]),
-        "valid_seconds": draw_weighted(generator, {900: 95, 4: 5}),
+        "valid_seconds": draw_weighted(generator, {900: 95, SHORT_VALIDITY_SECONDS: 5}),
     }
 
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from tests.faults.checker.dataset import FUNCTION_RULE
-from tests.faults.harness.analyses import draw_proposal, draw_weighted
+from tests.faults.harness.analyses import SHORT_VALIDITY_SECONDS, draw_proposal, draw_weighted
 from tests.faults.harness.proposal import RULE_PURPOSES
 from tests.faults.harness.users import TIMEOUT_SECONDS, is_determinate, repeat_call
 
@@ -115,6 +115,8 @@ class Workload:
             self._start_task(self._download_result, generator.random(), proposal)
         if generator.random() < 0.02:
             self._start_task(users.start_second_run, proposal)
+        if (valid_seconds := proposal.terms["valid_seconds"]) == SHORT_VALIDITY_SECONDS:
+            self._start_task(_call_later, valid_seconds, users.fetch, proposal, 5)
         users.fetch(proposal)
 
     def _review_contract(self, decide, proposal, delay_seconds):
