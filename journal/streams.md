@@ -62,6 +62,44 @@ Arrow format 1.5 sends `DECIMAL(12,2)` in 8 bytes instead of 16; it was not time
 The whole analysis (a self-join, 80 MB staged) now takes 1,360 to 1,405 ms of CPU beside 810 to 895
 ms for pooled DuckDB. The first version took 1,958 ms beside 786 ms.
 
+## After the column cache
+
+[The column cache](column-cache.md) removed DuckDB from most small streams. What remained was flat:
+outside the event loop, no Python function had more than 5% of the sender's samples.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The sender pushes requests instead of being asked for each; cached decoders; one buffer for a small segment; no exception after a complete stream | Sender CPU per small stream, three alternated runs | 1.70, 1.60, 1.46 ms | 1.14, 1.18, 1.32 ms |
+| The same | Both node processes | 0.44, 0.39, 0.40 ms | 0.29, 0.31, 0.38 ms |
+| One receiver per large stream, instead of one per four | Staging three streams of 2.1 million rows | 472 to 515 ms | 136 to 156 ms |
+| Narrow integers, and dictionaries for short strings | Sender plus receiver CPU per row, on loopback | 117 to 119 ns | 101 to 106 ns |
+| The same | Encoding with zstd, per row | 114 ns, 15.3 bytes | 87 ns, 12.4 bytes |
+
+The small changes were measured only together. Small analyses now cost senders 28 to 33 ms and receivers
+9 to 11 ms, and the engine and table code has about 3% of the node processes' samples. Three wakeups of
+the sender per stream remain: the request, the order to send once the release is logged, and the
+confirmation.
+
+The receivers were the wrong guess for large joins. Their share of the CPU looked modest, but three
+processes received all large streams, so they set the staging time while most cores were idle.
+
+Narrowing gains little on loopback, since the escrow spends part of the gain on widening. It is kept for
+links: zstd takes 20 to 30 ns for a 64-bit integer and 5 ns for the same value in 32 bits. The receiver
+accepts a narrowed column only within limits on rows and dictionary bytes, which bound its expanded size.
+
+With cached, narrowed columns a core moves about 390 MB of Arrow per second through both ends, up from
+195 MB in the same test. Before narrowing, AES-GCM had 30% of that time, the kernel 31% and BLAKE3 14%.
+Python's `ssl` module cannot select AES-128 for TLS 1.3.
+
+## Cold workers and connections
+
+An owner's first stream took 48 to 67 ms instead of 3. The sender's share is about 3,200 page faults
+after the fork, spread over its settings (6 ms), the TLS contexts and handshake (9 ms), and the first
+statement (16 ms). A new pair of warm nodes pays two round trips and, with a TLS context for each
+member, 5.6 ms of CPU for TLS. The escrow therefore opens missing connections while it waits for the
+permits, which also starts the owner's sender. The gain of that was not measured by itself. Session
+resumption is off, because a resumed session has no verified chain.
+
 ## Staging: memory was the wrong guess
 
 Small inputs were first staged in `memfd` files under a memory budget. Writing, mapping and freeing
@@ -76,7 +114,11 @@ seconds is not written back.
 With zstd level 1 forced on loopback, sender CPU rose from about 470 to 853 ms, compute from about
 700 to 942 ms, and receivers fell from 165 to 80 ms. At 1 Gbit/s the 80 MB would take 640 ms
 uncompressed, so streams between machines are compressed and streams within one are not. The choice
-is by address, not by measured bandwidth: on a 10 Gbit/s link it probably costs time.
+is by address, not by measured bandwidth. For the self-join's columns, zstd costs the sender 68 ns per
+narrowed row and saves 12.6 of its 25 bytes, so it pays while one stream gets less than 185 MB/s. A large
+job has 12 streams at once, which puts the limit near 18 Gbit/s if the owners have idle cores. A rule
+based on measured throughput would also compress on an overloaded machine, where streams are slow for
+lack of CPU. It was not built, and a single stream on a 10 Gbit/s link probably loses time.
 
 ## Saved steps
 
@@ -112,5 +154,15 @@ of the time.
 - Prepared statements: 1.56 ms against 1.91 ms for a view, not worth a second cache.
 - Raising DuckDB's allocator flush thresholds, to skip `madvise` at the end of a join: within noise.
 - Huge pages for DuckDB's allocator: its build does not support them.
+- Reading a Parquet file and building the call decoders in the template: a cold sender used 34, 39 and
+  42 ms with it, and 38, 38 and 42 ms without.
 
-Not built: a cache of encoded fragments at the owner, and kernel TLS.
+Not built:
+
+- Kernel TLS, which this kernel does not have.
+- One request for all of an owner's fragments. Their release records already share one ledger write, and
+  each needs its own byte count and abort.
+- Pruning parts by their minimum and maximum. DuckDB already skips row groups, from cached footers.
+- One scan that feeds all partitions. Each partition scans for itself, so that it can fail and be
+  repeated alone. On equal cores, five partitions of 5 million rows took the time of one node and 41% more
+  CPU. The [prototype](partitioned-joins.md) with a shared scan took 9 to 12% more, on a larger input.

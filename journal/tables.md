@@ -34,6 +34,10 @@ File times have the resolution of a kernel tick, so a write just after the check
 modification time is set to zero first, which any write changes. What remains: a media error within those
 15 minutes, on a page that has also left the cache, is seen only if the Parquet decoder trips on it.
 
+A part without any good copy used to be retried until the contract expired. A run is now refused once
+every node has answered that its copy is missing or corrupt. A silent node or any other storage error is
+no such answer, since that node may hold the last copy.
+
 ## Part format
 
 1,048,576 rows of six columns (`ROWS_SQL` in bench/loading.py), DuckDB 2.0.1, one thread, CPU time. A scan
