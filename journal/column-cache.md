@@ -55,7 +55,9 @@ background after its second scan, and only while a quarter of the cache is free,
 exceeds the cache does not cycle through it.
 
 The cache helps repeated analyses over the same tables, which is what the benchmarks run. Pooled DuckDB
-decodes its Parquet files in every run. The first two scans of a large table gain nothing.
+decodes its Parquet files in every run. The first two scans of a large table gain nothing. An
+escrow could tell from a stream's timing that the owner recently scanned the same columns, as it could
+from the page cache before.
 
 ## A leak found on the way
 

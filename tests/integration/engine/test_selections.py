@@ -1,6 +1,7 @@
 """The scans that bypass DuckDB must return exactly what DuckDB returns."""
 
 import datetime
+import os
 import random
 from decimal import Decimal
 
@@ -190,7 +191,11 @@ def test_comparisons_of_decimals_with_doubles_equal_duckdb(tmp_path, scale):
     assert count > 150
 
 
-def test_output_has_the_types_and_values_of_duckdb(table_scan):
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_output_has_the_types_and_values_of_duckdb(table_scan, monkeypatch, is_mixed):
+    if is_mixed:  # DuckDB scans the first part, and Arrow the second
+        byte_count = os.path.getsize(table_scan.part_paths[1])
+        monkeypatch.setattr(scans, "_SMALL_PART_BYTES_MAX", byte_count)
     names = ", ".join(column.name for column in table_scan.table_columns)
     scan = replace_sql(table_scan, f"SELECT {names} FROM source WHERE id > 2")
     assert is_selection(scan)
