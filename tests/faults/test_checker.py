@@ -49,9 +49,9 @@ def add_fetch_whose_origin_the_policy_rejects(script):
     script.add_fetch("reusing", 45)
 
 
-def add_endorsement(script, time, **outcome):
-    script.add_call("approve", 100, bank="b", key="first", **outcome)
-    script.add_record("b", "endorsement", time, contract_id="contract_first", user="officer")
+def add_endorsement(script, time, bank="b", **outcome):
+    script.add_call("approve", 100, bank=bank, key="first", **outcome)
+    script.add_record(bank, "endorsement", time, contract_id="contract_first", user="officer")
 
 
 def add_fetch_during_a_removal(script, faulty_node=None):
@@ -108,6 +108,9 @@ VIOLATIONS = {
             ]
         },
         "failed_approval_applies": lambda s: add_endorsement(s, 100.5, outcome="failed"),
+        "conflicting_approval_applies": lambda s: add_endorsement(
+            s, 100.5, outcome="failed", code="conflict"
+        ),
         "refused_approval_applies_later": lambda s: add_endorsement(
             s, 102, outcome="refused", reason="revoked"
         ),
@@ -209,6 +212,9 @@ PERMITTED = {
     ),
     "approval_overtaken_by_a_revocation": lambda s: add_endorsement(
         s, 100.5, outcome="refused", reason="revoked"
+    ),
+    "endorsement_without_an_approval": lambda s: add_endorsement(
+        s, 100.5, "e", outcome="failed", code="conflict"
     ),
     "removal_that_a_faulty_node_missed": lambda s: add_fetch_during_a_removal(s, "b/0"),
     "officers_approve_in_time": lambda s: s.add_reviewed_analysis("approve", 100),

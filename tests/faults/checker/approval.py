@@ -65,8 +65,11 @@ def _check_officer_record(history, record):
     op = "approve" if record["kind"] == "endorsement" else "reject"
 
     def can_explain(call):
-        # An approval that a concurrent revocation covers is recorded, and then reported as refused.
-        is_overtaken = call.get("reason") == "revoked" and call["end"] >= record["start"] - skew
+        # A call that loses a race with a revocation or a rule's rejection has already recorded the
+        # officer's endorsement, which then permits nothing.
+        is_rejected = call.get("code") == "conflict" and record["bank"] not in analysis.approved_at
+        has_lost = op == "approve" and (is_rejected or call.get("reason") == "revoked")
+        is_overtaken = has_lost and call["end"] >= record["start"] - skew
         is_effective = call["outcome"] in ("ok", "unknown")
         return call["start"] <= record["start"] + skew and (is_effective or is_overtaken)
 
