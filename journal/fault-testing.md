@@ -69,6 +69,16 @@ event loop now drops that report; `connect_async` under uvloop still shows it.
   header with small buffers (541 bytes), the cut moved to the trailer. The test's own assertion on the
   cut's position caught that.
 
+- Packed segments joined a batch's header with up to 128 KB of other bytes, so the relay found no short
+  record to cut at, and the test timed out in its set-up. It now cuts successive attempts after each of
+  the sender's writes.
+- The first check of officers' records reported nine approvals that no call could have caused. Each call
+  had raced a revocation: it recorded the approval, saw that the revocation covered it, and reported
+  `revoked`. Such an approval permits nothing. The check allows it only within that call's own interval.
+  Seed 510 then showed the same race with a rule's rejection, twice: the call recorded the officer's
+  endorsement, lost the decision, and reported a conflict. That is allowed only if the member's trail has
+  no approval of the contract.
+
 ## Can it fail?
 
 Besides the handwritten histories of `test_checker.py`, three defects were put into copies of the
@@ -80,7 +90,28 @@ product, each for one 60-second run with seed 1:
 | A release does not wait for its record, and 2% write none | P1 invalid | 24 |
 | 3% of jobs omit one input | P4 invalid | 3 |
 
-The other promises stayed valid in each run. P3 and P5 were shown to fail only on handwritten histories.
+The other promises stayed valid in each run.
+
+When the check was [extended](promises.md), ten defects were put into one copy of 9587c2a, for a
+90-second run with seed 504:
+
+| Defect | Verdict | Violations reported |
+|---|---|---|
+| A rule approves any function; a rule approves join keys | P1 invalid | 300 for the two |
+| Reuse terms admit every contract | P1 invalid | 25 |
+| A quarter of the attempts send join keys without a record | P1 invalid | 8 |
+| A quarter of the merges omit one partition | P4 invalid | 1 |
+| One permit in 64 is not logged | P5 invalid; 3 of 6 exports did not verify | 79 |
+| `max_result_rows` is ignored | terms invalid | 5 |
+| Anyone is a recipient | terms invalid | 15 |
+| A roster change is recorded but not applied | operations invalid | 8 |
+| Approvers do not check expiry | **Not detected** | 0 |
+
+Only seven fetches of that run came after an expiry. Five were refused for another reason, one timed
+out, and one was still refused as expired by another check. The load now fetches every short-lived
+contract after its expiry, and a 60-second run with that defect alone (seed 505) made `terms` invalid.
+P3, the run limit, retention and the remaining checks were shown to fail only
+on handwritten histories.
 
 ## Long runs
 
@@ -148,4 +179,5 @@ Each was checked by someone other than its author.
 |---|---|
 | The 200-flow case spreads its 40 streaming runs over three escrows | A node now queues before it overflows, so one escrow opened fewer than the 10 streams that the set-up waits for. The counts and assertions are the same |
 | The relay cuts after a TLS record of up to 1,024 bytes, not 256 | It only chooses where to cut. The test still requires a cut below 90% of the stream, and a complete result |
+| The relay cuts each attempt after a later write, until the stream is whole | Every cut must be rejected for the result to equal pooled DuckDB. Two cuts must lie below 90% of the stream, where one did before |
 | P2 exempts an escrow that the revoking bank had removed from its roster | This one is weaker on purpose, and follows the changed rule in [review.md](review.md). It applies only to that escrow's own records, while the removal overlaps the revocation |

@@ -1,0 +1,76 @@
+# What is promised, and what checks it
+
+The list was drawn from the project's brief and from `docs/` and the README, by someone who wrote no
+product code. It holds the statements whose failure would leak data, lose it, give a wrong result or
+block a run. Speed targets are in [targets.md](targets.md).
+
+"Fault run" is `python -m tests.faults`, with the verdict that would turn invalid. Files without a
+directory are in `tests/faults`. Those marked † were not in the fault run before this list was made.
+
+## The five promises
+
+| Promise | Fault run | Named cases |
+|---|---|---|
+| No release without the approval of every owner, the requester's member and each added approver† | P1 | `test_peer_faults.py` |
+| A release has only the contract's table, columns and escrow | P1 | `test_peer_faults.py` |
+| A release is logged before its first byte | P1, by the relay | `test_run_faults.py` |
+| A refused `approve` or `reject` never takes effect† | P1 | `test_late_decisions.py` |
+| A stricter policy applies to the next permit, also of a result's origins† | P1 | |
+| A rule approves a function only by its hash†, and join keys only with `allow_join_keys`† | P1 | |
+| Join keys go only to owners, only if declared, never under a minimum group size, and are logged first† | P1, by the relay | `test_large_joins.py` |
+| A saved step serves only its purposes†, recipients†, approvers†, conditions† and retention† | P1 | |
+| After an acknowledgment, no stream, key flow† or download moves a byte, in any of the six scopes | P2, by the relay and the client's kernel | `test_revocation_races.py`, `test_large_joins.py` |
+| The same for results that derive from a revoked origin, also under another purpose† | P2 | `test_revocation_races.py` |
+| Reinstating a scope, or adding a member again, revives no approval | P2 | `test_roster_changes.py` |
+| One paused end does not delay an acknowledgment; two do | | `test_revocation_races.py` |
+| Acknowledged approvals, rejections, revocations, loads† and policies† survive a minority, also with old or empty disks | P3 | `test_disk_faults.py` |
+| They survive the crash of a whole bank | P3; syncing only on real machines | `test_disk_faults.py` |
+| One run per idempotency key, with one outcome, also against a cancellation† | P4 | `test_peer_faults.py` |
+| The result equals pooled DuckDB over whole snapshots, pinned once†, that hold every earlier load | P4 | `test_run_faults.py` |
+| The same when the run is partitioned† or reduced by join keys† | P4 | `test_large_joins.py` |
+| Every fetch returns the same result; a function runs once | P4 | `test_peer_faults.py` |
+| A broken download never looks complete: client, curl and console† | P4 | `test_console_downloads.py` |
+| Nothing starts and succeeds while an approver is out | P5 | `test_run_faults.py` |
+| Every stream†, reuse† and fetch† has a new permit of every approver | P5 | |
+
+## The failures that the brief names
+
+| Failure | Check |
+|---|---|
+| A revocation with 200 dependent flows | `test_revocation_stops_200_flows_in_every_stage` |
+| 25 approvers with 1% and 10% of nodes faulty | `test_large_approval.py` |
+| 300 analyses at once† | The fault run's waves, under all its faults |
+| Stale reuse under other terms† | The fault run's saved joins, whose terms vary |
+| 99.9% of approvable analyses deliver while every bank keeps a majority | The fault run's `delivered` line |
+
+## Other pages
+
+| Page | Promise | Fault run | Elsewhere, in `tests/integration` |
+|---|---|---|---|
+| Contracts | A condition, also an officer's, refuses a run and never changes its result† | terms, P4 | `consent/test_conditions.py` |
+| Contracts | A false precondition releases nothing† | terms | `consent/test_conditions.py` |
+| Contracts | No fetch after expiry†, no run past `max_runs`†, no result for a non-recipient† | terms | `consent/test_approval.py` |
+| Functions | A read outside the contract ends the run† | terms | `engine/test_functions.py` |
+| Functions | No network, files or processes | | `engine/test_functions.py` |
+| Operator | A roster change is audited†; a removed member's connections end† | operations | `operations/` |
+| Operator | A restored backup revives no revoked contract; nodes are replaced and certificates renewed under load | | `operations/` |
+| Auditor | An export verifies†; an edited one does not | operations | `audit/` |
+| Loading | A load is atomic and applies once; a corrupt part is not read | P4 | `loading/`; `test_disk_faults.py` |
+| Analyst | The client fails over, also within a result | P4, `delivered` | `api/test_node_faults.py` |
+| Analyst | An engine error quotes no cell | | `consent/test_conditions.py` |
+| Officer | Two officers; nobody approves their own proposal | | `consent/test_approval.py` |
+| Policy | Column limits, templates and trusted escrows | | `consent/` |
+| Architecture | Escrows delete what derives from a revoked contract | | `consent/test_revocation.py` |
+| Guarantees | No message of another member causes a release | | `consent/test_peer_requests.py`; the simulation |
+
+## Not checked under faults
+
+- The rows of the last table that name no verdict are tested only on healthy nodes.
+- The fault run has 6 banks and at most 4 owners per analysis. Its largest input is about 7 MB, and is
+  partitioned only because the nodes' limit is set to 2 MiB.
+- The relay decrypts nothing. That a stream holds only the logged columns and rows rests on its size,
+  and on the engine's tests, which search the bytes of a stream for excluded values.
+- A member is removed and added again, but no new member joins during a fault run. A removal is checked
+  only when the removing bank has no faulty node, since such a node learns of it later.
+- The load imitates the console's requests. Only the three named cases use Chromium; one of them
+  compares the two request sequences.
