@@ -133,17 +133,22 @@ async def run_coordinator(
     async with open_ledger(directory, member, 0) as ledger:
         for _ in range(history // 100):
             await asyncio.gather(*(run_analysis(ledger) for _ in range(100)))
-        await asyncio.sleep(6 if history else 1)
+        await asyncio.sleep(20 if history else 1)
         await measure_load("20 per second", ledger, processes, 1, seconds, gap_seconds=0.04)
         for concurrency in (1, 16, 128):
             await measure_load(f"{concurrency} in flight", ledger, processes, concurrency, seconds)
         asyncio.get_running_loop().call_later(0.2, replicas[0].send_signal, signal.SIGSTOP)
         await measure_load("1 in flight, a peer pauses", ledger, processes, 1, seconds)
         replicas[0].send_signal(signal.SIGCONT)
-        await asyncio.sleep(12)
-    start_time = time.monotonic()
-    async with open_ledger(directory, member, 0):
-        print(f"restart to active: {(time.monotonic() - start_time) * 1000:.0f} ms")
+        await asyncio.sleep(20)  # Anti-entropy settles
+        megabytes = [round(process.memory_full_info().uss / 1e6) for process in replicas]
+        print(f"private memory of the other replicas: {megabytes} MB")
+    for label in ("restart", "empty disk"):
+        start_time = time.monotonic()
+        async with open_ledger(directory, member, 0):
+            print(f"{label} to active: {(time.monotonic() - start_time) * 1000:.0f} ms")
+        for path in directory.glob("0.db*"):
+            path.unlink()
 
 
 @click.command(help=__doc__)
