@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable
+from contextlib import nullcontext
 
 from consentry.ledger.fingerprints import compute_fingerprint
 from consentry.ledger.interface import Record
@@ -95,7 +96,11 @@ class LogServer:
 class LogClient:
     """Copies the log of the peer `node` into the local store."""
 
-    def __init__(self, node: NodeId, transport: Transport, store: Store) -> None:
+    def __init__(
+        self, node: NodeId, transport: Transport, store: Store, catch_up_lock: asyncio.Lock
+    ) -> None:
+        """All clients of one store share `catch_up_lock`."""
+        self._catch_up_lock = catch_up_lock
         self.node = node
         self._transport = transport
         self._store = store
@@ -132,9 +137,17 @@ class LogClient:
         self._cursor = cursor
 
     async def _pull_page(self, boot: Record | None) -> LogPage:
-        store = self._store
-        request = LedgerListLog(self._cursor, boot, store.boot_hash)
+        request = LedgerListLog(self._cursor, boot, self._store.boot_hash)
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
+        # During a long catch-up all peers list the same records, which one of them should send.
+        async with nullcontext() if page.is_last else self._catch_up_lock:
+            await self._fetch_missing_records(page)
+        if page.cursor != self._cursor:
+            self._store_cursor(page.cursor)
+        return page
+
+    async def _fetch_missing_records(self, page: LogPage) -> None:
+        store = self._store
         checksums, merged = page.checksums, store.fingerprints.merged
         keys = [key for key in checksums if compute_fingerprint(key, checksums[key]) not in merged]
         held = {entry.key: entry.checksum for entry in store.index.find_entries(keys)}
@@ -146,6 +159,3 @@ class LogClient:
             keys = keys[len(records) :]
             if keys or not page.is_last:  # A long pull must not outrun the disk.
                 await store.commits.resolve_when_synced()
-        if page.cursor != self._cursor:
-            self._store_cursor(page.cursor)
-        return page

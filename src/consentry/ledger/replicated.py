@@ -59,7 +59,8 @@ class ReplicatedLedger:
         self._replica = replica = Replica(store, environment.node.index)
         nodes = environment.roster.get_member(environment.member).node_ids
         peers = [node for node in nodes if node != environment.node]
-        clients = [LogClient(node, transport, store) for node in peers]
+        catch_up_lock = asyncio.Lock()
+        clients = [LogClient(node, transport, store, catch_up_lock) for node in peers]
         self._log_server = LogServer(environment.boot_id, replica)
         self._recovery = Recovery(environment, store, self._log_server, clients)
         self._anti_entropy = AntiEntropy(environment.boot_id, transport, replica, clients)

@@ -6,7 +6,7 @@ import functools
 import pytest
 
 from consentry.ledger.interface import GuardError, Record, VoidEvent
-from consentry.ledger.messages import MESSAGE_BYTES_MAX, LogPage
+from consentry.ledger.messages import MESSAGE_BYTES_MAX, LedgerFetch, LogPage
 from consentry.model.encoding import decode
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
 from tests.simulation.ledger.scenarios import Scenario
@@ -216,6 +216,22 @@ async def test_empty_disk_recovers_more_than_one_page_and_message(scenario):
     scenario.machines[1].restore()
     await scenario.world.boot_all()
     assert [scenario.machines[1].ledger.get_local(record.key) for record in records] == records
+
+
+@simulate
+async def test_empty_disk_fetches_most_records_from_one_peer_only(scenario):
+    await call(scenario.machines[0], "append", create_records(5100))
+    await asyncio.sleep(20)
+    fetched_keys = []
+
+    def observe(caller, callee, request):
+        if isinstance(request, LedgerFetch):
+            fetched_keys.extend(request.keys)
+
+    scenario.world.network.request_observers.append(observe)
+    scenario.machines[1].restore()
+    await scenario.world.boot_all()
+    assert 5100 < len(fetched_keys) < 6000
 
 
 @simulate
