@@ -1,6 +1,7 @@
 """Runs an operation on one of several equivalent nodes, and moves on from a silent one."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
 
@@ -15,6 +16,8 @@ ResultT = TypeVar("ResultT")
 WATCH_DELAY_SECONDS = 0.01
 # The transport reports a node that is still silent well within this time.
 _RECHECK_TIMEOUT_SECONDS = 0.25
+_FIRST_RETRY_SECONDS = 0.05
+_RETRY_SECONDS_MAX = 1.0
 
 
 class _Hedge(Generic[ResultT]):
@@ -25,19 +28,23 @@ class _Hedge(Generic[ResultT]):
         operation: Callable[[NodeId], Awaitable[ResultT]],
     ) -> None:
         self._transport = transport
-        self._nodes = nodes
         self._operation = operation
         self._loop = asyncio.get_running_loop()
-        self._operations: list[asyncio.Future[ResultT]] = []
-        self._failure_count = 0
+        self._next_nodes = deque(nodes)
+        self._failed_nodes: list[NodeId] = []
+        self._nodes_without_failure = list(nodes)
+        self._operations: dict[asyncio.Future[ResultT], NodeId] = {}  # Those that are running
+        self._watched_node: NodeId | None = None
         self._watch: asyncio.TimerHandle | asyncio.Task[None] | None = None
+        self._retry_seconds = _FIRST_RETRY_SECONDS
         self.result: asyncio.Future[ResultT] = self._loop.create_future()
 
     def start_next_node(self) -> None:
-        index = len(self._operations)
-        if self.result.done() or index == len(self._nodes):
+        if self.result.done():
             return
-        node = self._nodes[index]
+        if not self._next_nodes:
+            self._next_nodes, self._failed_nodes = deque(self._failed_nodes), []
+        node = self._next_nodes.popleft()
         future: asyncio.Future[ResultT]
         try:
             future = asyncio.ensure_future(self._operation(node))
@@ -45,14 +52,18 @@ class _Hedge(Generic[ResultT]):
             future = self._loop.create_future()
             future.set_exception(error)
         future.add_done_callback(self._handle_outcome)
-        self._operations.append(future)
-        if index + 1 < len(self._nodes):
-            self._watch = self._loop.call_later(WATCH_DELAY_SECONDS, self._start_watch, node)
+        self._operations[future] = node
+        if self._next_nodes or self._failed_nodes:
+            self._schedule_watch(node, WATCH_DELAY_SECONDS)
 
     def cancel(self) -> None:
         self._stop_watch()
         for future in self._operations:
             future.cancel()
+
+    def _schedule_watch(self, node: NodeId, delay_seconds: float) -> None:
+        self._watched_node = node
+        self._watch = self._loop.call_later(delay_seconds, self._start_watch, node)
 
     def _start_watch(self, node: NodeId) -> None:
         self._watch = self._loop.create_task(self._watch_node(node))
@@ -61,15 +72,16 @@ class _Hedge(Generic[ResultT]):
         await confirm_silence(
             lambda: self._transport.wait_until_silent(node), _RECHECK_TIMEOUT_SECONDS
         )
-        self._watch = None
+        self._watch = self._watched_node = None
         self.start_next_node()
 
     def _stop_watch(self) -> None:
         if self._watch is not None:
             self._watch.cancel()
-            self._watch = None
+            self._watch = self._watched_node = None
 
     def _handle_outcome(self, future: asyncio.Future[ResultT]) -> None:
+        node = self._operations.pop(future)
         error = (
             UnavailableError("the operation was cancelled")
             if future.cancelled()
@@ -80,12 +92,18 @@ class _Hedge(Generic[ResultT]):
         if error is None:
             self.result.set_result(future.result())
             return
-        self._failure_count += 1
-        if not isinstance(error, UnavailableError) or self._failure_count == len(self._nodes):
+        self._failed_nodes.append(node)
+        if node in self._nodes_without_failure:
+            self._nodes_without_failure.remove(node)
+        if not isinstance(error, UnavailableError) or not self._nodes_without_failure:
             self.result.set_exception(error)
-        elif future is self._operations[-1]:  # An earlier operation already has a successor
+        elif self._watched_node in (node, None):  # Otherwise a successor is running
             self._stop_watch()
-            self.start_next_node()
+            if self._next_nodes:
+                self.start_next_node()
+            else:
+                self._schedule_watch([*self._operations.values()][-1], self._retry_seconds)
+                self._retry_seconds = min(2 * self._retry_seconds, _RETRY_SECONDS_MAX)
 
 
 async def hedge(
@@ -96,8 +114,9 @@ async def hedge(
     """Run `operation` on `nodes[0]`, and on each next node once the previous fails or is silent.
 
     An operation on a silent node keeps running. The first result, or the first error other than
-    `UnavailableError`, cancels the other operations without waiting for them. If every node fails,
-    the last `UnavailableError` is raised.
+    `UnavailableError`, cancels the other operations without waiting for them. While only silent
+    nodes have not failed, the others are retried. Once every node has failed, the last
+    `UnavailableError` is raised.
     """
     if not nodes:
         raise UnavailableError("there is no node to call")

@@ -16,6 +16,7 @@ class ScriptedNodes:
 
     def __init__(self):
         self.operations = []
+        self.started_nodes = []
         self.silences = defaultdict(asyncio.Event)
         self.result = asyncio.create_task(hedge(self, NODES, self._start_operation))
 
@@ -27,7 +28,7 @@ class ScriptedNodes:
         return self.operations[index]
 
     def _start_operation(self, node):
-        assert node == NODES[len(self.operations)]
+        self.started_nodes.append(node)
         self.operations.append(asyncio.get_running_loop().create_future())
         return self.operations[-1]
 
@@ -49,6 +50,7 @@ async def test_silent_node_keeps_running_until_one_wins(winner):
     await nodes.wait_for_operation(1)
     nodes.operations[winner].set_result(winner)
     assert await nodes.result == winner
+    assert nodes.started_nodes == NODES[:2]
     assert nodes.operations[1 - winner].cancelled()
 
 
@@ -75,6 +77,31 @@ async def test_error_is_raised_only_after_every_node_has_failed():
         operation.set_exception(UnavailableError(f"node {index}"))
     with pytest.raises(UnavailableError, match="node 0"):
         await nodes.result
+
+
+@pytest.mark.parametrize("silent_index", range(3))
+@run_async
+async def test_failed_nodes_are_retried_while_another_is_silent(silent_index):
+    nodes = ScriptedNodes()
+    nodes.silences[NODES[silent_index]].set()
+    for index in range(6):
+        operation = await nodes.wait_for_operation(index)
+        if index != silent_index:
+            operation.set_exception(UnavailableError("not yet"))
+    (await nodes.wait_for_operation(6)).set_result("retried")
+    assert await nodes.result == "retried"
+    assert nodes.started_nodes == NODES + 2 * (NODES[:silent_index] + NODES[silent_index + 1 :])
+
+
+@run_async
+async def test_failed_node_is_not_retried_while_the_last_one_is_live():
+    nodes = ScriptedNodes()
+    for index in range(2):
+        (await nodes.wait_for_operation(index)).set_exception(UnavailableError("not yet"))
+    await asyncio.sleep(10 * WATCH_DELAY_SECONDS)
+    (await nodes.wait_for_operation(2)).set_result("last")
+    assert await nodes.result == "last"
+    assert nodes.started_nodes == NODES
 
 
 @run_async
