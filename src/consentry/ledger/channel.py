@@ -1,6 +1,7 @@
 """The queue of operations towards one peer, sent in batches."""
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -45,6 +46,7 @@ class Channel:
         self._is_send_scheduled = False
         self._send_times: list[float] = []
         self.mean_reply_seconds = 0.0
+        self.reply_time = -math.inf  # Of the last sample of that mean
         self._is_usable = True  # Whether the last batch succeeded with the local boot hash
 
     def get_penalty(self, now: float, load_seconds: float) -> float:
@@ -107,8 +109,10 @@ class Channel:
                 round_.add_failure()
         else:
             reply = call.result()
-            reply_seconds = asyncio.get_running_loop().time() - send_time
-            self.mean_reply_seconds += (reply_seconds - self.mean_reply_seconds) / 4
+            if rounds:  # Copies are answered without a sync.
+                self.reply_time = asyncio.get_running_loop().time()
+                reply_seconds = self.reply_time - send_time
+                self.mean_reply_seconds += (reply_seconds - self.mean_reply_seconds) / 4
             self._is_usable = reply.boot_hash == self._store.boot_hash
             self._on_boot_hash(self._node, reply.boot_hash)
             for round_, outcome in zip(rounds, reply.outcomes, strict=True):

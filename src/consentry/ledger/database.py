@@ -2,14 +2,16 @@
 
 import asyncio
 import os
+import queue
 import secrets
 import sqlite3
+import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Protocol
 
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import apply_changes, prepare_schema
@@ -19,7 +21,7 @@ _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs m
 # Files grow in steps of zeros, because a sync that changes a file's size also writes metadata.
 _GROWTH_BYTES = 256 << 10
 
-StorageCallback = Callable[[BaseException | None], None]
+StorageCallback = Callable[[Exception | None], None]
 
 
 class SyncError(OSError):
@@ -43,6 +45,36 @@ class Database(Protocol):
         """Commit `checkpoint` durably, in the background."""
 
     def close(self) -> None: ...
+
+
+class _StorageThread:
+    """Runs writes in order. A handover costs a fraction of an executor's chained futures."""
+
+    def __init__(self, name: str) -> None:
+        self._requests: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._serve_requests, name=name, daemon=True)
+        self._thread.start()
+
+    def submit(self, write: Callable[[], None], callback: StorageCallback) -> None:
+        loop = asyncio.get_running_loop()
+        self._requests.put(lambda: loop.call_soon_threadsafe(callback, _catch_error(write)))
+
+    def close(self) -> None:
+        self._requests.put(None)
+        self._thread.join()
+
+    def _serve_requests(self) -> None:
+        while (request := self._requests.get()) is not None:
+            request()
+            del request  # Frees a checkpoint's rows
+
+
+def _catch_error(write: Callable[[], None]) -> Exception | None:
+    try:
+        write()
+    except Exception as error:
+        return error
+    return None
 
 
 class FileDatabase:
@@ -69,7 +101,10 @@ class FileDatabase:
                 stack.callback(os.close, self._descriptors[-1])
                 os.fsync(self._descriptors[-1])  # A killed process may have left an unsynced frame
             _sync_directory(path.parent)
-            self._executor = stack.enter_context(ThreadPoolExecutor(2, "ledger"))
+            self._sync_thread = stack.enter_context(closing(_StorageThread("ledger-sync")))
+            self._checkpoint_thread = stack.enter_context(
+                closing(_StorageThread("ledger-checkpoint"))
+            )
             self._resources = stack.pop_all()
         self._file_sizes = [log_path.stat().st_size for log_path in self._log_paths]
         self._sync_seconds = 0.0  # Moving average
@@ -80,13 +115,15 @@ class FileDatabase:
     def write_log(
         self, file_index: int, offset: int, frame: bytes, callback: StorageCallback
     ) -> None:
+        write = partial(self._write_frame, file_index, offset, frame)
         if self._sync_seconds < _INLINE_SYNC_SECONDS_MAX:
-            callback(self._write_frame(file_index, offset, frame))
+            callback(_catch_error(write))
         else:
-            self._run_on_thread(callback, self._write_frame, file_index, offset, frame)
+            self._sync_thread.submit(write, callback)
 
     def write_checkpoint(self, checkpoint: Checkpoint, callback: StorageCallback) -> None:
-        self._run_on_thread(callback, self._commit_checkpoint, checkpoint)
+        write = partial(apply_changes, self._writer, checkpoint.changed_rows, checkpoint.frame_id)
+        self._checkpoint_thread.submit(write, callback)
 
     def apply_log(self) -> None:
         """Move the whole redo log into SQLite. No ledger may be running on this database."""
@@ -101,36 +138,20 @@ class FileDatabase:
     def close(self) -> None:
         self._resources.close()
 
-    def _run_on_thread(
-        self, callback: StorageCallback, function: Callable[..., OSError | None], *arguments: Any
-    ) -> None:
-        def report_outcome(future: "asyncio.Future[OSError | None]") -> None:
-            callback(future.exception() or future.result())
-
-        loop = asyncio.get_running_loop()
-        loop.run_in_executor(self._executor, function, *arguments).add_done_callback(report_outcome)
-
-    def _write_frame(self, file_index: int, offset: int, frame: bytes) -> OSError | None:
+    def _write_frame(self, file_index: int, offset: int, frame: bytes) -> None:
         started_at = time.monotonic()
         descriptor = self._descriptors[file_index]
         if offset + len(frame) > self._file_sizes[file_index]:
             frame += bytes(-(offset + len(frame)) % _GROWTH_BYTES)
-        try:
-            while frame:
-                written_bytes = os.pwrite(descriptor, frame, offset)
-                frame, offset = frame[written_bytes:], offset + written_bytes
-        except OSError as error:
-            return error
+        while frame:
+            written_bytes = os.pwrite(descriptor, frame, offset)
+            frame, offset = frame[written_bytes:], offset + written_bytes
         try:
             os.fdatasync(descriptor)
         except OSError as error:
-            return SyncError(*error.args)
+            raise SyncError(*error.args) from error
         self._file_sizes[file_index] = max(self._file_sizes[file_index], offset)
         self._sync_seconds += (time.monotonic() - started_at - self._sync_seconds) / 4
-        return None
-
-    def _commit_checkpoint(self, checkpoint: Checkpoint) -> None:
-        apply_changes(self._writer, checkpoint.changed_rows, checkpoint.frame_id)
 
 
 def _connect(path: Path, cached_statements: int) -> sqlite3.Connection:

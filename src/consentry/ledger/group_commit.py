@@ -171,7 +171,7 @@ class GroupCommit:
         frame_bytes: int,
         next_frame_id: int,
         last_sequence: int,
-        cause: BaseException | None,
+        cause: Exception | None,
     ) -> None:
         callbacks, self._syncing_callbacks = self._syncing_callbacks or [], None
         self._sync_time = self._loop.time()
@@ -196,7 +196,7 @@ class GroupCommit:
             self._is_checkpoint_running = True
             self._database.write_checkpoint(self._log.checkpoint, self._finish_checkpoint)
 
-    def _finish_checkpoint(self, cause: BaseException | None) -> None:
+    def _finish_checkpoint(self, cause: Exception | None) -> None:
         self._is_checkpoint_running = False
         if cause is None:
             self._checkpoint_error = None
@@ -213,7 +213,7 @@ class GroupCommit:
             self._checkpoint_waiter = self._loop.create_future()
             await self._checkpoint_waiter
 
-    def _report_failure(self, cause: BaseException) -> str:
+    def _report_failure(self, cause: Exception) -> str:
         """Schedule a retry, and return the error message."""
         if self.error is None:
             _logger.error("ledger storage failed: %s", cause)

@@ -16,6 +16,7 @@ TICK_SECONDS = 0.04
 HEDGE_SECONDS = 0.02
 # Copies join the next batch. Alone they wait this long, since every message wakes a peer.
 COPY_DELAY_SECONDS = 1.0
+_LOAD_SAMPLE_SECONDS = 1.0  # How long a peer's reply time says something about the load
 
 
 class Quorum:
@@ -48,8 +49,11 @@ class Quorum:
 
     def _get_load_seconds(self) -> float:
         """Return the extra time to allow any peer when even the fastest one is slow."""
-        means = [channel.mean_reply_seconds for channel in self._channels]
-        return 4 * min(filter(None, means), default=0.0)
+        oldest_time = self._loop.time() - _LOAD_SAMPLE_SECONDS
+        means = [
+            item.mean_reply_seconds for item in self._channels if item.reply_time > oldest_time
+        ]
+        return 4 * min(means, default=0.0)
 
     def start_write(self, operation: Append | Prepare | Accept, *, is_urgent: bool = True) -> Round:
         round_ = self._create_round(operation)

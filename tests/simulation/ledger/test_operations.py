@@ -6,7 +6,7 @@ import functools
 import pytest
 
 from consentry.ledger.interface import GuardError, Record, VoidEvent
-from consentry.ledger.messages import MESSAGE_BYTES_MAX, LedgerFetch, LogPage
+from consentry.ledger.messages import MESSAGE_BYTES_MAX, Accept, LedgerBatch, LedgerFetch, LogPage
 from consentry.model.encoding import decode
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
 from tests.simulation.ledger.scenarios import Scenario
@@ -119,6 +119,23 @@ async def test_uncontended_decide_takes_one_round_and_repeats_locally(scenario):
     assert await call(machine, "decide", records, create_records(1, "side/")) == records
     assert await call(machine, "decide", create_records(3, value=b"other")) == records
     assert network.message_count - before == 4
+
+
+@simulate
+async def test_uniformly_slow_disks_cause_no_classic_round(scenario):
+    for machine in scenario.machines:
+        machine.disk.get_sync_delay = lambda: 0.06
+    operation_types = set()
+
+    def observe(caller, callee, request):
+        if isinstance(request, LedgerBatch):
+            operation_types.update(map(type, request.operations))
+
+    for index, record in enumerate(create_records(60)):
+        if index == 10:  # The coordinator has measured the disks by now.
+            scenario.world.network.request_observers.append(observe)
+        await call(scenario.machines[0], "decide", [record])
+    assert operation_types == {Accept}
 
 
 @simulate
