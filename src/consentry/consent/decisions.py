@@ -177,7 +177,9 @@ class Decisions:
         """
         ledger, member = self._resources.ledger, self._resources.member
         prefix = get_decision_prefix(entry.contract_id)
-        record = ledger.get_last_local(prefix) or (await ledger.read_last([prefix])).get(prefix)
+        if (record := ledger.get_last_local(prefix)) is None:
+            await ledger.complete_decisions(prefix)
+            record = (await ledger.read_last([prefix])).get(prefix)
         if record is None:
             # Retryable, because a decided record is appended in the background.
             raise UnavailableError(f"{member} has not approved contract {entry.contract_id}")

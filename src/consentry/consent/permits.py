@@ -224,7 +224,8 @@ class Permits:
 
     async def _get_pin(self, attempt: Attempt) -> SlotRecord:
         member = self._resources.member
-        record = await self._resources.find_record(get_slot_key(attempt.contract_id, attempt.slot))
+        key = get_slot_key(attempt.contract_id, attempt.slot)
+        record = await self._resources.find_decided_record(key)
         if record is None:
             raise UnavailableError(f"{member} has not approved run {attempt.run_id}")
         pin = decode(record.value, SlotRecord)
@@ -241,7 +242,7 @@ class Permits:
             if self._resources.ledger.get_local(key) is not None:
                 raise UnavailableError(f"run {attempt.run_id} has already finished")
             return
-        record = await self._resources.find_record(key)
+        record = await self._resources.find_decided_record(key)
         if record is None:
             raise UnavailableError(f"run {attempt.run_id} has no recorded outcome yet")
         result = decode(record.value, Outcome).result

@@ -67,6 +67,12 @@ class Resources:
         """Return an immutable record from the local replica or, failing that, from a majority."""
         return self.ledger.get_local(key) or (await self.ledger.read([key])).get(key)
 
+    async def find_decided_record(self, key: str) -> Record | None:
+        """Like `find_record`, even if the node that decided the record was then paused."""
+        if self.ledger.get_local(key) is None:
+            await self.ledger.complete_decisions(key)
+        return await self.find_record(key)
+
     async def iter_pages(
         self,
         topic: str,

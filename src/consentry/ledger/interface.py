@@ -97,6 +97,13 @@ class Ledger(Protocol):
         them where that matters. A proposal may be chosen after its call has failed.
         """
 
+    async def complete_decisions(self, prefix: str) -> None:
+        """Finish and append each decision under `prefix` in which this replica has voted.
+
+        Without this, the record of a coordinator that is paused after `decide` appears only after
+        several seconds.
+        """
+
     async def list_open(self, group: str) -> list[Record]:
         """Return the records that a majority read finds open in `group`."""
 

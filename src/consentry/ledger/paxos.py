@@ -100,11 +100,21 @@ class Proposer:
                 continue
             await asyncio.sleep(ABANDONED_SECONDS * self._environment.random.uniform(1, 2))
             for key in keys:
-                register = store.registers.get(key)
-                if register is not None and register.proposal is not None:
-                    with contextlib.suppress(UnavailableError):
-                        await self._append(store.get_records(register.dependency_keys))
-                        await self._run_classic_rounds(register.proposal)
+                with contextlib.suppress(UnavailableError):
+                    await self._complete_decision(key)
+
+    async def complete_decisions(self, prefix: str) -> None:
+        for key in [key for key in self._store.registers if key.startswith(prefix)]:
+            if (record := await self._complete_decision(key)) is not None:
+                await self._append([record])
+
+    async def _complete_decision(self, key: str) -> Record | None:
+        """Return the chosen record, or None if this replica holds no vote for `key`."""
+        register = self._store.registers.get(key)
+        if register is None or register.proposal is None:
+            return None
+        await self._append(self._store.get_records(register.dependency_keys))
+        return await self._run_classic_rounds(register.proposal)
 
     def _start_fast_rounds(
         self, proposals: list[Record], appends: Sequence[Record]

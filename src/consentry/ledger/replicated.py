@@ -170,6 +170,10 @@ class ReplicatedLedger:
         _verify_size(appends)
         return await self._proposer.decide(records, appends)
 
+    async def complete_decisions(self, prefix: str) -> None:
+        self._replica.verify_active()
+        await self._proposer.complete_decisions(prefix)
+
     async def list_open(self, group: str) -> list[Record]:
         records, disputed_keys = await self._run_query(ListOpen({}, group))
         # A replica that does not list a record either lacks it or has closed it.

@@ -1,0 +1,34 @@
+"""A run does not wait for an approver's node that is paused after it has answered."""
+
+import pytest
+
+from tests.simulation.alliance.scenarios import pause_machine, start_workload
+from tests.simulation.alliance.workload import OWNERS
+from tests.simulation.loop import NO_PROCESS
+from tests.simulation.runner import run_simulation
+
+PAUSE_SECONDS = 10
+RUN_SECONDS_MAX = 2.5  # An abandoned decision is completed no earlier than after 3 s.
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_other_nodes_grant_permits_before_they_have_the_decided_records(seed):
+    async def run_scenario():
+        async with start_workload(seed, OWNERS[:1]) as workload:
+            world, paused = workload.world, []
+            world.slow_work_probability = 0.0
+
+            def pause_approver(name, machines):
+                if name == "Approval" and machines[0].node.member == OWNERS[0] and not paused:
+                    paused.append(machines[0])
+                    arguments = workload, machines[0], PAUSE_SECONDS
+                    world.loop.call_later(0.001, pause_machine, *arguments, context=NO_PROCESS)
+
+            world.event_listeners.append(pause_approver)
+            started_at = world.loop.now
+            await workload.run_analysis(workload.create_draft())
+            assert paused
+            assert world.counts["delivered results"] == 1
+            assert world.loop.now - started_at < RUN_SECONDS_MAX
+
+    run_simulation(run_scenario())
