@@ -6,7 +6,7 @@ One escrow node runs a whole analysis, so a large join is bound by that node's c
 link while the member's other four nodes may be idle. The owners could hash-partition their
 fragments over all five. That multiplies permits and failure cases, so it needs a measured gain.
 
-## Method
+## The prototype
 
 `python -m bench.alternatives.partitioned_join`, at commit 90c60ce. It runs `LARGE_JOIN`, a self-join
 on account and hour, over 25 Zipf-sized owners with 25 million payments (1.0 GB of Arrow). The
@@ -29,7 +29,7 @@ The variants alternate, three times after a warm-up. Other work kept the 32-core
 average at 35 to 75 and competed for the same cores, so CPU time is the steadier figure. Each owner
 sends a fragment as one stream in all variants, whereas the product slices large ones.
 
-## Results
+### Results
 
 Seconds of each run, then the median CPU seconds of all processes.
 
@@ -60,29 +60,70 @@ Seconds of each run, then the median CPU seconds of all processes.
 No link was limited. By calculation, 50 GB of uncompressed Arrow takes 400 s to enter one node at
 1 Gbit/s, and 80 to 112 s to enter five. Compression divides both.
 
-## Verdict
+## Decision
 
-**Partitioning is not in the product.** One node wins where the cores are shared or busy, which
-includes peak load, because other analyses use the other nodes. Partitioning wins for a single join
-that exceeds one node's memory or link while the other nodes are idle. For such joins the product is
-2 to 4 times slower than it could be. Until then the remedy is a larger escrow node, which the rows
-for equal cores show to be as fast.
+**An escrow partitions a run only when its input is too large for one node.** One node wins where
+the cores are shared or busy, which includes peak load. The limit is `limits.partition_bytes`
+(8 GiB of Arrow), or 3/8 of `limits.memory_bytes` if that is less, since a self-join peaked at 1.5
+times its input. The planner's side is in [partition plans](partition-plans.md).
 
-Adding it safely would take:
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| When is the size known? | An ordinary attempt starts, and is abandoned if its first complete streams extrapolate above the limit | Stored sizes ignore filters and partial aggregates, so they would partition selective runs. Row counts from the owners would be a new flow. A separate sample would delay every large run |
+| Who says how to hash? | Each owner derives the plans itself, and the permits name one by its digest | SQL from the escrow would run beside an owner's tables. Column names alone cannot express `date_trunc('hour', ...)`, which halves the self-join's bytes |
+| One scan with several outputs, as in the prototype? | No: each partition scans again | It would tie all nodes to the slowest, need them reserved together, and rule out partitions that run in turn |
+| How many partitions? | The least multiple of the node count at which one fits the limit, at most 64 | One per node bounds neither memory nor disk |
+| Which node? | Each has two in flight, one staging and one computing, and takes another when one ends | With a fixed assignment, other partitions would queue behind a hot key |
+| Where do partial outputs go? | Encrypted blobs on a majority, with a ledger record | Kept on one node, they would be lost with it, and would need their own transfer and deletion |
 
-1. **Planner.** Prove that every join in the plan is an equality on the partition key, and split the
-   query into a partial and a merging step. Distinct counts, windows, `min_group_size` and functions
-   need all of a group's rows, so such plans must stay on one node unless the key covers the group.
-2. **One partition function.** Pin the count, the key's type and the hash in the attempt. DuckDB's
-   `hash` depends on the type and may change between versions, and two owners that disagree would
-   silently lose matches. Each receiver should check that its rows belong to its partition.
-3. **Consent.** A permit names one holder node, so each partition is an attempt with its own permit
-   set and release records, plus one for the merge. A revocation must close all six. Partial results
-   cross between escrow nodes and need the same fences and deletion as other data.
-4. **A complete merge.** It accepts exactly one output per partition, all from the same snapshots,
-   and only then checks the conditions. No partial result may be deliverable.
-5. **A sender with several outputs.** The prototype starts once all five nodes have asked, runs at
-   the pace of the slowest, and has no failure handling. The product must abort one stream without
-   the others, count each stream's bytes, and rescan for one lost partition.
-6. **Admission and reuse.** Reserve five nodes together without deadlock, and either record the
-   partitioning of a saved step or not save it.
+Partitioning adds no flow, and no new way to close a permit:
+
+- A partition is an ordinary attempt, with its own permits and release records. An owner applies the
+  hash to the output of the approved fragment, so it can only narrow the flow.
+- The digest covers the keys, their types and DuckDB's version, and is decided once per run. If any
+  node derives no plan with that digest, the run is computed whole. Receivers do not hash the rows
+  again: an owner that sends wrong rows could as well load wrong rows.
+- The merge is one more attempt. It requires exactly one output per partition, all of its own run and
+  snapshots, and only it checks the conditions. A partial output has no result record, and a key that
+  the delivery path does not derive.
+- Partial outputs are deleted after the merge, on a refusal, by a revocation or at the contract's
+  expiry. Those of a cancelled run can stay until that expiry, as its result would.
+
+A hot key is avoided and not split. A join with a small side needs no hash: the large side is divided
+by its Parquet parts, and the small one is broadcast. Otherwise the planner prefers a composite key.
+A single key that exceeds a node still spills, and the run is refused if no disk holds it.
+
+## The product, measured
+
+Commit ec9678a, with consent, on one shared 32-core machine at a load average of about 20 to 40. Three
+owners of five nodes held 23 million payments. Two escrows of five nodes had `thread_count = 1` and
+1 GiB per node, and one of them had partitioning disabled by a patch. Processes were not pinned to
+cores. The variants alternated, three times after a warm-up, and every result equalled pooled DuckDB's.
+
+| Join (`bench.large_join`) | Variant | Seconds | Released MB |
+|---|---|---|---|
+| Self-join | One node | 13.4, 13.9, 12.2 | 595 |
+| | Five partitions, hashed on the hour | 1.8, 1.9, 2.4 | 940 to 959 |
+| Payments to accounts | One node | 4.5, 3.7, 4.8 | 494 |
+| | Five partitions, accounts broadcast | 1.8, 2.0, 1.7 | 658 to 756 |
+
+The gain is 7.2 and 2.5 times by the medians. It comes from five times the threads and memory, so it
+says nothing against a single larger node.
+
+The abandoned attempt is the price: 121 to 363 MB and 0.2 to 0.7 s here. It lasts until the first of
+12 concurrent streams end, and these inputs had only 16 to 19 streams.
+
+## Repeated work
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A second node repeated a large job | The driver took a node with a saturated link for silent | A node records that it starts a job of over 1 GiB stored. Another node that is asked waits for it, and takes over only after 4 s without an answer to a ping |
+| A disk that filled during staging was retried without end | The error counted as a broken stream, so each replica was tried, and then each node again | It ends the attempt at once, and the driver asks that node no more |
+| A requester could repeat a successful run at will | Only failures were recorded | The stored result answers later requests for the run |
+| After the coordinating node crashed, its successor repeated partitions that were still running | It assigned them to other nodes | A node prefers the partitions whose index matches its own, and a repeated request joins the first |
+
+The simulator found the last one. Recording results had a side effect: two mutations of other rules
+were no longer detected, because the dishonest requester never got a second computation. That
+scenario now loses the record in three of four seeds, as a crash can.
+
+Regression tests: `tests/simulation/alliance/test_escrow_work.py`.
