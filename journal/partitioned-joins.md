@@ -70,7 +70,7 @@ times its input. The planner's side is in [partition plans](partition-plans.md).
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | When is the size known? | An ordinary attempt starts, and is abandoned if its first complete streams extrapolate above the limit | Stored sizes ignore filters and partial aggregates, so they would partition selective runs. Row counts from the owners would be a new flow. A separate sample would delay every large run |
-| Who says how to hash? | Each owner derives the plans itself, and the permits name one by its digest | SQL from the escrow would run beside an owner's tables. Column names alone cannot express `date_trunc('hour', ...)`, which halves the self-join's bytes |
+| Who says how to hash? | Each owner derives the plans itself, and the permits name one by its digest | SQL from the escrow would run beside an owner's tables. Column names alone cannot express `date_trunc('hour', ...)`, on which the self-join sends each row once |
 | One scan with several outputs, as in the prototype? | No: each partition scans again | It would tie all nodes to the slowest, need them reserved together, and rule out partitions that run in turn |
 | How many partitions? | The least multiple of the node count at which one fits the limit, at most 64 | One per node bounds neither memory nor disk |
 | Which node? | Each has two in flight, one staging and one computing, and takes another when one ends | With a fixed assignment, other partitions would queue behind a hot key |
@@ -88,6 +88,10 @@ Partitioning adds no flow, and no new way to close a permit:
   the delivery path does not derive.
 - Partial outputs are deleted after the merge, on a refusal, by a revocation or at the contract's
   expiry. Those of a cancelled run can stay until that expiry, as its result would.
+
+**The scheme discloses a little.** Every approver sees the partition count and which plan was chosen.
+These tell the total input size in steps of the node count times the limit, and which side is small, but
+only for inputs above the limit. The duration of the run tells about as much.
 
 A hot key is avoided and not split. A join with a small side needs no hash: the large side is divided
 by its Parquet parts, and the small one is broadcast. Otherwise the planner prefers a composite key.
