@@ -6,6 +6,7 @@ import uuid
 import pytest
 
 import consentry
+from consentry.devtools.pooled import find_difference
 
 OWNERS = ["bank_01", "bank_02", "bank_03"]
 TIMEOUT_SECONDS = 60
@@ -47,6 +48,13 @@ def wait_until(predicate):
 
 def wait_for_review(officer, run):
     wait_until(lambda: run.contract_id in [item.contract_id for item in officer.list_pending()])
+
+
+def assert_pooled_result(analyst, pooled, contract):
+    run = analyst.submit(contract)
+    result = run.fetch_result(timeout_seconds=TIMEOUT_SECONDS)
+    assert find_difference(result, pooled.run_contract(contract)) is None
+    return run
 
 
 def assert_refused(run, reason, member=None):

@@ -2,11 +2,10 @@
 
 import pytest
 
-from consentry.devtools.pooled import find_difference
 from tests.integration.audit.test_audit_commands import invoke_audit
 from tests.integration.consent.helpers import (
     OWNERS,
-    TIMEOUT_SECONDS,
+    assert_pooled_result,
     assert_refused,
     create_contract,
     create_policy,
@@ -35,13 +34,6 @@ def create_key_contract(predicate="", **fields):
     return create_contract(sql=sql, **{"share_join_keys": ["watchlist.account_id"], **fields})
 
 
-def run_contract(analyst, pooled, contract):
-    run = analyst.submit(contract)
-    result = run.fetch_result(timeout_seconds=TIMEOUT_SECONDS)
-    assert find_difference(result, pooled.run_contract(contract)) is None
-    return run
-
-
 def count_released_bytes(alliance, run):
     def list_byte_counts():
         byte_counts = [item.byte_count for item in list_releases(alliance, run)]
@@ -56,8 +48,8 @@ def list_key_releases(alliance, run):
 
 
 def test_owners_release_only_matching_rows(alliance, analyst, pooled):
-    reduced = run_contract(analyst, pooled, create_key_contract())
-    whole = run_contract(analyst, pooled, create_key_contract(share_join_keys=[]))
+    reduced = assert_pooled_result(analyst, pooled, create_key_contract())
+    whole = assert_pooled_result(analyst, pooled, create_key_contract(share_join_keys=[]))
 
     assert 10 * count_released_bytes(alliance, reduced) < count_released_bytes(alliance, whole)
     assert list_key_releases(alliance, whole) == []
@@ -68,7 +60,7 @@ def test_owners_release_only_matching_rows(alliance, analyst, pooled):
 
 
 def test_empty_key_set_gives_an_empty_result(analyst, pooled):
-    run_contract(analyst, pooled, create_key_contract("AND w.category = 'none of them'"))
+    assert_pooled_result(analyst, pooled, create_key_contract("AND w.category = 'none of them'"))
 
 
 def test_added_min_group_size_keeps_the_keys_in_the_escrow(alliance, analyst):

@@ -4,11 +4,10 @@ from collections import Counter
 
 import pytest
 
-from consentry.devtools.pooled import find_difference
 from tests.integration.consent.helpers import (
     OWNERS,
-    TIMEOUT_SECONDS,
     TOTALS_SQL,
+    assert_pooled_result,
     assert_refused,
     create_contract,
     create_policy,
@@ -52,14 +51,6 @@ def alliance(create_module_alliance):
     )
 
 
-def run_contract(analyst, pooled, contract):
-    run = analyst.submit(contract)
-    result = run.fetch_result(timeout_seconds=TIMEOUT_SECONDS)
-    assert find_difference(result, pooled.run_contract(contract)) is None
-    assert result.num_rows > 0
-    return run
-
-
 def list_partitions(alliance, run, bank):
     records = list_releases(alliance, run, [bank])
     return {item.details["partition"] for item in records if "partition" in item.details}
@@ -69,7 +60,7 @@ def list_partitions(alliance, run, bank):
     "sql", [SELF_JOIN_SQL, ACCOUNT_JOIN_SQL, ROWS_SQL], ids=["self", "accounts", "rows"]
 )
 def test_partitioned_result_equals_pooled_result(alliance, analyst, pooled, sql):
-    run = run_contract(analyst, pooled, create_contract(sql=sql))
+    run = assert_pooled_result(analyst, pooled, create_contract(sql=sql))
 
     for owner in OWNERS:
         partitions = list_partitions(alliance, run, owner)
@@ -80,13 +71,13 @@ def test_partitioned_result_equals_pooled_result(alliance, analyst, pooled, sql)
 
 
 def test_small_release_of_large_tables_is_not_partitioned(alliance, analyst, pooled):
-    run = run_contract(analyst, pooled, create_contract(sql=TOTALS_SQL))
+    run = assert_pooled_result(analyst, pooled, create_contract(sql=TOTALS_SQL))
 
     assert list_partitions(alliance, run, OWNERS[0]) == set()
 
 
 def test_partial_outputs_are_deleted_after_the_merge(alliance, analyst, pooled):
-    run = run_contract(analyst, pooled, create_contract(sql=ACCOUNT_JOIN_SQL))
+    run = assert_pooled_result(analyst, pooled, create_contract(sql=ACCOUNT_JOIN_SQL))
     officer = alliance.connect(OWNERS[0], "officer")
 
     def list_kinds():
@@ -101,7 +92,9 @@ def test_conditions_apply_to_the_merged_result(alliance, analyst, pooled):
     contract = create_contract(sql=ROWS_SQL)
     row_count = pooled.run_contract(contract).num_rows
 
-    run_contract(analyst, pooled, {**contract, "conditions": {"max_result_rows": row_count}})
+    assert_pooled_result(
+        analyst, pooled, {**contract, "conditions": {"max_result_rows": row_count}}
+    )
     refused = analyst.submit({**contract, "conditions": {"max_result_rows": row_count - 1}})
 
     assert_refused(refused, "postcondition_failed")
@@ -112,7 +105,9 @@ def test_group_size_counts_the_rows_of_all_partitions(alliance, analyst, pooled)
     contract = create_contract(sql=SELF_JOIN_SQL)
     size = min(pooled.run_contract(contract)["pair_count"].to_pylist())
 
-    run = run_contract(analyst, pooled, {**contract, "conditions": {"min_group_size": size // 2}})
+    run = assert_pooled_result(
+        analyst, pooled, {**contract, "conditions": {"min_group_size": size // 2}}
+    )
     refused = analyst.submit({**contract, "conditions": {"min_group_size": size + 1}})
 
     assert list_partitions(alliance, run, OWNERS[0])
@@ -122,7 +117,7 @@ def test_group_size_counts_the_rows_of_all_partitions(alliance, analyst, pooled)
 def test_partitions_of_a_dead_node_run_elsewhere(alliance, analyst, pooled):
     alliance.kill_node("bank_04", 1)
     try:
-        run = run_contract(analyst, pooled, create_contract(sql=SELF_JOIN_SQL))
+        run = assert_pooled_result(analyst, pooled, create_contract(sql=SELF_JOIN_SQL))
     finally:
         alliance.restart_node("bank_04", 1)
 
