@@ -99,8 +99,9 @@ class FileDatabase:
             for log_path in self._log_paths:
                 self._descriptors.append(os.open(log_path, os.O_RDWR | os.O_CREAT, 0o600))
                 stack.callback(os.close, self._descriptors[-1])
-                os.fsync(self._descriptors[-1])  # A killed process may have left an unsynced frame
-            _sync_directory(path.parent)
+            # A killed process may have left a frame or a checkpoint that is readable but unsynced.
+            for unsynced_path in (*self._log_paths, Path(f"{path}-wal"), path.parent):
+                _sync_path(unsynced_path)
             self._sync_thread = stack.enter_context(closing(_StorageThread("ledger-sync")))
             self._checkpoint_thread = stack.enter_context(
                 closing(_StorageThread("ledger-checkpoint"))
@@ -166,7 +167,7 @@ def _connect(path: Path, cached_statements: int) -> sqlite3.Connection:
     )
 
 
-def _sync_directory(path: Path) -> None:
+def _sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

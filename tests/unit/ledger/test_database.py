@@ -105,6 +105,37 @@ def test_acknowledged_write_is_in_the_synced_files(path, tmp_path, monkeypatch):
     assert run_with_store(copy_paths[0], list_keys) == ["key"]
 
 
+def test_opening_syncs_what_a_killed_process_may_have_left(path, monkeypatch):
+    synced_names = set()
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced_names.add(os.readlink(f"/dev/fd/{descriptor}"))
+    )
+    open_database(path, 3).close()
+    assert synced_names == {str(path.parent), f"{path}-wal", f"{path}-redo0", f"{path}-redo1"}
+
+
+def test_log_of_schema_version_2_is_replayed(path):
+    frame = bytes.fromhex(
+        "07000000000000005300000000000000b4f2c6d9969300a16b9801a16b05cb4000000000000000a167a174a1"
+        "73c40176930192a1670192a167019302a17292a172c40c949301a162029300a000c0909303a16292a162c093"
+        "04029302a16201930501940103c309"
+    )
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("UPDATE redo_log SET frame_id = 7")
+    path.with_name("ledger.db-redo1").write_bytes(frame)
+
+    async def get_state(store):
+        (entry,) = store.index.find_open_entries("g")
+        commits = store.commits
+        rows = [commits.read_table(table) for table in (Table.BOOTS, Table.CURSORS)]
+        return store.index.load_record(entry), store.registers["r"].promised, store.boot_hash, rows
+
+    record = Record("k", b"v", 2.0, "g", "t", "s")
+    expected = (record, (1, "b", 2), 9, [[("b", None)], [(2, "b", 1)]])
+    assert run_with_store(path, get_state) == expected
+    assert run_with_store(path, get_state) == expected  # Now from SQLite
+
+
 def test_checkpoints_are_synced(path):
     with closing(open_database(path, 3)) as database:
         assert database._writer.execute("PRAGMA synchronous").fetchone() == (2,)  # FULL
