@@ -5,21 +5,25 @@ that repeats a row does not enlarge a group. docs/sql.md states the rules.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
-from itertools import combinations
+from dataclasses import replace
 
-from consentry.model.plan import TableSchema
 from consentry.planner.expressions import (
     CallClause,
     Expression,
     create_column,
     create_generated,
-    create_integer,
     create_list_clause,
-    create_null,
     get_column_indexes,
     renumber_columns,
     shift_columns,
+)
+from consentry.planner.group_sources import (
+    SIZE_TYPE,
+    SOURCE_COUNT_MAX,
+    Feeds,
+    Measured,
+    Source,
+    measure_union,
 )
 from consentry.planner.lineage import SUMMARIZING_AGGREGATES, is_correlation_key
 from consentry.planner.relations import (
@@ -45,39 +49,6 @@ from consentry.planner.relations import (
 DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 REPRESENTATIVE_TEMPLATE = "min({})"
 
-_SIZE_TYPE = "BIGINT"
-_SOURCE_COUNT_MAX = 32  # A chain of self-joins doubles the count at each level
-
-Feeds = list[frozenset[int]]
-
-
-@dataclass(frozen=True)
-class _Source:
-    """The table rows, or subjects, behind some of a relation's values."""
-
-    tables: frozenset[TableSchema]
-    # Each identifies one of them. Values of different expressions may denote the same one.
-    ids: tuple[Expression, ...] = ()
-    size: Expression | None = None  # None until the rows are aggregated
-
-    @property
-    def has_subject(self) -> bool:
-        return any(table.subject for table in self.tables)
-
-
-@dataclass(frozen=True)
-class _Measured:
-    relation: Relation  # The original columns, then hidden ones
-    sources: list[_Source]
-    feeds: Feeds  # Per original column: the indexes of the sources behind it
-
-    @property
-    def visible_columns(self) -> tuple[Expression, ...]:
-        return self.relation.columns[: len(self.feeds)]
-
-    def find_sources(self, *expressions: Expression) -> frozenset[int]:
-        return frozenset().union(*(self.feeds[i] for i in get_column_indexes(*expressions)))
-
 
 def measure_groups(root: Relation, *, shares_ties: bool) -> tuple[Relation, Expression | None]:
     """Return `root` with hidden columns, and the size of the smallest group behind each row.
@@ -88,13 +59,13 @@ def measure_groups(root: Relation, *, shares_ties: bool) -> tuple[Relation, Expr
     """
     relations = list_relations([root])
     truncated = {_find_ordering(item) for item in relations if isinstance(item, Limit)}
-    results: dict[Relation, _Measured] = {}
+    results: dict[Relation, Measured] = {}
     for relation in relations:
         inputs = [results[child] for child in relation.inputs]
         if shares_ties and (relation in truncated or isinstance(relation, DistinctOn)):
             inputs = [_share_sizes(inputs[0], _get_tie_keys(relation))]
         result = _measure_relation(relation, inputs)
-        if result is None or len(result.sources) > _SOURCE_COUNT_MAX:
+        if result is None or len(result.sources) > SOURCE_COUNT_MAX:
             result = _skip_relation(relation, inputs)
         results[relation] = result
     result = results[root]
@@ -106,7 +77,7 @@ def measure_groups(root: Relation, *, shares_ties: bool) -> tuple[Relation, Expr
 
 def create_size_query(relation: Relation, size: Expression) -> Relation:
     # A row can have no size, if its values come from the unmatched side of an outer join.
-    return Aggregate((relation,), (), (create_generated(_SIZE_TYPE, "min({})", size),))
+    return Aggregate((relation,), (), (create_generated(SIZE_TYPE, "min({})", size),))
 
 
 def append_size(relation: Relation, column_count: int, size: Expression) -> Relation:
@@ -128,12 +99,12 @@ def _get_tie_keys(relation: Relation) -> Sequence[Expression]:
     return relation.keys if isinstance(relation, DistinctOn) else ()
 
 
-def _measure_relation(relation: Relation, inputs: list[_Measured]) -> _Measured | None:
+def _measure_relation(relation: Relation, inputs: list[Measured]) -> Measured | None:
     match relation, inputs:
         case Scan(table=table), []:
             index = relation.names.index(table.subject) if table.subject else relation.row_id_index
-            source = _Source(frozenset([table]), (relation.columns[index],))
-            return _Measured(relation, [source], [frozenset([0])] * len(relation.types))
+            source = Source(frozenset([table]), (relation.columns[index],))
+            return Measured(relation, [source], [frozenset([0])] * len(relation.types))
         case Domain(), _:
             return None
         case Project(expressions=expressions), [child]:
@@ -148,28 +119,28 @@ def _measure_relation(relation: Relation, inputs: list[_Measured]) -> _Measured 
         case Aggregate(), [child]:
             return _measure_aggregate(relation, child)
         case SetOperation(keyword="UNION ALL"), _:
-            return _measure_union(relation, inputs)
+            return measure_union(relation, inputs)
     return None
 
 
-def _skip_relation(relation: Relation, inputs: list[_Measured]) -> _Measured:
+def _skip_relation(relation: Relation, inputs: list[Measured]) -> Measured:
     """Treat every value of `relation` as the value of one unidentified row."""
     tables = frozenset(table for item in inputs for s in item.sources for table in s.tables)
     if isinstance(relation, Domain):  # Its input is shared with a join, which counts those rows
-        return _Measured(
+        return Measured(
             replace(relation, inputs=(inputs[0].relation,)),
-            [_Source(frozenset())],
+            [Source(frozenset())],
             [frozenset([0])] * len(relation.types),
         )
-    sources = [_Source(tables)] if tables or isinstance(relation, WorkingTable) else []
+    sources = [Source(tables)] if tables or isinstance(relation, WorkingTable) else []
     children = tuple(Project((item.relation,), item.visible_columns) for item in inputs)
     feeds = [frozenset(range(len(sources)))] * len(relation.types)
-    return _Measured(replace(relation, inputs=children), sources, feeds)
+    return Measured(replace(relation, inputs=children), sources, feeds)
 
 
 def _project(
-    relation: Relation, visible: Sequence[Expression], sources: list[_Source], feeds: Feeds
-) -> _Measured:
+    relation: Relation, visible: Sequence[Expression], sources: list[Source], feeds: Feeds
+) -> Measured:
     """Output `visible`, then the expressions of `sources`."""
     outputs = list(visible)
 
@@ -178,20 +149,20 @@ def _project(
         return create_column(len(outputs) - 1, expression.type)
 
     sources = [
-        _Source(s.tables, tuple(map(append, s.ids)), s.size and append(s.size)) for s in sources
+        Source(s.tables, tuple(map(append, s.ids)), s.size and append(s.size)) for s in sources
     ]
-    return _Measured(Project((relation,), tuple(outputs)), sources, feeds)
+    return Measured(Project((relation,), tuple(outputs)), sources, feeds)
 
 
 def _combine_sizes(function: str, sizes: Sequence[Expression]) -> Expression:
     if len(sizes) == 1:
         return sizes[0]
-    return create_generated(_SIZE_TYPE, f"{function}({{}})", create_list_clause("", sizes))
+    return create_generated(SIZE_TYPE, f"{function}({{}})", create_list_clause("", sizes))
 
 
 def _find_partition_minimum(size: Expression, keys: Sequence[Expression]) -> Expression:
     partition = create_list_clause("PARTITION BY " if keys else "", keys)
-    return create_generated(_SIZE_TYPE, "min({}) OVER ({})", size, partition)
+    return create_generated(SIZE_TYPE, "min({}) OVER ({})", size, partition)
 
 
 class _Outputs:
@@ -207,7 +178,7 @@ class _Outputs:
         return create_column(self.offset + self.expressions.index(expression), expression.type)
 
 
-def _share_sizes(child: _Measured, keys: Sequence[Expression]) -> _Measured:
+def _share_sizes(child: Measured, keys: Sequence[Expression]) -> Measured:
     """Give all rows with equal `keys` the smallest of their sizes."""
     outputs = _Outputs(len(child.relation.types))
     sources = [
@@ -218,10 +189,10 @@ def _share_sizes(child: _Measured, keys: Sequence[Expression]) -> _Measured:
     ]
     if not outputs.expressions:
         return child
-    return _Measured(Window((child.relation,), tuple(outputs.expressions)), sources, child.feeds)
+    return Measured(Window((child.relation,), tuple(outputs.expressions)), sources, child.feeds)
 
 
-def _measure_extension(relation: Extend, child: _Measured) -> _Measured:
+def _measure_extension(relation: Extend, child: Measured) -> Measured:
     outputs = _Outputs(len(child.relation.types), relation.expressions)
     sources, feeds = list(child.sources), list(child.feeds)
     for call in relation.expressions:
@@ -239,7 +210,7 @@ def _measure_extension(relation: Extend, child: _Measured) -> _Measured:
     return _project(extended, child.visible_columns + added, sources, feeds)
 
 
-def _measure_join(join: Join, left: _Measured, right: _Measured) -> _Measured:
+def _measure_join(join: Join, left: Measured, right: Measured) -> Measured:
     width, offset = len(left.feeds), len(left.relation.types)
     conditions = tuple(
         renumber_columns(item, lambda index: index if index < width else index - width + offset)
@@ -254,7 +225,7 @@ def _measure_join(join: Join, left: _Measured, right: _Measured) -> _Measured:
             mark_feeds = [frozenset().union(*(left.feeds[i] for i in indexes))]
         return _project(joined, visible, left.sources, left.feeds + mark_feeds)
     sources = [
-        _Source(
+        Source(
             s.tables,
             tuple(shift_columns(i, offset) for i in s.ids),
             s.size and shift_columns(s.size, offset),
@@ -265,11 +236,11 @@ def _measure_join(join: Join, left: _Measured, right: _Measured) -> _Measured:
     return _project(joined, visible, left.sources + sources, left.feeds + feeds)
 
 
-def _measure_aggregate(relation: Aggregate, child: _Measured) -> _Measured:
+def _measure_aggregate(relation: Aggregate, child: Measured) -> Measured:
     outputs = _Outputs(len(relation.keys), relation.aggregates)
     sources = [_aggregate_source(source, outputs) for source in child.sources]
 
-    def add_source(source: _Source) -> frozenset[int]:
+    def add_source(source: Source) -> frozenset[int]:
         if source not in sources:
             sources.append(source)
         return frozenset([sources.index(source)])
@@ -279,9 +250,9 @@ def _measure_aggregate(relation: Aggregate, child: _Measured) -> _Measured:
         tables = frozenset(table for i in group_sources for table in sources[i].tables)
         sizes = [size for i in sorted(group_sources) if (size := sources[i].size)]
         ids = tuple(item for i in sorted(group_sources) for item in sources[i].ids)
-        group_sources = add_source(_Source(tables, ids, _combine_sizes("greatest", sizes)))
+        group_sources = add_source(Source(tables, ids, _combine_sizes("greatest", sizes)))
     feeds = [
-        add_source(_Source(frozenset()))
+        add_source(Source(frozenset()))
         if is_correlation_key(relation.inputs[0], key)
         else group_sources
         for key in relation.keys
@@ -292,10 +263,10 @@ def _measure_aggregate(relation: Aggregate, child: _Measured) -> _Measured:
             for index in sorted(indexes):
                 source = child.sources[index]
                 if source.size:  # Returns a value of one inner group, which may be the smallest
-                    size = outputs.append(create_generated(_SIZE_TYPE, "min({})", source.size))
+                    size = outputs.append(create_generated(SIZE_TYPE, "min({})", source.size))
                     indexes |= add_source(replace(sources[index], size=size))
                 elif _collects_values(call):
-                    indexes |= add_source(_Source(source.tables))
+                    indexes |= add_source(Source(source.tables))
         feeds.append(indexes | group_sources)
     grouped = replace(relation, inputs=(child.relation,), aggregates=tuple(outputs.expressions))
     return _drop_unused_sources(
@@ -306,27 +277,27 @@ def _measure_aggregate(relation: Aggregate, child: _Measured) -> _Measured:
 def _drop_unused_sources(
     relation: Relation,
     visible: Sequence[Expression],
-    sources: list[_Source],
+    sources: list[Source],
     feeds: Feeds,
     kept: frozenset[int],
-) -> _Measured:
+) -> Measured:
     indexes = sorted(kept.union(*feeds))
     feeds = [frozenset(map(indexes.index, item)) for item in feeds]
     return _project(relation, visible, [sources[index] for index in indexes], feeds)
 
 
-def _aggregate_source(source: _Source, outputs: _Outputs) -> _Source:
+def _aggregate_source(source: Source, outputs: _Outputs) -> Source:
     """Return a lower bound on the distinct rows of `source` in a group, and one of their ids."""
-    bounds = [create_generated(_SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in source.ids]
+    bounds = [create_generated(SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in source.ids]
     if source.size:
-        bounds.append(create_generated(_SIZE_TYPE, "max({})", source.size))
-    bounds = bounds or [create_generated(_SIZE_TYPE, "least(count(*), 1)")]
+        bounds.append(create_generated(SIZE_TYPE, "max({})", source.size))
+    bounds = bounds or [create_generated(SIZE_TYPE, "least(count(*), 1)")]
     ids = (create_generated(item.type, REPRESENTATIVE_TEMPLATE, item) for item in source.ids)
     size = _combine_sizes("greatest", list(map(outputs.append, bounds)))
-    return _Source(source.tables, tuple(map(outputs.append, ids)), size)
+    return Source(source.tables, tuple(map(outputs.append, ids)), size)
 
 
-def _find_group_sources(relation: Aggregate, child: _Measured) -> frozenset[int]:
+def _find_group_sources(relation: Aggregate, child: Measured) -> frozenset[int]:
     """Return the sources that measure the keys and `count(*)`: those with a subject, if any."""
     key_sources = child.find_sources(*relation.keys)
     read_sources = key_sources | child.find_sources(*relation.aggregates)
@@ -351,65 +322,3 @@ def _collects_values(call: Expression) -> bool:
     is_concatenation = call.name in ("string_agg", "group_concat", "listagg", "bitstring_agg")
     is_nested = call.type.endswith("]") or call.type.startswith(("MAP", "VARIANT", "?"))
     return is_concatenation or (is_nested and all(item.type != call.type for item in arguments))
-
-
-def _measure_union(relation: SetOperation, branches: list[_Measured]) -> _Measured:
-    """Merge the branches' sources by position."""
-    outputs = [list(branch.visible_columns) for branch in branches]
-
-    def append(values: Sequence[Expression | None]) -> Expression:
-        type_name = next(value.type for value in values if value)
-        for branch_outputs, value in zip(outputs, values, strict=True):
-            branch_outputs.append(value or create_null(type_name))
-        return create_column(len(outputs[0]) - 1, type_name)
-
-    sources = []
-    for position in range(max(len(branch.sources) for branch in branches)):
-        parts = [b.sources[position] if position < len(b.sources) else None for b in branches]
-        size = None
-        if any(part and part.size for part in parts):
-            size = append(
-                [(part.size or create_integer(1, _SIZE_TYPE)) if part else None for part in parts]
-            )
-        tables = frozenset(table for part in parts if part for table in part.tables)
-        sources.append(_Source(tables, tuple(map(append, _merge_ids(parts))), size))
-    children = (
-        Project((b.relation,), tuple(items)) for b, items in zip(branches, outputs, strict=True)
-    )
-    feeds = [frozenset().union(*items) for items in zip(*(b.feeds for b in branches), strict=True)]
-    return _Measured(replace(relation, inputs=tuple(children)), sources, feeds)
-
-
-def _merge_ids(parts: list[_Source | None]) -> list[list[Expression | None]]:
-    """Return the id columns of a union, each as its value in every branch."""
-    present = [part for part in parts if part]
-    if all(len(part.ids) == 1 for part in present):
-        ids = [part.ids[0] if part else None for part in parts]
-        has_subjects = [table.subject is not None for part in present for table in part.tables]
-        if all(has_subjects) and len({part.ids[0].type for part in present}) == 1:
-            return [ids]
-        if not any(has_subjects) and not any(
-            _may_overlap(*pair) for pair in combinations(present, 2)
-        ):
-            template = f"({{}} * {len(parts)} + %d)"
-            return [
-                [
-                    item and create_generated(item.type, template % i, item)
-                    for i, item in enumerate(ids)
-                ]
-            ]
-    # Two reads of one table number its rows differently, so their ids are counted separately.
-    return [
-        [item if other == index else None for other in range(len(parts))]
-        for index, part in enumerate(parts)
-        if part
-        for item in part.ids
-    ][:_SOURCE_COUNT_MAX]
-
-
-def _may_overlap(first: _Source, second: _Source) -> bool:
-    return any(
-        a.table == b.table and (a.owner == b.owner or None in (a.owner, b.owner))
-        for a in first.tables
-        for b in second.tables
-    )
