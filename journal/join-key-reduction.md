@@ -8,7 +8,8 @@ side. "Payments to watchlisted accounts" releases four columns of every payment 
 
 ## Method
 
-`python -m bench.alternatives.join_key_reduction`, at commit 90c60ce. The product's planner, sender,
+The prototype: `python -m bench.alternatives.join_key_reduction`, at commit 90c60ce.
+The product's planner, sender,
 receiver and compute workers run over TLS, without consent, on 25 Zipf-sized owners with 25 million
 payments. Every result is compared with pooled DuckDB.
 
@@ -64,23 +65,48 @@ of the payments.
 
 ## Verdict
 
-**Reduction is not in the product.** It wins clearly on unfiltered large sides, but it moves data
-from the escrow, which every owner has chosen to trust, to all the other owners, and no revocation
-can take that back. It must never be an automatic optimization. Today a requester that already knows
-the keys can write `key IN $keys`. The planner pushes that to the owners, and every approver sees the
-list in the contract.
+**Exact keys are in the product, as a flow that the contract declares** in `share_join_keys`. They
+win clearly on unfiltered large sides, but they move data from the escrow, which every owner has
+chosen to trust, to all the other owners, and no revocation can take that back. So reduction is never
+automatic, and `explain` does not suggest it: without sizes it cannot tell the two cases above apart.
+The Bloom filter stays in `bench/alternatives`.
 
-Adding it safely, with exact keys only, would take:
+The same command with the product's planner, key job and sender, five runs at a load average of 43 to
+45:
 
-1. **A declared flow.** The contract names the key column, its row filter and the receiving owners.
-   The planner derives it only for inner and semi joins on equal types, and only if no other part of
-   the query reads the reduced fragment. Each approver derives it again.
-2. **Policy.** A key column counts as output to those members, so column limits apply, and a minimum
-   group size forbids it. Existing rules must not approve it, and the officer's summary must name it.
-3. **A logged release.** The escrow appends a release record for the keys under the complete permit
-   set, guarded by fences. Closing an execution permit without its holder must stop that stream too.
-4. **Limits.** Cap the key count, fall back to the whole fragment above the cap, and send keys in
-   binary. The receiving owner treats them as untrusted values. They can only narrow its release.
-5. **Lineage.** A reduced fragment depends on other owners' snapshots. It and the steps saved from it
-   must not be reused as if they held all approved rows.
-6. **Checks.** The simulator and the fault run must treat the keys as data that a revocation stops.
+| Query | Variant | Released MB | Keys sent, MB | Seconds | CPU seconds |
+|---|---|---|---|---|---|
+| Watchlist | No reduction | 810 | 0 | 0.93 (0.83 to 0.97) | 3.4 |
+| | Exact keys | 4.2 | 2.2 | 0.32 (0.29 to 0.35) | 1.3 |
+| | Bloom filter | 11.6 | 0.7 | 0.47 (0.43 to 0.59) | 2.0 |
+| Filtered | No reduction | 5.7 | 0 | 0.16 (0.14 to 0.32) | 0.4 |
+| | Exact keys | 1.5 | 15.4 | 0.32 (0.30 to 0.35) | 1.5 |
+| | Bloom filter | 1.5 | 4.7 | 0.50 (0.47 to 0.63) | 2.4 |
+
+## The declared flow
+
+- **The analyst names the column**, not just the feature. An inner join can be reduced in either
+  direction, and only the analyst knows which side is short and may be disclosed.
+- **The approved fragment stays whole.** Keys can only narrow it, so too many keys, or an approver's
+  `min_group_size`, fall back to an approved release with the same result.
+- **No chains and no saved steps.** Keys always come from a whole fragment, and nothing reduced
+  outlives the run, so reuse needs no new lineage.
+- **Nothing that exists approves it.** A rule needs `allow_join_keys`, the template hash covers the
+  declaration, and the column gets the use `output`. A node without the feature would ignore the new
+  fields and show its officer no key flow, so these contracts have format version 2, which it refuses.
+
+The proof has two passes over the bound plan. Facts flow up: "this column is NULL or occurs in that
+fragment's column", and "is not NULL". Where a filter or an inner or semi join drops the other rows
+anyway, they flow down again as permissions. A fragment is reduced if every read of it gets both.
+Adding marker predicates to the filter pushdown would have been shorter, but the pushdown loses a
+fact at a projection, as in `EXISTS`. That was concluded by reading, and not built.
+
+700 seeds of each of two query generators return the pooled result from reduced fragments. With 200
+seeds of each:
+
+| Removed rule | Failing seeds | Failing fixed queries |
+|---|---|---|
+| Only inner and semi joins drop unmatched rows | 4 | 4 |
+| NULL keys must be proved irrelevant | 1 | 1 |
+| Every read of the fragment must allow it | 8 | 1 |
+| No permission passes a `LIMIT`, or a window on other keys | 5 | 2 |

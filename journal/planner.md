@@ -73,6 +73,8 @@ The first guess allowed two keys, and all three such queries grew. The limit is 
 `_owner`. Statistics would decide better, but they are data, and a plan cannot depend on data.
 `avg` and floating-point sums are not split, because the merged value could round differently.
 
+[Planner versions](planner-versions.md) has the later gains in bytes and time.
+
 ## Cost
 
 CPU time of one plan with cold caches, on a busy 32-core machine:
