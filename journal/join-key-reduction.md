@@ -69,7 +69,8 @@ of the payments.
 win clearly on unfiltered large sides, but they move data from the escrow, which every owner has
 chosen to trust, to all the other owners, and no revocation can take that back. So reduction is never
 automatic, and `explain` does not suggest it: without sizes it cannot tell the two cases above apart.
-The Bloom filter stays in `bench/alternatives`.
+The Bloom filter stays in `bench/alternatives`. [Join-key releases](join-key-releases.md) covers the
+protocol.
 
 The same command with the product's planner, key job and sender, five runs at a load average of 43 to
 45:

@@ -39,7 +39,8 @@ always ran first. Bytes are plain Arrow. Unless stated, there are 4 banks and 2 
   passed the check by binding. TPC-H Q19 showed it, by having no partition plan.
 - **DuckDB copies a CTE that is read twice** if it scans Arrow from Python. The query is now generated
   with one scan per reader. On 8,000 payments that changed the time of three such examples by -0.3 to
-  +2.5 ms.
+  +2.5 ms. Eleven other self-joins and subqueries over one CTE, on 800,000 payments, took 0.57 to
+  1.21 times as long as before, in one run each.
 - **Partial aggregates of a shared CTE** move work to the owners, so they save bytes and no CPU.
 - **A CTE of one row of constants**, a common way to name thresholds, no longer blocks a filter.
 - **Ties.** A separate size query could break ties under `LIMIT` differently from the result, so
