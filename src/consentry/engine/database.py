@@ -101,11 +101,9 @@ def select_parameters(sql: str, values: Mapping[str, Any]) -> dict[str, Any]:
     return {name: values[name.lower()] for name in _get_parameter_names(sql)}
 
 
-def open_reader(
-    cursor: Cursor, sql: str, values: Mapping[str, Any], batch_row_count: int = BATCH_ROW_COUNT
-) -> pyarrow.RecordBatchReader:
+def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.RecordBatchReader:
     # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
-    result = cursor._submit(sql, select_parameters(sql, values) or None, "stream", batch_row_count)
+    result = cursor._submit(sql, select_parameters(sql, values) or None, "stream", BATCH_ROW_COUNT)
     return result.arrow_reader()
 
 

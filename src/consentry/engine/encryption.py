@@ -36,16 +36,23 @@ class ObjectWriter:
         self._file = target.file
         self._cipher = AESGCM(target.key)
         self._hasher = blake3()
+        self._buffer = bytearray()
         self.offset = 0
         self._write(HEADER)
 
     def write_record(self, plaintext: Bytes, *, is_last: bool = False) -> None:
-        self._write(self._cipher.encrypt(_NONCE.pack(self.offset, is_last), plaintext, None))
+        # `encrypt` would allocate and clear its output while it holds the GIL.
+        byte_count = len(plaintext) + TAG_BYTES
+        if len(self._buffer) < byte_count:
+            self._buffer = bytearray(byte_count)
+        ciphertext = memoryview(self._buffer)[:byte_count]
+        self._cipher.encrypt_into(_NONCE.pack(self.offset, is_last), plaintext, None, ciphertext)
+        self._write(ciphertext)
 
     def get_summary(self, row_count: int) -> ObjectSummary:
         return ObjectSummary(self.offset, self._hasher.hexdigest(), row_count)
 
-    def _write(self, data: bytes) -> None:
+    def _write(self, data: Bytes) -> None:
         self._hasher.update(data)
         write_fully(self._file, data)
         self.offset += len(data)

@@ -35,7 +35,7 @@ ResultT = TypeVar("ResultT")
 
 _LOAD_ERROR_LENGTH_MAX = 500
 _STRIPE_BYTES = 16 << 20
-_STRIPE_COUNT_MAX = 16
+_STRIPE_COUNT_MAX = 8
 
 
 class JobRunner:

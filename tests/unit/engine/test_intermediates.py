@@ -7,6 +7,7 @@ import pyarrow
 import pytest
 
 from consentry.engine.messages import ObjectFile
+from consentry.engine.worker import relations
 from consentry.engine.worker.intermediates import open_intermediate, write_intermediate
 from consentry.engine.worker.packing import DICTIONARY_TYPE, pack_column, unpack_column
 from consentry.model.errors import UnavailableError
@@ -31,7 +32,8 @@ from consentry.model.errors import UnavailableError
     ],
 )
 def test_packing_is_lossless_at_the_limits_of_each_type(values, column_type, packed_type):
-    column = pyarrow.array(values, column_type)
+    chunk = pyarrow.array(values, column_type)
+    column = pyarrow.chunked_array([chunk[:1], chunk[1:], chunk])
     packed = pack_column(column)
     assert packed.type == packed_type
     assert unpack_column(packed, column_type).equals(column)
@@ -58,14 +60,18 @@ def write_stripes(directory, table, stripe_count):
         for index in range(stripe_count)
     ]
     with ThreadPoolExecutor(2) as executor:
-        summaries = write_intermediate(table.to_reader(), stripes, executor)
+        summaries = write_intermediate(table.to_reader(), stripes, executor, 0)
     assert sum(summary.row_count for summary in summaries) == table.num_rows
     return stripes
 
 
 @pytest.mark.parametrize("batch_count", [0, 1, 7])
 @pytest.mark.parametrize("stripe_count", [1, 3])
-def test_stripes_preserve_the_rows_and_their_order(tmp_path, batch_count, stripe_count):
+@pytest.mark.parametrize("group_bytes", [1, 10_000])
+def test_stripes_preserve_the_rows_and_their_order(
+    tmp_path, monkeypatch, batch_count, stripe_count, group_bytes
+):
+    monkeypatch.setattr(relations, "_GROUP_BYTES_MIN", group_bytes)
     table = create_table(batch_count)
     stripes = write_stripes(tmp_path, table, stripe_count)
     actual = pyarrow.table(open_intermediate([stripes], None))

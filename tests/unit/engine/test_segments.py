@@ -7,6 +7,7 @@ import pytest
 
 from consentry.engine.messages import Segment
 from consentry.engine.worker.segments import (
+    decode_checked_segment,
     decode_segment,
     encode_segment,
     read_columns,
@@ -35,6 +36,11 @@ def test_segment_round_trip(is_compressed):
     assert (segment.byte_count < segment.arrow_byte_count) == is_compressed
 
 
+def read_segment(segment, data, column_types, indexes):
+    batch = decode_checked_segment(segment, data, column_types)
+    return [column.chunk(0) for column in read_columns([batch], indexes, column_types)]
+
+
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_large_segment_is_packed_and_read_with_its_declared_types(is_compressed):
     batch = pyarrow.record_batch(
@@ -49,8 +55,8 @@ def test_large_segment_is_packed_and_read_with_its_declared_types(is_compressed)
     segment, data = encode_batch(batch, is_compressed=is_compressed)
     assert segment.byte_count < 0.8 * batch.nbytes
     assert segment.arrow_byte_count == batch.nbytes
-    assert read_columns(segment, data, batch.schema.types, range(5)) == batch.columns
-    assert read_columns(segment, data, batch.schema.types, [3]) == [batch["category"]]
+    assert read_segment(segment, data, batch.schema.types, range(5)) == batch.columns
+    assert read_segment(segment, data, batch.schema.types, [3]) == [batch["category"]]
 
 
 def create_dictionary(index, value, row_count=10_000):
@@ -72,7 +78,7 @@ def create_dictionary(index, value, row_count=10_000):
 def test_invalid_packed_column_is_refused(column, column_type):
     segment, data = encode_batch(pyarrow.record_batch([column], ["value"]))
     with pytest.raises(ValueError, match=r"column types|out of bounds"):
-        read_columns(segment, data, [column_type], [0])
+        read_segment(segment, data, [column_type], [0])
 
 
 def test_oversized_batch_is_split_in_order():

@@ -5,7 +5,6 @@ import io
 import mmap
 import os
 from collections.abc import Iterator
-from functools import partial
 from itertools import chain
 from pathlib import Path
 
@@ -17,9 +16,10 @@ from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary,
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
 from consentry.engine.worker.intermediates import open_intermediate, write_intermediate
-from consentry.engine.worker.relations import BatchLoader, BatchSource, create_fragment_source
+from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
+from consentry.engine.worker.staged import create_fragment_source
 from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
@@ -28,7 +28,7 @@ from consentry.model.sql import quote_identifier
 
 _SINGLE_THREAD_ROW_COUNT_MAX = 200_000
 _ROWS_PER_THREAD = 250_000
-_LARGE_ROW_COUNT = 4_000_000
+_STEP_BYTES_PER_INPUT_ROW = 64
 _INTERMEDIATE_BYTES_PER_ROW = 16
 _MEMORY_BYTES_PER_THREAD = 64 << 20
 _KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
@@ -73,7 +73,7 @@ def compute_partial(
     """Store the output of one partition. The job that merges them checks the conditions."""
     with _open_job(request) as (session, steps):
         reader = session.open_reader(_get_result_query(request).sql, is_lossless=True)
-        (summary,) = write_intermediate(reader, [target], session.executors.heavy)
+        (summary,) = write_intermediate(reader, [target], session.executor, 0)
         return summary, steps
 
 
@@ -121,9 +121,9 @@ def store_function_output(
     schema = pyarrow.schema([field.remove_metadata() for field in reader.schema])
     with open_session({}, 1, memory_bytes) as session:
         if conditions.post:
-            loaders: list[BatchLoader] = [partial(_select_columns, batch) for batch in batches]
-            row_count = sum(batch.num_rows for batch in batches)
-            session.add_source("result", BatchSource(schema, row_count, loaders, None))
+            table = pyarrow.Table.from_batches(batches, reader.schema)
+            table = pyarrow.Table.from_arrays(table.columns, schema=schema)
+            session.add_source("result", create_table_source(table))
             check_postconditions(session, conditions)
         return write_result(schema, batches, conditions, target)
 
@@ -132,23 +132,16 @@ def _get_result_query(request: ComputeRequest) -> Query:
     return next(query for query in request.plan.queries if query.name == RESULT_QUERY)
 
 
-def _select_columns(batch: pyarrow.RecordBatch, indexes: list[int]) -> list[pyarrow.Array]:
-    return [batch.column(index) for index in indexes]
-
-
 @contextlib.contextmanager
 def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
     """Yield a session with the plan's fragments, reused steps and steps."""
     parameters = database.get_parameter_values(request.parameters)
     row_count = _estimate_row_count(request)
     thread_count = _choose_thread_count(row_count, request.memory_bytes)
-    # Each batch of a step costs a reader several GIL handoffs, but is also its unit of parallelism.
-    step_batch_row_count = database.BATCH_ROW_COUNT * (4 if row_count > _LARGE_ROW_COUNT else 1)
     with open_session(parameters, thread_count, request.memory_bytes) as session:
+        prefetcher = session.executor if thread_count > 1 else None
         for reused_step in request.plan.reused_steps:
-            source = open_intermediate(
-                [request.intermediates[reused_step.name]], session.executors.light
-            )
+            source = open_intermediate([request.intermediates[reused_step.name]], prefetcher)
             session.add_source(f"{reused_step.name}_saved", source)
             session.add_view(
                 reused_step.name,
@@ -157,27 +150,23 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
             )
         for fragment in request.plan.fragments:
             if request.partials:
-                source = open_intermediate(
-                    [[file] for file in request.partials], session.executors.light
-                )
+                source = open_intermediate([[file] for file in request.partials], prefetcher)
             else:
                 source = create_fragment_source(
                     database.get_arrow_schema(fragment.columns),
                     [part for part in request.inputs if part.fragment_name == fragment.name],
                     fragment.owner is None,
-                    session.executors,
+                    request.memory_bytes,
+                    prefetcher,
                 )
             session.add_source(fragment.name, source, fragment.columns)
         steps = {}
         for step in request.plan.steps:
             stripes = request.steps[step.name]
-            reader = session.open_reader(
-                step.sql, is_lossless=True, batch_row_count=step_batch_row_count
-            )
-            steps[step.name] = write_intermediate(reader, stripes, session.executors.heavy)
-            session.add_source(
-                step.name, open_intermediate([stripes], session.executors.light), step.columns
-            )
+            reader = session.open_reader(step.sql, is_lossless=True)
+            expected_bytes = row_count * _STEP_BYTES_PER_INPUT_ROW
+            steps[step.name] = write_intermediate(reader, stripes, session.executor, expected_bytes)
+            session.add_source(step.name, open_intermediate([stripes], prefetcher), step.columns)
         yield session, steps
     # After a failure the node kills this worker and deletes the directory.
     for path in _spill_directory.iterdir():

@@ -1,5 +1,7 @@
 """Narrows columns, at a lower cost than writing or sending the bytes that it saves."""
 
+from typing import TypeAlias
+
 import pyarrow
 import pyarrow.compute
 
@@ -11,8 +13,10 @@ _DICTIONARY_SIZE_MAX = 128
 _SAMPLE_ROW_COUNT = 1024
 _INTEGER_TYPES = {8: pyarrow.int8(), 16: pyarrow.int16(), 32: pyarrow.int32(), 64: pyarrow.int64()}
 
+Column: TypeAlias = pyarrow.Array | pyarrow.ChunkedArray
 
-def pack_column(column: pyarrow.Array) -> pyarrow.Array:
+
+def pack_column(column: Column) -> Column:
     """Return `column` as narrower integers or as `DICTIONARY_TYPE` if possible, else unchanged."""
     if column.type == pyarrow.string():
         return _pack_strings(column)
@@ -21,15 +25,17 @@ def pack_column(column: pyarrow.Array) -> pyarrow.Array:
     return column
 
 
-def unpack_column(column: pyarrow.Array, column_type: pyarrow.DataType) -> pyarrow.Array:
+def unpack_column(
+    column: pyarrow.ChunkedArray, column_type: pyarrow.DataType
+) -> pyarrow.ChunkedArray:
     """Reverse `pack_column`. For strings, `column_type` may be `WIDE_DICTIONARY_TYPE`."""
     if column.type == column_type:
         return column
-    if column_type == WIDE_DICTIONARY_TYPE:
-        return _widen_dictionary(column)
     if column.type == DICTIONARY_TYPE:
-        return column.dictionary_decode()
-    return column.cast(_INTEGER_TYPES[column_type.bit_width]).view(column_type)
+        return column.cast(column_type, safe=False)
+    if column_type == WIDE_DICTIONARY_TYPE:
+        return pyarrow.chunked_array(map(_wrap_in_dictionary, column.chunks), column_type)
+    return _reinterpret(column.cast(_INTEGER_TYPES[column_type.bit_width]), column_type)
 
 
 def is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
@@ -38,26 +44,37 @@ def is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
     return any(test(column_type) for test in predicates) and column_type.bit_width <= 64
 
 
-def _widen_dictionary(column: pyarrow.Array) -> pyarrow.Array:
-    if column.type == DICTIONARY_TYPE:
-        indices, values = column.indices, column.dictionary
-    else:
-        indices, values = pyarrow.arange(0, len(column)), column
-    return pyarrow.DictionaryArray.from_arrays(indices.cast(pyarrow.int32()), values, safe=False)
+def _wrap_in_dictionary(strings: pyarrow.Array) -> pyarrow.Array:
+    indices = pyarrow.arange(0, len(strings)).cast(pyarrow.int32())
+    return pyarrow.DictionaryArray.from_arrays(indices, strings, safe=False)
 
 
-def _pack_strings(column: pyarrow.Array) -> pyarrow.Array:
+def _reinterpret(column: Column, column_type: pyarrow.DataType) -> Column:
+    """Unlike `Array.view`, this keeps the GIL, whose handoff costs more than the call."""
+    if column.type == column_type:
+        return column
+    if isinstance(column, pyarrow.ChunkedArray):
+        chunks = [_reinterpret(chunk, column_type) for chunk in column.chunks]
+        return pyarrow.chunked_array(chunks, column_type)
+    return pyarrow.Array.from_buffers(
+        column_type, len(column), column.buffers(), offset=column.offset
+    )
+
+
+def _pack_strings(column: Column) -> Column:
     if len(column.slice(0, _SAMPLE_ROW_COUNT).unique()) > _DICTIONARY_SIZE_MAX:
         return column
     encoded = column.dictionary_encode()
-    if len(encoded.dictionary) > _DICTIONARY_SIZE_MAX:
+    # All chunks share one dictionary.
+    chunks = encoded.chunks if isinstance(encoded, pyarrow.ChunkedArray) else [encoded]
+    if any(len(chunk.dictionary) > _DICTIONARY_SIZE_MAX for chunk in chunks):
         return column
     return encoded.cast(DICTIONARY_TYPE)
 
 
-def _pack_integers(column: pyarrow.Array) -> pyarrow.Array:
+def _pack_integers(column: Column) -> Column:
     bit_width = column.type.bit_width
-    integers = column.view(_INTEGER_TYPES[bit_width])
+    integers = _reinterpret(column, _INTEGER_TYPES[bit_width])
     bounds = pyarrow.compute.min_max(integers).as_py()
     minimum, maximum = bounds["min"] or 0, bounds["max"] or 0
     required_bit_width = max(~minimum, maximum).bit_length() + 1

@@ -1,12 +1,13 @@
-"""Presents staged parts to DuckDB as relations that are decoded while they are scanned."""
+"""Presents Arrow data to DuckDB as a relation that is loaded while it is scanned.
 
-import contextlib
-import mmap
+Most Arrow calls release the GIL, and with several threads each release costs a thread wakeup. So
+the unit of loading is a group of batches, handled in few calls on chunked arrays.
+"""
+
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
-from functools import partial
-from typing import NamedTuple
+from typing import TypeVar
 
 import pyarrow
 
@@ -14,28 +15,16 @@ import pyarrow
 # also reports the row count and accepts a projection.
 from duckdb._sources import ArrowScanSource
 
-from consentry.engine.messages import InputPart, Segment
-from consentry.engine.worker.packing import DICTIONARY_TYPE, WIDE_DICTIONARY_TYPE
-from consentry.engine.worker.segments import decode_segment, read_columns
-from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
-from consentry.model.plan import STAGED_ROW_ID
+from consentry.model.errors import ConsentryError
 
-# `row_number() OVER ()` would make the rest of its pipeline single-threaded.
-_ROW_ID_FIELD = pyarrow.field(STAGED_ROW_ID, pyarrow.int64())
-_OWNER_FIELD = pyarrow.field("_owner", pyarrow.dictionary(pyarrow.int8(), pyarrow.string()))
+ItemT = TypeVar("ItemT")
 
-_PREFETCH_BATCH_COUNT = 8
-_PREFETCH_BYTES_MIN = 256 << 20
+_PREFETCH_GROUP_COUNT = 6
+_GROUP_COUNT_TARGET = 16
+_GROUP_BYTES_MIN, _GROUP_BYTES_MAX = 4 << 20, 64 << 20
 
-# Returns the columns of one batch that have the given indexes.
-BatchLoader = Callable[[Sequence[int]], list[pyarrow.Array]]
-
-
-class Executors(NamedTuple):
-    """The threads that load batches ahead of DuckDB, and that write them."""
-
-    light: Executor  # Short calls, for which more threads only contend for the GIL
-    heavy: Executor
+# Returns the columns of one group that have the given indexes.
+GroupLoader = Callable[[Sequence[int]], list[pyarrow.ChunkedArray]]
 
 
 class BatchSource(ArrowScanSource):
@@ -50,7 +39,7 @@ class BatchSource(ArrowScanSource):
         self,
         schema: pyarrow.Schema,
         row_count: int,
-        loaders: list[BatchLoader],
+        loaders: list[GroupLoader],
         executor: Executor | None,
     ) -> None:
         super().__init__(None)
@@ -84,122 +73,42 @@ class BatchSource(ArrowScanSource):
     def _iter_batches(
         self, indexes: list[int], schema: pyarrow.Schema
     ) -> Iterator[pyarrow.RecordBatch]:
-        def load_batch(loader: BatchLoader) -> pyarrow.RecordBatch:
+        def load_group(loader: GroupLoader) -> list[pyarrow.RecordBatch]:
             try:
-                return pyarrow.RecordBatch.from_arrays(loader(indexes), schema=schema)
+                return list(pyarrow.Table.from_arrays(loader(indexes), schema=schema).to_batches())
             except ConsentryError as error:
                 self.error = error
                 raise
 
-        if self._executor is None:
-            yield from map(load_batch, self._loaders)
+        if self._executor is None or len(self._loaders) == 1:
+            for loader in self._loaders:
+                yield from load_group(loader)
             return
-        pending: deque[Future[pyarrow.RecordBatch]] = deque()
+        pending: deque[Future[list[pyarrow.RecordBatch]]] = deque()
         for loader in self._loaders:
-            pending.append(self._executor.submit(load_batch, loader))
-            if len(pending) > _PREFETCH_BATCH_COUNT:
-                yield pending.popleft().result()
+            pending.append(self._executor.submit(load_group, loader))
+            if len(pending) > _PREFETCH_GROUP_COUNT:
+                yield from pending.popleft().result()
         while pending:
-            yield pending.popleft().result()
+            yield from pending.popleft().result()
 
 
-class _StagedSegment(NamedTuple):
-    owner: str
-    first_row_id: int
-    segment: Segment
-    data: pyarrow.Buffer
+def create_table_source(table: pyarrow.Table) -> BatchSource:
+    loaders: list[GroupLoader] = [lambda indexes: table.select(indexes).columns]
+    return BatchSource(table.schema, table.num_rows, loaders, None)
 
 
-def create_fragment_source(
-    schema: pyarrow.Schema, parts: list[InputPart], has_owner_column: bool, executors: Executors
-) -> BatchSource:
-    """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
-    staged = list(_map_segments(parts))
-    segments = [item.segment for item in staged]
-    executor = None
-    if any(segment.uncompressed_byte_count for segment in segments):
-        executor = executors.heavy
-    elif sum(segment.arrow_byte_count for segment in segments) > _PREFETCH_BYTES_MIN:
-        executor = executors.light
-    column_types = schema.types
-    output_types = _choose_output_types(column_types, staged)
-    fields = map(pyarrow.Field.with_type, schema, output_types)
-    return BatchSource(
-        pyarrow.schema([*fields, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
-        sum(segment.row_count for segment in segments),
-        [partial(_load_segment, column_types, output_types, item) for item in staged],
-        executor,
-    )
-
-
-def _map_segments(parts: list[InputPart]) -> Iterator[_StagedSegment]:
-    row_id = 0
-    for part in parts:
-        if not part.data.segments:
-            continue
-        data = pyarrow.py_buffer(mmap.mmap(part.data.file.fileno(), 0, access=mmap.ACCESS_READ))
-        offset = 0
-        for segment in part.data.segments:
-            yield _StagedSegment(
-                part.owner, row_id, segment, data.slice(offset, segment.byte_count)
-            )
-            row_id += segment.row_count
-            offset += segment.padded_byte_count
-
-
-def _choose_output_types(
-    column_types: list[pyarrow.DataType], staged: list[_StagedSegment]
-) -> list[pyarrow.DataType]:
-    """Present a string column as a dictionary if the first packed segment stores it as one."""
-    sample = next((item for item in staged if item.segment.unpacked_byte_count), None)
-    if sample is None or pyarrow.string() not in column_types:
-        return column_types
-    with _refuse_malformed_data(sample.owner):
-        packed_types = decode_segment(sample.segment, sample.data).schema.types
-        return [
-            WIDE_DICTIONARY_TYPE if pair == (pyarrow.string(), DICTIONARY_TYPE) else pair[0]
-            for pair in zip(column_types, packed_types, strict=True)
-        ]
-
-
-def _load_segment(
-    column_types: list[pyarrow.DataType],
-    output_types: list[pyarrow.DataType],
-    staged: _StagedSegment,
-    indexes: Sequence[int],
-) -> list[pyarrow.Array]:
-    owner, first_row_id, segment, data = staged
-    staged_indexes = [index for index in indexes if index < len(column_types)]
-    with _refuse_malformed_data(owner):
-        columns = read_columns(segment, data, column_types, staged_indexes, output_types)
-
-    def get_column(index: int) -> pyarrow.Array:
-        if index < len(column_types):
-            return columns[staged_indexes.index(index)]
-        if index == len(column_types):
-            return pyarrow.arange(first_row_id, first_row_id + segment.row_count)
-        return _repeat_owner(owner, segment.row_count)
-
-    return [get_column(index) for index in indexes]
-
-
-@contextlib.contextmanager
-def _refuse_malformed_data(owner: str) -> Iterator[None]:
-    try:
-        yield
-    except (ValueError, OSError, pyarrow.ArrowException):
-        raise RefusedError(
-            RefusalReason.EXECUTION_FAILED,
-            None,
-            f"{owner} sent data that is not valid Arrow with the fragment's columns",
-        ) from None
-
-
-def _repeat_owner(owner: str, row_count: int) -> pyarrow.Array:
-    """Built from buffers, because `pyarrow.array` imports pandas."""
-    name = owner.encode()
-    offsets = pyarrow.py_buffer(bytes(4) + len(name).to_bytes(4, "little"))
-    dictionary = pyarrow.StringArray.from_buffers(1, offsets, pyarrow.py_buffer(name))
-    return pyarrow.DictionaryArray.from_buffers(
-        _OWNER_FIELD.type, row_count, [None, pyarrow.py_buffer(bytes(row_count))], dictionary
-    )
+def group_by_size(
+    items: Iterable[ItemT], get_byte_count: Callable[[ItemT], int], total_bytes: int
+) -> Iterator[list[ItemT]]:
+    """Yield runs of `items`, which are expected to have `total_bytes` together."""
+    target_bytes = min(max(total_bytes // _GROUP_COUNT_TARGET, _GROUP_BYTES_MIN), _GROUP_BYTES_MAX)
+    group, byte_count = [], 0
+    for item in items:
+        group.append(item)
+        byte_count += get_byte_count(item)
+        if byte_count >= target_bytes:
+            yield group
+            group, byte_count = [], 0
+    if group:
+        yield group

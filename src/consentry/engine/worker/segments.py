@@ -3,6 +3,7 @@
 import io
 import struct
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 from typing import Any
 
 import pyarrow
@@ -132,27 +133,36 @@ def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSe
     return Segment(batch.num_rows, len(data), byte_count, unpacked_byte_count), [data]
 
 
-def read_columns(
-    segment: Segment,
-    data: pyarrow.Buffer | bytes,
-    column_types: Sequence[pyarrow.DataType],
-    indexes: Sequence[int],
-    output_types: Sequence[pyarrow.DataType] = (),
-) -> list[pyarrow.Array]:
-    """Return the columns `indexes` of an untrusted segment, validated against `column_types`.
+def decode_checked_segment(
+    segment: Segment, data: pyarrow.Buffer | bytes, column_types: list[pyarrow.DataType]
+) -> pyarrow.RecordBatch:
+    """Return a batch for `read_columns`, whose columns have `column_types` or their packed forms.
 
-    They have `output_types`, which default to `column_types`.
     Raises `ValueError` or `OSError` if `data` is malformed.
     """
     batch = decode_segment(segment, data)
-    for column, column_type in zip(batch.columns, column_types, strict=True):
-        if column.type != column_type and not _is_packed_form(column, column_type):
-            raise ValueError("unexpected column types")
-    batch = batch.select(indexes)
-    validate_batch(batch)
+    if batch.schema.types != column_types:
+        for column, column_type in zip(batch.columns, column_types, strict=True):
+            if column.type != column_type and not _is_packed_form(column, column_type):
+                raise ValueError("unexpected column types")
+    return batch
+
+
+def read_columns(
+    batches: Sequence[pyarrow.RecordBatch],
+    indexes: Sequence[int],
+    output_types: Sequence[pyarrow.DataType],
+) -> list[pyarrow.ChunkedArray]:
+    """Validate and unpack the columns `indexes`. Raises `ValueError` if they are malformed."""
+    chunks: list[list[pyarrow.Array]] = [[] for _ in indexes]
+    for _, run in groupby(batches, lambda batch: batch.schema):
+        table = pyarrow.Table.from_batches(run).select(indexes)
+        validate_batch(table)
+        for column_chunks, column, index in zip(chunks, table.columns, indexes, strict=True):
+            column_chunks += unpack_column(column, output_types[index]).chunks
     return [
-        unpack_column(column, (output_types or column_types)[index])
-        for column, index in zip(batch.columns, indexes, strict=True)
+        pyarrow.chunked_array(column_chunks, output_types[index])
+        for column_chunks, index in zip(chunks, indexes, strict=True)
     ]
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import Any
 
 import duckdb
@@ -11,23 +11,22 @@ import pyarrow
 
 from consentry.engine import database
 from consentry.engine.messages import MemoryLimitError
-from consentry.engine.worker.relations import BatchSource, Executors
+from consentry.engine.worker.relations import BatchSource
 from consentry.engine.worker.segments import clear_null_slots
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 
-_LIGHT_THREAD_COUNT = 2
-_HEAVY_THREAD_COUNT_MAX = 8
+_EXECUTOR_THREAD_COUNT_MAX = 8  # More threads only contend for the GIL
 
 Batches = Iterable[pyarrow.RecordBatch]
 
 
 class Session:
     def __init__(
-        self, cursor: database.Cursor, executors: Executors, parameters: Mapping[str, Any]
+        self, cursor: database.Cursor, executor: Executor, parameters: Mapping[str, Any]
     ) -> None:
-        self.executors = executors
+        self.executor = executor
         self.sources: list[BatchSource] = []
         self._cursor = cursor
         self._parameters = parameters
@@ -65,15 +64,9 @@ class Session:
         """Return the row of an aggregate query that has no parameters."""
         return self._cursor.execute(sql).fetchall()[0]
 
-    def open_reader(
-        self,
-        sql: str,
-        *,
-        is_lossless: bool = False,
-        batch_row_count: int = database.BATCH_ROW_COUNT,
-    ) -> pyarrow.RecordBatchReader:
+    def open_reader(self, sql: str, *, is_lossless: bool = False) -> pyarrow.RecordBatchReader:
         database.set_lossless_export(is_lossless)
-        return database.open_reader(self._cursor, sql, self._parameters, batch_row_count)
+        return database.open_reader(self._cursor, sql, self._parameters)
 
     @contextlib.contextmanager
     def export_query(self, sql: str) -> Iterator[tuple[pyarrow.Schema, Batches]]:
@@ -93,11 +86,10 @@ def open_session(
     """Errors of DuckDB and Arrow can quote cell values, so they leave without their text."""
     database.apply_settings(threads=thread_count, memory_limit=f"{memory_bytes}B")
     with (
-        ThreadPoolExecutor(_LIGHT_THREAD_COUNT) as light,
-        ThreadPoolExecutor(min(thread_count, _HEAVY_THREAD_COUNT_MAX)) as heavy,
+        ThreadPoolExecutor(min(thread_count, _EXECUTOR_THREAD_COUNT_MAX)) as executor,
         database.open_cursor() as cursor,
     ):
-        session = Session(cursor, Executors(light, heavy), parameters)
+        session = Session(cursor, executor, parameters)
         try:
             yield session
         except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:

@@ -2,9 +2,11 @@
 
 import importlib
 
+import pyarrow
+
 from consentry.engine import database
 from consentry.engine.worker import sandbox
-from consentry.engine.worker.relations import BatchSource
+from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.segments import decode_segment, encode_segment
 from consentry.engine.worker.selections import create_selection
 from consentry.engine.worker.session import open_session
@@ -31,6 +33,5 @@ def warm_up() -> None:
     segment, buffers = encode_segment(batch, is_compressed=False)
     batch = decode_segment(segment, b"".join(buffers))
     with open_session({}, 1, 1 << 30) as session:
-        loaders = [lambda indexes: [batch.column(index) for index in indexes]]
-        session.add_source("sample", BatchSource(batch.schema, batch.num_rows, loaders, None))
+        session.add_source("sample", create_table_source(pyarrow.Table.from_batches([batch])))
         session.open_reader("FROM sample").read_all()

@@ -1,0 +1,149 @@
+"""Presents the staged parts of a fragment as one relation, validating them as they are read."""
+
+import contextlib
+import mmap
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from functools import partial
+
+import pyarrow
+
+from consentry.engine.messages import InputPart, Segment
+from consentry.engine.worker.packing import DICTIONARY_TYPE, WIDE_DICTIONARY_TYPE
+from consentry.engine.worker.relations import BatchSource, group_by_size
+from consentry.engine.worker.segments import decode_checked_segment, read_columns
+from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.plan import STAGED_ROW_ID
+
+# `row_number() OVER ()` would make the rest of its pipeline single-threaded.
+_ROW_ID_FIELD = pyarrow.field(STAGED_ROW_ID, pyarrow.int64())
+_OWNER_FIELD = pyarrow.field("_owner", DICTIONARY_TYPE)
+_MALFORMED_DATA_ERRORS = (ValueError, OSError, pyarrow.ArrowException)
+
+
+@dataclass(slots=True)
+class _StagedSegment:
+    owner: str
+    first_row_id: int
+    segment: Segment
+    data: pyarrow.Buffer
+    column_types: list[pyarrow.DataType]
+    batch: pyarrow.RecordBatch | None = None  # Refers to `data`; its values are not validated
+
+    def decode(self) -> pyarrow.RecordBatch:
+        if self.batch is not None:
+            return self.batch
+        with _refuse_malformed_data(self.owner):
+            return decode_checked_segment(self.segment, self.data, self.column_types)
+
+
+def create_fragment_source(
+    schema: pyarrow.Schema,
+    parts: list[InputPart],
+    has_owner_column: bool,
+    memory_bytes: int,
+    executor: Executor | None,
+) -> BatchSource:
+    """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
+    staged = list(_map_segments(parts, schema.types))
+    arrow_bytes = sum(map(_get_arrow_bytes, staged))
+    # Parsing is fastest on one thread. It reads from disk, and copies a misaligned buffer.
+    if arrow_bytes < memory_bytes:
+        for item in staged:
+            if item.segment.uncompressed_byte_count is None:
+                item.batch = item.decode()
+    output_types = _choose_output_types(schema.types, staged)
+    fields = map(pyarrow.Field.with_type, schema, output_types)
+    groups = group_by_size(staged, _get_arrow_bytes, arrow_bytes)
+    return BatchSource(
+        pyarrow.schema([*fields, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
+        sum(item.segment.row_count for item in staged),
+        [partial(_load_group, output_types, group) for group in groups],
+        executor,
+    )
+
+
+def _get_arrow_bytes(item: _StagedSegment) -> int:
+    return item.segment.arrow_byte_count
+
+
+def _map_segments(
+    parts: list[InputPart], column_types: list[pyarrow.DataType]
+) -> Iterator[_StagedSegment]:
+    row_id = 0
+    for part in parts:
+        if not part.data.segments:
+            continue
+        data = pyarrow.py_buffer(mmap.mmap(part.data.file.fileno(), 0, access=mmap.ACCESS_READ))
+        offset = 0
+        for segment in part.data.segments:
+            segment_data = data.slice(offset, segment.byte_count)
+            yield _StagedSegment(part.owner, row_id, segment, segment_data, column_types)
+            row_id += segment.row_count
+            offset += segment.padded_byte_count
+
+
+def _choose_output_types(
+    column_types: list[pyarrow.DataType], staged: list[_StagedSegment]
+) -> list[pyarrow.DataType]:
+    """Present a string column as a dictionary if the first packed segment stores it as one."""
+    sample = next((item for item in staged if item.segment.unpacked_byte_count), None)
+    if sample is None or pyarrow.string() not in column_types:
+        return column_types
+    return [
+        WIDE_DICTIONARY_TYPE if pair == (pyarrow.string(), DICTIONARY_TYPE) else pair[0]
+        for pair in zip(column_types, sample.decode().schema.types, strict=True)
+    ]
+
+
+def _load_group(
+    output_types: list[pyarrow.DataType], group: list[_StagedSegment], indexes: Sequence[int]
+) -> list[pyarrow.ChunkedArray]:
+    staged_indexes = [index for index in indexes if index < len(output_types)]
+    batches = [item.decode() for item in group]
+    try:
+        columns = read_columns(batches, staged_indexes, output_types)
+    except _MALFORMED_DATA_ERRORS:
+        for item, batch in zip(group, batches, strict=True):
+            with _refuse_malformed_data(item.owner):
+                read_columns([batch], staged_indexes, output_types)
+        raise
+
+    def get_column(index: int) -> pyarrow.ChunkedArray:
+        if index < len(output_types):
+            return columns[staged_indexes.index(index)]
+        if index == len(output_types):
+            end = group[-1].first_row_id + group[-1].segment.row_count
+            return pyarrow.chunked_array([pyarrow.arange(group[0].first_row_id, end)])
+        return _create_owner_column(group)
+
+    return [get_column(index) for index in indexes]
+
+
+@contextlib.contextmanager
+def _refuse_malformed_data(owner: str) -> Iterator[None]:
+    try:
+        yield
+    except _MALFORMED_DATA_ERRORS:
+        raise RefusedError(
+            RefusalReason.EXECUTION_FAILED,
+            None,
+            f"{owner} sent data that is not valid Arrow with the fragment's columns",
+        ) from None
+
+
+def _create_owner_column(group: list[_StagedSegment]) -> pyarrow.ChunkedArray:
+    """Built from buffers, because `pyarrow.array` imports pandas."""
+    zeros = pyarrow.py_buffer(bytes(max(item.segment.row_count for item in group)))
+    chunks = []
+    for item in group:
+        name = item.owner.encode()
+        offsets = pyarrow.py_buffer(bytes(4) + len(name).to_bytes(4, "little"))
+        dictionary = pyarrow.StringArray.from_buffers(1, offsets, pyarrow.py_buffer(name))
+        chunks.append(
+            pyarrow.DictionaryArray.from_buffers(
+                DICTIONARY_TYPE, item.segment.row_count, [None, zeros], dictionary
+            )
+        )
+    return pyarrow.chunked_array(chunks)
