@@ -30,7 +30,7 @@ from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
 # A permit request may include counting rows for a precondition.
 _PERMIT_TIMEOUT_SECONDS = 120.0
-_PROPOSAL_TIMEOUT_SECONDS = 3.0
+_PROPOSAL_TIMEOUT_SECONDS = 10.0
 _RETURN_DELAY_SECONDS = 1.0
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
 
@@ -69,11 +69,8 @@ class HeldAttempt:
 
 
 def notify_driver(resources: Resources, held: HeldAttempt, hint: Request[None]) -> None:
-    async def send_hint(driver: NodeId) -> None:
-        await resources.transport.call(driver, hint)
-
     if held.driver is not None:
-        resources.tasks.start(send_hint(held.driver))
+        resources.send_hint(held.driver, hint)
 
 
 class Attempts:

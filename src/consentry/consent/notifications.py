@@ -1,6 +1,5 @@
 """Hints that prompt a requester's drivers to ask again. No safety property depends on them."""
 
-import asyncio
 from collections.abc import Sequence
 
 from consentry.consent.messages import NotifyChange
@@ -11,10 +10,5 @@ def notify_requester(resources: Resources, requester: str, contract_ids: Sequenc
     if requester not in resources.environment.roster:
         return
     request = NotifyChange(tuple(contract_ids))
-    nodes = resources.environment.roster.get_member(requester).node_ids
-
-    async def send_hints() -> None:
-        calls = [resources.transport.call(node, request) for node in nodes]
-        await asyncio.gather(*calls, return_exceptions=True)
-
-    resources.tasks.start(send_hints())
+    for node in resources.environment.roster.get_member(requester).node_ids:
+        resources.send_hint(node, request)

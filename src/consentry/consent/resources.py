@@ -8,12 +8,13 @@ from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
+from consentry.model.identity import NodeId
 from consentry.model.rate_limit import RateLimiter
 from consentry.model.scheduling import Scheduler
 from consentry.model.signing import Signer
 from consentry.model.tasks import TaskSet
 from consentry.tables.interface import BlobStore, Tables
-from consentry.transport.interface import Transport
+from consentry.transport.interface import Request, Transport
 
 # A page occupies the event loop for a few milliseconds.
 _PAGE_SIZE = 250
@@ -62,6 +63,14 @@ class Resources:
     def create_closure(self, key: str, value: object = None) -> Record:
         """Return the record that closes the open record `key`."""
         return self.create_record(CLOSED_PREFIX + key, value)
+
+    def send_hint(self, node: NodeId, request: Request[None]) -> None:
+        """Call `node` in the background, and ignore a failure."""
+
+        async def call_node() -> None:
+            await self.transport.call(node, request)
+
+        self.tasks.start(call_node())
 
     async def find_record(self, key: str) -> Record | None:
         """Return an immutable record from the local replica or, failing that, from a majority."""

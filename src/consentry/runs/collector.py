@@ -114,6 +114,7 @@ class ApprovalCollector:
             except ConsentryError as error:
                 message = f"{approver} refused the contract: {error}"
                 raise RefusedError(RefusalReason.REJECTED, approver, message) from None
+            self._progress.window_entry.remove()
             await self._wait_for_change(changed, delay_seconds)
 
     def accept_reply(self, approver: str, reply: ApprovalReply, slot: int | None) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from contextlib import suppress
+from contextlib import AbstractAsyncContextManager, suppress
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -38,6 +38,7 @@ from consentry.model.views import RunStatus
 from consentry.runs.driver import Driver, read_outcome
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
+from consentry.runs.window import RunWindow
 from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
@@ -97,6 +98,7 @@ class Coordinator:
         self, resources: Resources, contracts: Contracts, router: Router, permits: IssuedPermits
     ) -> None:
         self._router = router
+        self._window = RunWindow(resources)
         self._resources = resources
         self._contracts = contracts
         self._permits = permits
@@ -106,6 +108,7 @@ class Coordinator:
 
     def start(self) -> None:
         resources = self._resources
+        self._window.start()
         resources.transport.register(WaitForRun, self._handle_wait)
         resources.transport.register(TakeOverRuns, self._handle_takeover)
         resources.transport.register(NotifyChange, self._handle_change)
@@ -115,8 +118,8 @@ class Coordinator:
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
 
-    def check_capacity(self) -> None:
-        """Refuse a new run while this node drives too many."""
+    def admit_run(self) -> AbstractAsyncContextManager[None]:
+        """Return the context in which to record a new run, or raise `OverloadedError`."""
         if len(self._active) >= OPEN_COUNT_MAX:
             raise OverloadedError(
                 f"this node is already driving {OPEN_COUNT_MAX} unfinished runs; "
@@ -126,10 +129,11 @@ class Coordinator:
             sum(active.driver.is_executing for active in self._active.values()) >= RUNNING_COUNT_MAX
         ):
             raise OverloadedError(f"this node is already driving {RUNNING_COUNT_MAX} running runs")
+        return self._window.admit_submission()
 
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:
-            driver = Driver(self._resources, self._contracts, self._router, run)
+            driver = Driver(self._resources, self._contracts, self._router, self._window, run)
 
             async def drive_to_outcome() -> None:
                 self.finish_run(run, await driver.drive_run())
@@ -137,6 +141,7 @@ class Coordinator:
             task = self._resources.tasks.start(drive_to_outcome())
             self._active[run.run_id] = _ActiveRun(driver, task)
             task.add_done_callback(lambda _: self._active.pop(run.run_id))
+            task.add_done_callback(lambda _: driver.progress.window_entry.remove())
 
     def finish_run(self, run: RunRecord, outcome: Outcome) -> RunReport:
         report = create_report(run, outcome)

@@ -34,9 +34,11 @@ from consentry.runs.collector import ApprovalCollector
 from consentry.runs.progress import Progress
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.status import create_status
+from consentry.runs.window import RunWindow
 from consentry.transport.hedging import hedge
 
 _DELEGATION_SECONDS = 2.0
+_CONGESTED_DELEGATION_SECONDS = 8.0
 _MESSAGE_LENGTH_MAX = 2000
 
 _logger = logging.getLogger(__name__)
@@ -61,13 +63,19 @@ async def read_outcome(resources: Resources, run_id: str) -> Outcome | None:
 
 class Driver:
     def __init__(
-        self, resources: Resources, contracts: Contracts, router: Router, run: RunRecord
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        router: Router,
+        window: RunWindow,
+        run: RunRecord,
     ) -> None:
         self._router = router
+        self._window = window
         self.run = run
         self._resources = resources
         self._contracts = contracts
-        self.progress = Progress(resources.environment, {resources.member: None})
+        self.progress = Progress(resources.environment, {resources.member: None}, window.add_run())
         self.collector = ApprovalCollector(resources, router, run, self.progress)
         # The result that will probably be committed. It is set only once.
         self.expected_result: ResultReference | None = None
@@ -97,6 +105,7 @@ class Driver:
             for approver in approvers:
                 self.collector.accept_reply(approver, report.replies[approver], self.collector.slot)
             self._show_execution(escrow)
+            self.progress.window_entry.report_approval()
 
     def expect_result(self, result: ResultReference) -> None:
         if result.escrow in self._called_escrows and not self.has_expected_result.is_set():
@@ -147,10 +156,13 @@ class Driver:
         stall_count = 0
         while True:
             await collector.collect_approvals(entry, others)
+            if not self.has_called_escrow:
+                self.progress.window_entry.report_approval()
             reply = await self._execute(entry, stall_count)
             if reply.result is not None:
                 return reply.result
             self.progress.waiting_for = dict.fromkeys(reply.waiting_for)
+            self.progress.window_entry.remove()
             stall_count += 1
             await backoff.sleep()
             # Approvals are asked for again after a stall, since a revocation may be its cause.
@@ -180,6 +192,8 @@ class Driver:
         async def collect_after_delay() -> ExecutionReply:
             # Neither a rejection nor an officer waits for an escrow that is silent or full.
             await asyncio.sleep(_DELEGATION_SECONDS)
+            if self._window.is_congested:  # Asking twice would add to the load.
+                await asyncio.sleep(_CONGESTED_DELEGATION_SECONDS)
             await collect_unreported()
             return await asyncio.Future[ExecutionReply]()
 

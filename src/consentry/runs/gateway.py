@@ -60,9 +60,9 @@ class Gateway:
         request_digest = compute_digest(draft_to_document(draft))
         record = self._resources.ledger.get_local(get_run_key(run_id))
         if record is None:
-            self._coordinator.check_capacity()
-            entry = await self._drafter.create_contract(user, draft)
-            record = await self._decide_run(user, run_id, request_digest, entry)
+            async with self._coordinator.admit_run():
+                entry = await self._drafter.create_contract(user, draft)
+                record = await self._decide_run(user, run_id, request_digest, entry)
         return await self._start_driver(user, record, request_digest)
 
     async def start_run(self, user: User, contract_id: str, idempotency_key: str) -> RunStatus:
@@ -78,9 +78,9 @@ class Gateway:
                 f"only the requester or a recipient at {contract.requester} starts a run "
                 f"of contract {contract_id}"
             )
-        self._coordinator.check_capacity()
         run_id = self._get_run_id(user, idempotency_key)
-        record = await self._decide_run(user, run_id, contract_id, entry)
+        async with self._coordinator.admit_run():
+            record = await self._decide_run(user, run_id, contract_id, entry)
         return await self._start_driver(user, record, contract_id)
 
     async def get_status(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunStatus:
@@ -148,7 +148,14 @@ class Gateway:
             get_run_key(run_id), encode(run), run.submitted_at, RUN_GROUP, _RUN_TOPIC, user.name
         )
         (chosen,) = await resources.ledger.decide([record], [self._contracts.create_record(entry)])
+        self._contracts.cache_contract(entry)
+        # Within the admission, so that the driver takes its room in the window.
+        self._drive_own_run(decode(chosen.value, RunRecord))
         return chosen
+
+    def _drive_own_run(self, run: RunRecord) -> None:
+        if run.gateway_index == self._resources.environment.node.index:
+            self._coordinator.drive_run(run)
 
     async def _start_driver(self, user: User, record: Record, request_digest: str) -> RunStatus:
         run = decode(record.value, RunRecord)
@@ -156,8 +163,7 @@ class Gateway:
             raise ConflictError(
                 f"the idempotency key was already used for another contract (run {run.run_id})"
             )
-        if run.gateway_index == self._resources.environment.node.index:
-            self._coordinator.drive_run(run)
+        self._drive_own_run(run)
         # Other nodes must find the run, and take it over, if this node fails after answering.
         await self._resources.ledger.append([record])
         return await self.get_status(user, run.run_id)

@@ -5,12 +5,14 @@ from typing import Literal
 
 from consentry.model.environment import Environment
 from consentry.model.views import RunEvent, RunState
+from consentry.runs.window import WindowEntry
 
 
 @dataclass(slots=True)
 class Progress:
     environment: Environment
     waiting_for: dict[str, None]
+    window_entry: WindowEntry
     state: RunState = "pending_approval"
     # The members whose latest call failed
     unreachable_members: dict[str, None] = field(default_factory=dict)

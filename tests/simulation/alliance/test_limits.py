@@ -1,16 +1,31 @@
 """Work past a limit gets a retryable answer, and other members and runs are not affected."""
 
+import asyncio
+import contextlib
 from dataclasses import replace
 
 import pytest
 
 from consentry.consent import resources
+from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
 from consentry.runs import coordination
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.users import ANALYST, Analyst
 from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
+
+
+async def submit_burst(workload, machine, count):
+    """Return the number of submissions that `machine` accepts."""
+
+    async def submit_draft():
+        draft = workload.create_draft()
+        with contextlib.suppress(OverloadedError):
+            return await machine.services.gateway.submit(ANALYST, draft, str(draft.parameters))
+
+    tasks = [machine.process.create_task(submit_draft()) for _ in range(count)]
+    return sum(status is not None for status in await asyncio.gather(*tasks))
 
 
 def test_node_refuses_a_run_beyond_its_pending_limit(monkeypatch):
@@ -28,6 +43,40 @@ def test_node_refuses_a_run_beyond_its_pending_limit(monkeypatch):
             await analysts[2].submit(workload.create_draft())
 
     monkeypatch.setattr(coordination, "OPEN_COUNT_MAX", 2)
+    run_simulation(run_scenario())
+
+
+def test_gateway_refuses_runs_while_approvals_are_slow_and_then_recovers():
+    async def run_scenario():
+        async with start_workload(0, [REQUESTER]) as workload:
+            world = workload.world
+            first, second, _ = world.list_machines(REQUESTER)
+            world.network.get_extra_delay = lambda _, __, request, is_reply: (
+                3.0 * (isinstance(request, ExecuteRun) and not is_reply)
+            )
+            assert await submit_burst(workload, first, 4) == 4
+            await asyncio.sleep(4)
+            assert 0 < await submit_burst(workload, first, 10) < 4
+            await asyncio.sleep(0.1)
+            assert await submit_burst(workload, second, 1) == 0  # The client's retry
+            world.network.get_extra_delay = None
+            await asyncio.sleep(15)
+            assert await submit_burst(workload, first, 10) == 10
+
+    run_simulation(run_scenario())
+
+
+def test_runs_that_wait_for_a_paused_member_do_not_limit_others():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [gateway], [owner] = map(workload.world.list_machines, (REQUESTER, OWNERS[0]))
+            await workload.run_analysis(workload.create_draft(), 0)
+            owner.pause()
+            for _ in range(3):
+                assert await submit_burst(workload, gateway, 5) == 5
+                await asyncio.sleep(5)
+            owner.resume()
+
     run_simulation(run_scenario())
 
 
