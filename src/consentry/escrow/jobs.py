@@ -4,7 +4,9 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
+from consentry.consent.attempts import notify_driver
 from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.messages import AnnounceResult
 from consentry.consent.partitions import resolve_scheme
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Job, JobOutput, StagedInput
@@ -214,15 +216,7 @@ class Jobs:
             self._contracts.create_record(entry),
             *self._intermediates.create_records(entry, snapshots, reuse, output.steps),
         ]
-        await gather_or_cancel(
-            [
-                resources.blobs.commit(output.result, contract.expires_at),
-                resources.ledger.append(records),
-            ]
-        )
-        if output.steps:
-            resources.tasks.start(self._retention.evict_intermediates())
-        return ResultReference(
+        reference = ResultReference(
             resources.member,
             output.result.blob_id,
             resources.environment.node.index,
@@ -231,3 +225,13 @@ class Jobs:
             tuple(origin.origin_id for origin in result.origins),
             reuse.labels if reuse else (),
         )
+        notify_driver(resources, held, AnnounceResult(attempt.run_id, reference))
+        await gather_or_cancel(
+            [
+                resources.blobs.commit(output.result, contract.expires_at),
+                resources.ledger.append(records),
+            ]
+        )
+        if output.steps:
+            resources.tasks.start(self._retention.evict_intermediates())
+        return reference

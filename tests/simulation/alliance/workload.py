@@ -77,6 +77,8 @@ class Workload:
         self.analysts.append(analyst)
         copy_count = self.random.choice([1, 1, 2])  # A hedged submission starts two drivers.
         await asyncio.gather(*[analyst.submit(draft) for _ in range(copy_count)])
+        if fetch_count and self.random.random() < 0.5:  # It overlaps the run's commit.
+            self.start(analyst.fetch_result(REQUESTER))
         await self.follow_run(analyst, fetch_count)
         return analyst
 

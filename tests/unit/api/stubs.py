@@ -173,6 +173,11 @@ class StubNode:
         self.member.fetches.append(StubFetch(self.member, self, fetch_id, reset_client))
         return self.member.fetches[-1]
 
+    async def wait_for_result(self, user, run_id, wait_seconds):
+        status = await self.get_status(user, run_id, wait_seconds)
+        if not status.is_finished:
+            raise status.create_pending_error()
+
     async def confirm_receipt(self, user, fetch_id):
         self.member.receipts.append(fetch_id)
 

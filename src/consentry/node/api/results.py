@@ -73,13 +73,13 @@ async def _open_fetch(
     try:
         return await services.deliveries.open_fetch(call.user, run_id, fetch_id, connection.reset)
     except ConflictError:
-        status = await services.gateway.get_status(call.user, run_id, wait_seconds)
-    if not status.is_finished or not connection.is_open:
-        raise status.create_pending_error()
+        await services.deliveries.wait_for_result(call.user, run_id, wait_seconds)
+    if not connection.is_open:
+        raise UnavailableError("the client has closed the connection")
     user = await call.authenticator.authenticate(call.request)  # It may have been revoked since
     try:
         return await services.deliveries.open_fetch(user, run_id, fetch_id, connection.reset)
-    except ConflictError as error:  # A second driver answered, and has not learned the outcome yet
+    except ConflictError as error:  # The outcome is unknown to this node, or not the expected one
         raise UnavailableError(str(error)) from None
 
 
