@@ -25,10 +25,12 @@ def test_other_nodes_grant_permits_before_they_have_the_decided_records(seed):
                     world.loop.call_later(0.001, pause_machine, *arguments, context=NO_PROCESS)
 
             world.event_listeners.append(pause_approver)
+            times = {}  # The simulated client then takes up to a second to read each chunk.
+            world.event_listeners.append(lambda name, _: times.update({name: world.loop.now}))
             started_at = world.loop.now
             await workload.run_analysis(workload.create_draft())
             assert paused
-            assert world.counts["delivered results"] == 1
-            assert world.loop.now - started_at < RUN_SECONDS_MAX
+            assert world.counts["delivered results"] >= 1  # A fetch may also start early.
+            assert times["write"] - started_at < RUN_SECONDS_MAX
 
     run_simulation(run_scenario())
