@@ -20,6 +20,7 @@ from consentry.model.errors import ConflictError, UnavailableError
 _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
 # Files grow in steps of zeros, because a sync that changes a file's size also writes metadata.
 _GROWTH_BYTES = 256 << 10
+_PAGE_CACHE_KIB = 400
 
 StorageCallback = Callable[[Exception | None], None]
 
@@ -157,7 +158,7 @@ class FileDatabase:
 
 def _connect(path: Path, cached_statements: int) -> sqlite3.Connection:
     # `unix-excl` locks out other processes, and lets this one's connections share the file.
-    return sqlite3.connect(
+    connection = sqlite3.connect(
         f"{path.absolute().as_uri()}?vfs=unix-excl",
         uri=True,
         timeout=0,
@@ -165,6 +166,9 @@ def _connect(path: Path, cached_statements: int) -> sqlite3.Connection:
         check_same_thread=False,
         cached_statements=cached_statements,
     )
+    # Random keys rarely hit a page cache, and the kernel holds the pages anyway.
+    connection.execute(f"PRAGMA cache_size = -{_PAGE_CACHE_KIB}")
+    return connection
 
 
 def _sync_path(path: Path) -> None:

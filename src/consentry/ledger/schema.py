@@ -12,7 +12,7 @@ SCHEMA_VERSION = 2
 NODE_COUNTS = (1, 3, 5)
 
 # The checkpoint thread competes for the GIL after each statement, so one covers many rows.
-_ROWS_PER_STATEMENT = 512
+_ROWS_PER_STATEMENT = 128
 
 _VERSION_1_SCHEMA = """
 CREATE TABLE replica (node_count INTEGER, is_initialized INTEGER, boot_hash INTEGER);
