@@ -157,6 +157,7 @@ _add_measurement(
     alliance_size.measure_alliance_size,
     _rate,
     _duration,
+    _create_repeats_option(3),
     click.option("--larger-banks", "large_bank_count", default=200),
     click.option("--idle-seconds", default=128.0, help="Above the workers' timeout, or 0."),
 )

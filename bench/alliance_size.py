@@ -10,7 +10,7 @@ import psutil
 
 from bench.disturbances import Disturbances
 from bench.phases import measure_arrivals, measure_capacity, warm_up
-from bench.report import Report, compute_p99_ratios
+from bench.report import Report, compute_p99_ratios, summarize_outcomes
 from bench.testbed import Settings, Testbed, open_testbed
 from bench.workload import TableSet, Workload, create_dataset
 from consentry.devtools.processes import find_processes
@@ -25,6 +25,7 @@ async def measure_alliance_size(
     settings: Settings,
     rate: float | None,
     duration_seconds: float,
+    repeat_count: int,
     large_bank_count: int,
     idle_seconds: float,
 ) -> Report:
@@ -42,13 +43,29 @@ async def measure_alliance_size(
                 await warm_up(testbed, workload)
                 rate = await measure_capacity(testbed, workload) / 2
             await warm_up(testbed, workload, round(rate * _IDLE_TIMEOUT_SECONDS))
-            arrivals = workload.draw_arrivals(rate, duration_seconds)
-            disturbances = Disturbances(testbed, workload, 0)
-            _, reports[name] = await measure_arrivals(testbed, arrivals, disturbances)
+            reports[name] = await _measure_passes(
+                testbed, workload, rate, duration_seconds, repeat_count
+            )
             if name == "larger" and idle_seconds:
                 reports["idle_node"] = await _measure_idle_cost(testbed, idle_seconds)
     ratios = compute_p99_ratios(reports["larger"], reports["reference"])
     return {"analyses_per_second": rate, **reports, **ratios}
+
+
+async def _measure_passes(
+    testbed: Testbed, workload: Workload, rate: float, duration_seconds: float, repeat_count: int
+) -> Report:
+    """Return the latencies of all passes together, and each pass's p99 and CPU time."""
+    all_outcomes, p99_seconds, cpu_ms = [], [], []
+    for _ in range(repeat_count):
+        arrivals = workload.draw_arrivals(rate, duration_seconds)
+        disturbances = Disturbances(testbed, workload, 0)
+        outcomes, report = await measure_arrivals(testbed, arrivals, disturbances)
+        all_outcomes += outcomes
+        p99_seconds.append(report[testbed.settings.class_names[0]]["p99_seconds"])
+        cpu_ms.append(1000 * report["cost"]["cpu_seconds"] / len(outcomes))
+    passes = {"p99_seconds": p99_seconds, "cpu_ms_per_analysis": cpu_ms}
+    return {**summarize_outcomes(all_outcomes), "passes": passes}
 
 
 def _estimate_mean_input(bank_count: int) -> float:

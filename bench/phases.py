@@ -11,9 +11,10 @@ from bench import cpu, driver
 from bench.clients import Outcome
 from bench.disturbances import Disturbances, Pause
 from bench.report import Report, count_delivered, format_report, summarize_cost, summarize_outcomes
-from bench.testbed import CORE_COUNT, Testbed, log_progress
+from bench.testbed import Testbed, log_progress
 from bench.workload import Analysis, Arrivals, Workload
 
+_WARM_UP_CONCURRENCY = 32
 _CAPACITY_CONCURRENCY = 64
 _CAPACITY_SECONDS = 20.0
 _RAMP_SHARE = 0.25  # The start of a window, which throughput figures leave out
@@ -25,7 +26,8 @@ async def warm_up(testbed: Testbed, workload: Workload, count: int | None = None
     """Open connections and start workers, as they are in an alliance that has been running."""
     analyses = workload.draw_analyses(count or testbed.settings.warm_up_count)
     log_progress(f"Warming up with {len(analyses)} analyses")
-    driver.check_results(testbed, await driver.run_closed_loop(testbed, analyses, CORE_COUNT))
+    outcomes = await driver.run_closed_loop(testbed, analyses, _WARM_UP_CONCURRENCY)
+    driver.check_results(testbed, outcomes)
 
 
 async def measure_capacity(testbed: Testbed, workload: Workload) -> float:

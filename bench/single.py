@@ -130,5 +130,6 @@ async def compare_alternately(
     medians = {name: get_percentile(values[warm_up_count:], 50) for name, values in seconds.items()}
     return {
         **{name: summarize_seconds(values[warm_up_count:]) for name, values in seconds.items()},
+        "first_seconds": {name: values[0] for name, values in seconds.items()},
         **{f"time_over_{b.name}": medians["consentry"] / medians[b.name] for b in baselines},
     }
