@@ -117,6 +117,23 @@ says nothing against a single larger node.
 The abandoned attempt is the price: 121 to 363 MB and 0.2 to 0.7 s here. It lasts until the first of
 12 concurrent streams end, and these inputs had only 16 to 19 streams.
 
+### 50 GB on separate machines
+
+25 owners of five 2-core machines, and an escrow of five machines with 4 cores and 16 GB each, with a
+30 ms round trip and 1 Gbit/s per node. Both results were correct in both runs.
+
+| Join | Before | With partitions |
+|---|---|---|
+| Self-join | Filled the disk | 43.3 and 39.2 s, in five partitions, with 1.4 GB of disk per node |
+| Payments to accounts | 114 s | 30.0 and 38.9 s |
+
+Other changes, such as packed segments, lie between the two columns. The self-join spent 3 s on the
+abandoned attempt, 16 s on the transfer and 20 s on the computation.
+
+The 38.9 s run released 6.85 GB and the other 6.03 GB, so part of it was probably repeated. Its logs
+were not kept, and the cause is unknown. Reading the code for it showed that a node's partition was
+given up after 4 s of silence even if the node then finished first. Now the first output counts.
+
 ## Repeated work
 
 | Fault | Cause | Fix |

@@ -23,10 +23,11 @@ from consentry.escrow.messages import (
     ExecutionReply,
     PreviewReuse,
 )
-from consentry.escrow.siblings import call_busy_node
+from consentry.escrow.siblings import watch_busy_node
 from consentry.escrow.task_index import TaskIndex
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.tasks import wait_for_first
 from consentry.policy.document import matches_member
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Peer
@@ -130,7 +131,8 @@ class Executions:
         node = history.get_placement()
         if node is not None and node != resources.environment.node:
             with suppress(UnavailableError):
-                reply = await call_busy_node(resources.transport, node, AwaitJob(*key))
+                call = resources.transport.call(node, AwaitJob(*key), EXECUTION_TIMEOUT_SECONDS)
+                reply = await wait_for_first([call, watch_busy_node(resources.transport, node)])
                 if reply is not None and reply.result is not None:
                     return reply
         # Each failure discloses a bit of the inputs, and each success costs a release of them all,

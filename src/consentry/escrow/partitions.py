@@ -1,8 +1,6 @@
 """Computes the partitions of a run on the escrow's nodes, each as an attempt of its own."""
 
 import asyncio
-import logging
-from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 
@@ -13,23 +11,24 @@ from consentry.consent.resources import Resources
 from consentry.engine.interface import Job
 from consentry.escrow.admission import Admission, Reservation
 from consentry.escrow.attempts import AttemptRunner, Execution
-from consentry.escrow.messages import ExecutePartition, ExecuteRun, PartitionReply
+from consentry.escrow.messages import (
+    EXECUTION_TIMEOUT_SECONDS,
+    ExecutePartition,
+    ExecuteRun,
+    PartitionReply,
+)
 from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP, PartialOutput
 from consentry.escrow.retention import Retention
-from consentry.escrow.siblings import call_busy_node
+from consentry.escrow.scheduling import PartitionSchedule
 from consentry.escrow.slices import list_slices
 from consentry.escrow.staging import Stager
 from consentry.escrow.task_index import TaskIndex
 from consentry.model.consent import Partition, PartitionScheme
 from consentry.model.contract import Conditions
-from consentry.model.errors import DiskWriteError, NotFoundError, UnavailableError
+from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.plan import PartitionPlan
 from consentry.transport.interface import Peer
-
-_PARTITIONS_PER_NODE = 2  # One is staged while the other is computed
-
-_logger = logging.getLogger(__name__)
 
 
 def verify_outputs(
@@ -70,60 +69,22 @@ class Partitions:
     async def compute_partitions(
         self, request: ExecuteRun, scheme: PartitionScheme
     ) -> list[PartialOutput]:
-        """Return one output per partition, each with a local copy.
-
-        A node takes the next partition when it finishes one, so a hot key delays only its own. A
-        node that fails gets no more, and only the partitions that it was computing are repeated.
-        """
-        nodes = self._resources.transport.rank_nodes(self._resources.member)
-        pending = list(range(scheme.count))
-        running: dict[asyncio.Task[PartialOutput], tuple[NodeId, int]] = {}
-        outputs: dict[int, PartialOutput] = {}
-        errors: dict[NodeId, UnavailableError] = {}
-        try:
-            while pending or running:
-                loads = Counter(node for node, _ in running.values())
-                node = min(
-                    (n for n in nodes if n not in errors), key=loads.__getitem__, default=None
-                )
-                if pending and node and loads[node] < _PARTITIONS_PER_NODE:
-                    # A successor of this node then finds each partition where it is running.
-                    index = next((i for i in pending if i % len(nodes) == node.index), pending[-1])
-                    pending.remove(index)
-                    call = self._request_output(node, request, Partition(scheme, index))
-                    running[self._resources.tasks.start(call)] = node, index
-                    continue
-                if not running:
-                    raise max(errors.values(), key=_rank_error)
-                await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
-                for task in [task for task in running if task.done()]:
-                    node, index = running.pop(task)
-                    try:
-                        outputs[index] = task.result()
-                    except UnavailableError as error:
-                        extra = {"run_id": request.run_id}
-                        _logger.info(
-                            "partition %d failed on %s: %s", index, node, error, extra=extra
-                        )
-                        errors[node] = error
-                        pending.append(index)
-        finally:
-            for task in running:
-                task.cancel()
-        return [outputs[index] for index in sorted(outputs)]
+        """Return one output per partition, each with a local copy."""
+        request_output = partial(self._request_output, request, scheme)
+        return await PartitionSchedule(
+            self._resources, scheme.count, request_output
+        ).collect_outputs()
 
     async def _request_output(
-        self, node: NodeId, request: ExecuteRun, partition: Partition
+        self, run: ExecuteRun, scheme: PartitionScheme, node: NodeId, index: int
     ) -> PartialOutput:
-        resources = self._resources
-        reply = await call_busy_node(
-            resources.transport, node, ExecutePartition(request, partition)
-        )
+        request = ExecutePartition(run, Partition(scheme, index))
+        reply = await self._resources.transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
         if reply.output is None:
             message = f"{node} cannot reach {reply.waiting_for}"
             raise MemberUnavailableError(message, reply.waiting_for)
         if not await self._fetch_output(reply.output):
-            raise UnavailableError(f"the output of partition {partition.index} is gone")
+            raise UnavailableError(f"the output of partition {request.partition} is gone")
         return reply.output
 
     async def _fetch_output(self, output: PartialOutput) -> bool:
@@ -210,8 +171,3 @@ class Partitions:
         await resources.ledger.append([record])
         await resources.blobs.commit(blob, contract.expires_at)
         return output
-
-
-def _rank_error(error: UnavailableError) -> tuple[bool, bool]:
-    """Prefer the errors on which the driver acts: it stops retrying, or names the member."""
-    return isinstance(error, DiskWriteError), isinstance(error, MemberUnavailableError)

@@ -1,30 +1,21 @@
-"""Long calls between the nodes of one escrow."""
+"""Failure detection between the nodes of one escrow while they run large jobs."""
 
 import asyncio
 from typing import NoReturn
 
 from consentry.consent.messages import Ping
-from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS
 from consentry.model.identity import NodeId
-from consentry.model.tasks import wait_for_first
-from consentry.transport.interface import Request, ResponseT, Transport
+from consentry.transport.interface import Transport
 
 _PING_INTERVAL_SECONDS = 1.0
 _PING_TIMEOUT_SECONDS = 4.0
 
 
-async def call_busy_node(
-    transport: Transport, node: NodeId, request: Request[ResponseT]
-) -> ResponseT:
-    """Call a node that runs a large job. Raises `UnavailableError` only after seconds of silence.
+async def watch_busy_node(transport: Transport, node: NodeId) -> NoReturn:
+    """Raise `UnavailableError` once `node` has not answered for seconds.
 
-    The job saturates the node's link, so a hedged call would take it for silent and repeat the job.
+    A large job saturates the node's link, so a hedged call could take it for silent much sooner.
     """
-
-    async def watch_node() -> NoReturn:
-        while True:
-            await asyncio.sleep(_PING_INTERVAL_SECONDS)
-            await transport.call(node, Ping(), _PING_TIMEOUT_SECONDS)
-
-    call = transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
-    return await wait_for_first([call, watch_node()])
+    while True:
+        await asyncio.sleep(_PING_INTERVAL_SECONDS)
+        await transport.call(node, Ping(), _PING_TIMEOUT_SECONDS)

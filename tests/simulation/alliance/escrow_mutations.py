@@ -169,7 +169,9 @@ MUTATIONS = {
         flow_scenarios.lose_node_during_partitions,
         lost_partition_skipped=[
             Edit(
-                "escrow.partitions:Partitions.compute_partitions", "pending.append(index)", "pass"
+                "escrow.scheduling:PartitionSchedule._accept_failures",
+                "self._pending.append(index)",
+                "self._count -= 1",
             ),
             _UNVERIFIED_MERGE,
         ],

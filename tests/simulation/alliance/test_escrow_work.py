@@ -12,7 +12,7 @@ from consentry.model.contract import Conditions
 from consentry.model.errors import DiskWriteError, RefusalReason
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from tests.simulation.alliance.scenarios import SCOPE, pause_machine, start_workload
 from tests.simulation.alliance.test_disclosure import call_escrow, record_execution_requests
 from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
@@ -125,6 +125,23 @@ def test_only_the_partition_of_a_lost_node_is_repeated(seed, monkeypatch):
 
     run_simulation(run_scenario())
     assert [job.is_partial for _, job in started] == [True] * (3 + 1) + [False]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_partition_of_a_paused_node_counts_if_it_beats_its_repetition(seed, monkeypatch):
+    started = slow_computations(monkeypatch, 30)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+            world = workload.world
+            run = workload.start(finish_run(workload))
+            await asyncio.sleep(20)
+            pause_machine(workload, world.list_machines(ESCROW)[seed % 3], 7)
+            await asyncio.sleep(20)
+            assert any(job.partials for _, job in started)
+            assert (await run).state == "ready"
+
+    run_simulation(run_scenario())
 
 
 @pytest.mark.parametrize("seed", SEEDS)
