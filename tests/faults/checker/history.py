@@ -5,8 +5,10 @@ An entry is a dict with `op`, `start` and `end` (Unix seconds). A client call al
 """
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
+from operator import itemgetter
 
 from tests.faults.checker.dataset import find_rule, list_tables
 
@@ -63,6 +65,21 @@ class Analysis:
         times += [fetch["end"] for fetch in self.fetches if has_received_bytes(fetch)]
         return min(times, default=math.inf)
 
+    def list_scopes(self):
+        """Return each (bank, kind, name) whose revocation covers this analysis."""
+        terms, scopes = self.terms, []
+        for bank in sorted(self.approvers):
+            names = {
+                "contract": [self.contract_id],
+                "purpose": [terms["purpose"]],
+                "rule": [self.rule],
+                "table": list_tables(terms["template"]) if bank in terms["owners"] else [],
+                "counterparty": sorted(self.parties),
+                "escrow": terms["escrows"],
+            }
+            scopes += [(bank, kind, name) for kind in names for name in names[kind]]
+        return scopes
+
     def list_permits(self, attempt_kind):
         return [item for item in self.permits if item["details"]["attempt_kind"] == attempt_kind]
 
@@ -79,18 +96,6 @@ class Revocation:
 
     def __str__(self):
         return f"the revocation of {self.kind} {self.name} by {self.bank}"
-
-    def has_in_scope(self, analysis):
-        terms = analysis.terms
-        names = {
-            "contract": [analysis.contract_id],
-            "purpose": [terms["purpose"]],
-            "rule": [analysis.rule],
-            "table": list_tables(terms["template"]) if self.bank in terms["owners"] else [],
-            "counterparty": analysis.parties,
-            "escrow": terms["escrows"],
-        }
-        return self.bank in analysis.approvers and self.name in names[self.kind]
 
 
 def has_received_bytes(fetch):
@@ -112,6 +117,9 @@ class History:
         self._by_step = {a.terms["step"]: a for a in self.analyses.values()}
         self._index_audit_records()
         self.revocations = [*map(self._create_revocation, self.list_effective("revoke"))]
+        self._revocations_by_scope = defaultdict(list)
+        for item in self.revocations:
+            self._revocations_by_scope[item.bank, item.kind, item.name].append(item)
         self._revocations_by_key = {}
         self._policies = self.group_entries(self.list_effective("apply_policy"), "bank")
         officer_calls = self.list_entries("approve", "reject")
@@ -159,14 +167,12 @@ class History:
 
     def list_possible_actions(self, bank, rule, start, end):
         """Return the actions that `rule` of `bank` may have had between the two times."""
-        policies = [entry for entry in self._policies[bank,] if entry["start"] <= end]
-        applied = [e for e in policies if e["outcome"] == "ok" and e["end"] < start]
-        earliest_start = applied[-1]["start"] if applied else -math.inf
-        return {
-            entry["actions"].get(rule, "review")
-            for entry in policies
-            if entry["start"] >= earliest_start
-        }
+        policies, actions = self._policies[bank,], set()
+        for entry in reversed(policies[: bisect_right(policies, end, key=itemgetter("start"))]):
+            actions.add(entry["actions"].get(rule, "review"))
+            if entry["outcome"] == "ok" and entry["end"] < start:  # It replaced all earlier ones
+                break
+        return actions
 
     def list_unapproving_banks(self, analysis, start, end):
         """Return the approvers that certainly had no approval at any time in the interval."""
@@ -184,9 +190,9 @@ class History:
         if analysis.key not in self._revocations_by_key:
             self._revocations_by_key[analysis.key] = [
                 revocation
-                for revocation in self.revocations
+                for scope in analysis.list_scopes()
+                for revocation in self._revocations_by_scope.get(scope, [])
                 if revocation.reinstated_at > analysis.submitted_at
-                and revocation.has_in_scope(analysis)
             ]
         return self._revocations_by_key[analysis.key]
 

@@ -27,7 +27,7 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     users.set_up_banks(ROW_COUNT)
     users.load_wires()
     with Workload(users, load), Injector(testbed, recorder, load.seed, fault_seconds_max):
-        time.sleep(load.duration_seconds)
+        recorder.has_error.wait(load.duration_seconds)
     record_observations(testbed, users)
     map_in_threads(users.verify_audit_export, users.banks)
 
@@ -39,7 +39,7 @@ def run_without_faults(alliance, recorder, load):
     users.load_wires()
     print(f"load started at {time.time():.3f}", flush=True)
     with Workload(users, load):
-        time.sleep(load.duration_seconds)
+        recorder.has_error.wait(load.duration_seconds)
     users.record_final_state()
     map_in_threads(users.verify_audit_export, users.banks)
 

@@ -25,6 +25,7 @@ def read_history(path):
 class Recorder:
     def __init__(self, path):
         self.path = path
+        self.has_error = threading.Event()
         self._lock = threading.Lock()
         path.write_text("")
 
@@ -61,10 +62,11 @@ class Recorder:
 
     @contextmanager
     def record_errors(self):
-        """Record an exception of a background thread, which then fails the run."""
+        """Record an exception of a background thread, which then ends and fails the run."""
         try:
             yield
         except Exception:
             now = time.time()
             entry = {"op": "error", "start": now, "end": now, "message": traceback.format_exc()}
             self.add_entries([entry])
+            self.has_error.set()
