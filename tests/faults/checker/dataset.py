@@ -181,7 +181,7 @@ class PooledTables:
     """Every batch of every bank in one database."""
 
     def __init__(self, loads):
-        self._database = duckdb.connect(config={"threads": 2, "async_threads": 0})
+        self._database = duckdb.connect(config={"threads": 1, "async_threads": 0})
         self._summaries = {}
         batches = {(e["table"], e["bank"], e["batch"], e["row_count"], e["seed"]) for e in loads}
         for table, bank, *arguments in sorted(batches):
@@ -200,6 +200,7 @@ class PooledTables:
             for name in list_tables(template):
                 row_filter = in_snapshot if name == "payments" else f"_owner IN ({owners})"
                 sql = sql.replace(f"alliance.{name}", f"(FROM {name} WHERE {row_filter})")
-            table = self._database.sql(sql, params={"min_amount": min_amount}).to_arrow_table()
+            with self._database.cursor() as cursor:
+                table = cursor.sql(sql, params={"min_amount": min_amount}).to_arrow_table()
             self._summaries[key] = summarize_result(table)
         return self._summaries[key]

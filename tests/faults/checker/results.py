@@ -1,7 +1,12 @@
 """P4: one run per key, with one outcome: the pooled answer, or a refusal with a reason."""
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 from tests.faults.checker.dataset import PooledTables
 from tests.faults.checker.verdict import Verdict
+
+_THREAD_COUNT = 8
 
 
 def check_results(history):
@@ -9,6 +14,7 @@ def check_results(history):
     loads = history.list_effective("load")
     pooled = PooledTables(loads)
     loads_by_table = history.group_entries(loads, "bank", "table")
+    first_results = {}
     for analysis in history.analyses.values():
         key, statuses = analysis.key, analysis.statuses
         if len({(status["run_id"], status["contract_id"]) for status in statuses}) > 1:
@@ -34,7 +40,11 @@ def check_results(history):
         if results:
             verdict.evidence["results compared with pooled DuckDB"] += 1
             verdict.evidence["repeated fetches"] += len(results) - 1
-            verdict.violations += _check_result(pooled, loads_by_table, analysis, results[0])
+            first_results[analysis] = results[0]
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        check_result = partial(_check_result, pooled, loads_by_table)
+        for violations in executor.map(check_result, first_results, first_results.values()):
+            verdict.violations += violations
     verdict.require_evidence("results compared with pooled DuckDB")
     return verdict
 
