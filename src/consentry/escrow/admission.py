@@ -11,6 +11,8 @@ from consentry.model.errors import OverloadedError
 _QUEUE_SIZE_PER_MEMBER = 256
 _JOB_MEMORY_BYTES_MIN = 1 << 30
 _LARGE_TRANSFER_COUNT = 2
+# A job mostly waits for permits and inputs. The engine computes only `job_count` at a time.
+_SLOTS_PER_WORKER = 4
 # A measured self-join peaked at 1.5 times its input. The rest is slack, since spilling is slow.
 _MEMORY_PER_STAGED_BYTE = 4
 
@@ -133,8 +135,8 @@ class Admission:
         self.job_bytes_min = min(_JOB_MEMORY_BYTES_MIN, self.large_bytes)
         # A larger input would spill.
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
-        self.short_queue_size = 4 * limits.job_count
-        self.slots = FairQueue(limits.job_count)
+        self.short_queue_size = limits.job_count
+        self.slots = FairQueue(_SLOTS_PER_WORKER * limits.job_count)
         self.large_transfers = FairQueue(_LARGE_TRANSFER_COUNT)
         self.large_jobs = FairQueue(self.large_bytes)
 
