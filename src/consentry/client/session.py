@@ -182,7 +182,9 @@ class Session:
         attempts: dict[asyncio.Task[ResultT], Endpoint],
         errors: dict[Endpoint, UnavailableError],
     ) -> ResultT:
-        backoff, delay_seconds = Backoff(random.SystemRandom()), 0.0
+        failure_backoff, delay_seconds = Backoff(random.SystemRandom()), 0.0
+        overload_backoff = Backoff(random.SystemRandom(), initial_seconds=0.25, max_seconds=2.0)
+        failed_at: dict[Endpoint, float] = {}
         endpoint = first or self.endpoints[0]
         while True:
             watchers = []
@@ -201,16 +203,20 @@ class Session:
                 endpoint = attempts.pop(attempt)
                 try:
                     return attempt.result()
+                except OverloadedError as error:
+                    # The node stays preferred for other requests, since its caches are warm.
+                    errors[endpoint], failed_at[endpoint] = error, time.monotonic()
+                    delay_seconds = overload_backoff.get_next_delay()
                 except UnavailableError as error:
-                    errors[endpoint] = error
+                    errors[endpoint], failed_at[endpoint] = error, time.monotonic()
                     self._demote(endpoint)
-                    if isinstance(error, OverloadedError) or len(errors) == len(self.endpoints):
-                        delay_seconds = backoff.get_next_delay()
+                    if len(errors) == len(self.endpoints):
+                        delay_seconds = failure_backoff.get_next_delay()
             faults = [error for error in errors.values() if isinstance(error, NodeFaultError)]
             if len(faults) == len(self.endpoints):
                 raise ConsentryError(str(faults[-1]))
             idle = (candidate for candidate in self.endpoints if candidate not in attempts.values())
-            endpoint = next(idle, endpoint)
+            endpoint = min(idle, key=lambda node: failed_at.get(node, 0.0), default=endpoint)
 
     def _demote(self, endpoint: Endpoint) -> None:
         self.endpoints.remove(endpoint)

@@ -77,6 +77,28 @@ def test_overload_is_retried_until_it_ends(member, client):
     assert client.submit(CONTRACT).state == "ready"
 
 
+def test_overloaded_node_is_skipped_but_stays_preferred(member, client):
+    async def refuse_first_request(node):
+        if node is member.nodes[0] and node.submit_count == 1:
+            raise OverloadedError("queue full")
+
+    member.before_submit = refuse_first_request
+    client.submit(CONTRACT)
+    assert member.nodes[1].submit_count >= 1
+    client.submit(CONTRACT)
+    assert member.nodes[0].submit_count == 2
+
+
+def test_timeout_after_overload_has_it_as_its_cause(member, client):
+    async def refuse_request(node):
+        raise OverloadedError("queue full")
+
+    member.before_submit = refuse_request
+    with pytest.raises(TimeoutError) as exception_info:
+        client.submit(CONTRACT, timeout_seconds=2)
+    assert isinstance(exception_info.value.__cause__, OverloadedError)
+
+
 def test_timeout_names_the_causes(member, client):
     for node in member.nodes:
         node.ledger.is_active = False
