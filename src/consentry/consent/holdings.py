@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from functools import partial
+from itertools import cycle
 
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
@@ -25,6 +26,7 @@ from consentry.model.views import Holding
 from consentry.transport.hedging import call_member
 
 _DELETION_BATCH_SIZE = 100
+_DELETION_CONCURRENCY = 3  # A batch spends most of its time waiting for writes that are not urgent.
 _DELETION_GROUP = "pending_deletion"
 _SWEEP_INTERVAL_SECONDS = 60.0
 
@@ -118,21 +120,31 @@ class Holdings:
             self._repeated_keys.remove(record.key)
 
     async def _collect_receipts(self, escrow: str, contract_ids: Sequence[str]) -> None:
+        starts = iter(range(0, len(contract_ids), _DELETION_BATCH_SIZE))
+
+        async def delete_batches() -> None:
+            for start in starts:
+                await self._delete_batch(escrow, contract_ids[start : start + _DELETION_BATCH_SIZE])
+
+        await gather_or_cancel(delete_batches() for _ in range(_DELETION_CONCURRENCY))
+
+    async def _delete_batch(self, escrow: str, contract_ids: Sequence[str]) -> None:
         resources = self._resources
         random = resources.environment.random
-        for start in range(0, len(contract_ids), _DELETION_BATCH_SIZE):
-            request = DeleteDerivedData(tuple(contract_ids[start : start + _DELETION_BATCH_SIZE]))
-            receipts = await retry_while_unavailable(
-                random, partial(call_member, resources.transport, escrow, request)
-            )
-            records = []
-            for signed in receipts:
-                contract_id = resources.signer.verify(signed, DeletionReceipt).contract_id
-                if signed.member == escrow and contract_id in request.contract_ids:
-                    key = f"deletion/{contract_id}/{escrow}/{signed.digest[:16]}"
-                    records.append(
-                        resources.create_record(key, signed, topic=AUDIT_TOPIC, subject=contract_id)
-                    )
-            await retry_while_unavailable(
-                random, partial(resources.ledger.append, records, is_urgent=False)
-            )
+        request = DeleteDerivedData(tuple(contract_ids))
+        # Not hedged: a second node would find the objects deleted, and return no receipts.
+        nodes = cycle(resources.transport.rank_nodes(escrow))
+        receipts = await retry_while_unavailable(
+            random, lambda: resources.transport.call(next(nodes), request)
+        )
+        records = []
+        for signed in receipts:
+            contract_id = resources.signer.verify(signed, DeletionReceipt).contract_id
+            if signed.member == escrow and contract_id in contract_ids:
+                key = f"deletion/{contract_id}/{escrow}/{signed.digest[:16]}"
+                records.append(
+                    resources.create_record(key, signed, topic=AUDIT_TOPIC, subject=contract_id)
+                )
+        await retry_while_unavailable(
+            random, partial(resources.ledger.append, records, is_urgent=False)
+        )
