@@ -87,6 +87,25 @@ Narrowing gains little on loopback, since the escrow spends part of the gain on 
 links: zstd takes 20 to 30 ns for a 64-bit integer and 5 ns for the same value in 32 bits. The receiver
 accepts a narrowed column only within limits on rows and dictionary bytes, which bound its expanded size.
 
+On an idle 32-core machine, commit `5792a2b` ran alternately with and without the column cache, narrowing
+and a receiver per stream, three times each:
+
+```sh
+python -m bench t4 --banks 25 --nodes-per-bank 3 --gigabytes 3 --repeats 6 --seed 1
+```
+
+| | Without | With |
+|---|---|---|
+| Staging, from the third join on | 0.56 to 0.84 s | 0.26 to 0.34 s |
+| Staging in the first two joins, before the parts are cached | 0.60 to 1.41 s | 0.52 to 1.07 s |
+| The whole analysis, median of each run | 1.72, 1.68, 1.76 s | 1.57, 1.67, 1.65 s |
+
+Pooled DuckDB took 0.45 s. The analysis gained far less than the staging, because the job lost about
+0.25 s on widening the columns: each Arrow call released the GIL. Since the job loads groups of segments,
+narrow integers cost it 0.05 to 0.1 s at 5 GB, which is within the noise and about what they save in
+staging. Narrowing stays on for every stream, so that local tests cover the path that links use. In one
+of the six alliances seven joins had eight stagings; the cause was not investigated.
+
 With cached, narrowed columns a core moves about 390 MB of Arrow per second through both ends, up from
 195 MB in the same test. Before narrowing, AES-GCM had 30% of that time, the kernel 31% and BLAKE3 14%.
 Python's `ssl` module cannot select AES-128 for TLS 1.3.
