@@ -39,7 +39,7 @@ ACCOUNT_JOIN = {
     "sql": f"""
         SELECT t.channel, a.country, count(*) AS payment_count,
           sum(t.amount * a.risk_score) AS weighted_amount,
-          count(*) FILTER (t.booked_at < a.opened_on + INTERVAL '90' DAY) AS new_payee_count
+          count(*) FILTER (WHERE t.booked_at < a.opened_on + INTERVAL '90' DAY) AS new_payee_count
         FROM alliance.transactions t
         JOIN alliance.accounts a ON a.account_id = t.counterparty_account_id
         WHERE {_PERIOD_FILTER}
