@@ -89,13 +89,17 @@ def test_overloaded_node_is_skipped_but_stays_preferred(member, client):
     assert member.nodes[0].submit_count == 2
 
 
-def test_timeout_after_overload_has_it_as_its_cause(member, client):
+def test_asyncio_timeout_after_overload_has_it_as_its_cause(member):
+    async def submit_contract():
+        async with consentry.connect_async(member.get_profile()) as client:
+            await client.submit(CONTRACT, timeout_seconds=2)
+
     async def refuse_request(node):
         raise OverloadedError("queue full")
 
     member.before_submit = refuse_request
     with pytest.raises(TimeoutError) as exception_info:
-        client.submit(CONTRACT, timeout_seconds=2)
+        asyncio.run(submit_contract())
     assert isinstance(exception_info.value.__cause__, OverloadedError)
 
 
