@@ -19,7 +19,7 @@ from consentry.model.errors import ConsentryError
 
 ItemT = TypeVar("ItemT")
 
-_PREFETCH_GROUP_COUNT = 6
+_PREFETCH_GROUP_COUNT = 3  # More groups in flight cost page faults and GIL handoffs
 _GROUP_COUNT_TARGET = 16
 _GROUP_BYTES_MIN, _GROUP_BYTES_MAX = 4 << 20, 64 << 20
 
