@@ -61,3 +61,24 @@ bits, which the run limit bounds.
 A refused read must end the run even inside `try`. The function runs on a second thread; the read
 reports to the main thread and blocks until the node kills the process. The real barrier is that the
 process holds no descriptor for anything else.
+
+## Checked against the libraries
+
+Sources: excerpts of landlock(7), seccomp(2), Arrow's security considerations and DuckDB's page on
+securing it, and experiments with DuckDB 2.0.1 and PyArrow 27 for everything stated as a finding.
+
+| Assumption | Finding | Action |
+|---|---|---|
+| An exported NULL carries no data | Its slot holds the vector's earlier value, such as a row that a filter dropped | Results and function inputs are zeroed there |
+| A function's output holds what it shows | Unused categories and masked values stay, and the IPC writer pads a slice with the next rows | The output is compacted |
+| RLIMIT_FSIZE bounds a function's disk use | `fallocate` with `FALLOC_FL_KEEP_SIZE` reserved 1 MiB under a limit of 4 KiB | Removed from the allowlist |
+| `/proc/self` describes only the process | `net` lists the machine's connections | Five files are allowed instead |
+| Landlock confines the process | It confines the calling thread | A second thread is an error |
+| The architecture check excludes x32 calls | It does not, but their numbers match nothing in an allowlist | None |
+| `lock_configuration` freezes the instance | It stops `enable_logging`, `enable_profiling` and `add_grammar_extension`, but not `register_external_resource_type` | The planner's list of table functions is the barrier, so an escrow now derives each plan itself |
+| A SELECT writes no file | `COPY TO` in a CTE can write to the spill directory | Already emptied after each job |
+
+Arrow's IPC reader does not validate arrays, so every column that DuckDB reads is validated first. That
+does not cover the contents of values that Arrow treats as bytes and DuckDB parses, such as `BIT` and
+`BIGNUM`, or the range of fixed-width values. Their handling in DuckDB was not examined. The number of a
+function's threads is bounded only by its memory limit and the system's limits.
