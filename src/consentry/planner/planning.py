@@ -55,7 +55,7 @@ class _Draft:
     size: Expression | None  # Over `root`: the smallest group behind a row
     steps: Mapping[str, Step]  # By label; their `sql` is not written yet
     has_generated_steps: bool
-    version: int  # Of the planner
+    version: int  # Of the planner rules that apply to this query
     is_generated: bool = False
 
     @property
@@ -214,6 +214,9 @@ def _create_draft(query: AnalyzedQuery, first_step_index: int, version: int) -> 
     if size is not None and not can_format_relation(
         *_create_size_output(root, column_count, size, version)
     ):
+        # Version 1's separate size query needs no SQL form of the output expressions.
+        if version > 1 and (draft := _create_draft(query, first_step_index, 1)).size is not None:
+            return draft
         size = None
     steps = {}
     for index, saved in enumerate(_list_saved(root), first_step_index):

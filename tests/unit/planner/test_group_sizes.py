@@ -91,7 +91,20 @@ def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
     ],
 )
 def test_group_size_is_absent_unless_output_rows_are_provably_aggregates(clinics, sql):
-    assert clinics.plan(sql).queries[0].measured_sql is None
+    (query,) = clinics.plan(sql).queries
+    assert (query.measured_sql, query.group_size_sql) == (None, None)
+
+
+@pytest.mark.parametrize(
+    "output",
+    ["count(DISTINCT (person, cost))", "list_transform([sum(cost)], lambda total: total + 1)"],
+)
+def test_group_size_is_measured_if_an_output_has_no_sql_form(clinics, output):
+    sql = f"SELECT region, {output} FROM alliance.visits GROUP BY region"
+    plan = clinics.plan(sql, subjects={"visits": "person"})
+    assert clinics.measure_group_size(plan) == 2
+    clinics.assert_matches_pooled(plan, sql)
+    assert clinics.measure_group_size(clinics.plan(f"{sql} LIMIT 1")) == 3
 
 
 def test_subject_is_released_only_to_measure_groups(clinics):
