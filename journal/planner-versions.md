@@ -45,6 +45,15 @@ always ran first. Bytes are plain Arrow. Unless stated, there are 4 banks and 2 
 - **A CTE of one row of constants**, a common way to name thresholds, no longer blocks a filter.
 - **Ties.** A separate size query could break ties under `LIMIT` differently from the result, so
   version 1 gives tied rows their smallest size. One pass measures the very rows that it returns.
+- **Comparisons of intervals** had no verified text, because DuckDB wraps each operand in
+  `normalized_interval` and would wrap it again. So `b.at - a.at < INTERVAL 1 DAY` kept a join from
+  being partitioned and made every group size 1. [Differential testing](differential-testing.md)
+  found it. The wrapper is now omitted from the text and restored for the check by binding.
+- **`= ANY($list)`** in a filter reaches the owners as `contains`. On 2 million rows with 20,000
+  items that took 57 ms of CPU, against 23 ms for the join.
+- **An output without verified text**, such as `count(DISTINCT (a, b))`, cannot be measured in one
+  pass. At first such a query got size 1, although version 1 served it. It now keeps the separate
+  size query.
 
 ## Tried or considered, and left out
 
@@ -54,4 +63,5 @@ always ran first. Bytes are plain Arrow. Unless stated, there are 4 banks and 2 
 | Faster tree walks and memoized types, for cold planning | About 3% in six side-by-side runs. Of 33 ms per template, 22 are 29 DuckDB statements, of which 9 verify generated text |
 | Partial aggregates on several keys | TPC-H Q1 at scale factor 0.2 releases 88 MB for four groups. But without statistics, two flags look like two account numbers, which [grow](planner.md#partial-aggregation) |
 | Partial averages | The last digit could differ from that of pooled DuckDB. Partitioned runs accept that |
-| Push down `= ANY($list)` and row values | They are subqueries or have no verified text. `IN $list` moves |
+| Push down row values | They have no verified text |
+| Keep the column of `= ANY($list)` at the owner | A conjunct with a subquery is not marked in the statement, so the escrow evaluates it again |

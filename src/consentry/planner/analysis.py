@@ -26,7 +26,12 @@ from consentry.planner.relations import (
     list_relations,
     list_scans,
 )
-from consentry.planner.rewrites import flatten_conjunctions, inline_constant_rows
+from consentry.planner.rewrites import (
+    flatten_conjunctions,
+    inline_constant_rows,
+    inline_list_subqueries,
+    omit_interval_normalizations,
+)
 from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
@@ -67,7 +72,8 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
             bound = bind_statement(statement, sql, schemas, saved_labels)
         root = bound.root
         if request.planner_version > 1:
-            root = flatten_conjunctions(inline_constant_rows(root))
+            root = inline_list_subqueries(inline_constant_rows(root))
+            root = omit_interval_normalizations(flatten_conjunctions(root))
         root, removed_conjuncts = push_down_filters(root, bound.conjunct_counts)
         queries.append(AnalyzedQuery(name, statement, bound, root, removed_conjuncts))
     _check_steps_exist(request, queries)

@@ -14,6 +14,7 @@ from consentry.planner.expressions import (
     UnsupportedError,
     iter_subexpressions,
     renumber_columns,
+    restore_normalizations,
 )
 from consentry.planner.relations import Aggregate, Project, Window
 
@@ -61,6 +62,7 @@ def _choose_casts(expression: Expression) -> bool | None:
         return None
     types = {part.index: part.type for part in parts if part.kind == "column"}
     columns = ", ".join(f"CAST(NULL AS {types[i]}) AS c{i}" for i in range(len(types))) or "1"
+    expected = (restore_normalizations(expression),)
     for has_all_casts in (False, True):
         formatter = _Formatter("c{}".format, has_all_casts)
         try:
@@ -72,9 +74,9 @@ def _choose_casts(expression: Expression) -> bool | None:
             continue
         match root.inputs[0]:
             case Aggregate(aggregates=bound) | Window(expressions=bound):
-                is_equal = bound == (expression,) and root.expressions[0].kind == "column"
+                is_equal = bound == expected and root.expressions[0].kind == "column"
             case _:
-                is_equal = root.expressions == (expression,)
+                is_equal = root.expressions == expected
         if is_equal:
             return has_all_casts
     return None

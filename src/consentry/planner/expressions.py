@@ -30,6 +30,8 @@ INTEGER_TYPES = (
 )
 NOT_DISTINCT = "IS NOT DISTINCT FROM"
 COMPARISONS = ("=", "!=", "<", "<=", ">", ">=", "IS DISTINCT FROM", NOT_DISTINCT)
+# DuckDB wraps each INTERVAL operand of a comparison in this call while it binds the comparison.
+NORMALIZED_INTERVAL = "normalized_interval"
 
 # Bounds repeated substitution, which can double an expression's size at each level of a query.
 EXPRESSION_SIZE_MAX = 20_000
@@ -95,6 +97,21 @@ def create_generated(type_name: str, template: str, *operands: Expression) -> Ex
 def has_template(expression: Expression, template: str) -> bool:
     """Return whether `create_generated` made `expression` from `template`."""
     return expression.kind == "clause" and expression.name == template.replace("{}", PLACEHOLDER)
+
+
+def omit_normalization(expression: Expression) -> Expression:
+    """If `expression` calls `NORMALIZED_INTERVAL`, return one that is written as its argument."""
+    if (expression.kind, expression.name) == ("function", NORMALIZED_INTERVAL):
+        return replace(expression, kind="clause", name=PLACEHOLDER)
+    return expression
+
+
+def restore_normalizations(expression: Expression) -> Expression:
+    """Reverse `omit_normalization` at any depth."""
+    children = tuple(map(restore_normalizations, expression.children))
+    if expression.type == "INTERVAL" and has_template(expression, "{}"):
+        return replace(expression, kind="function", name=NORMALIZED_INTERVAL, children=children)
+    return replace(expression, children=children)
 
 
 def combine_predicates(keyword: str, operands: Iterable[Expression]) -> Expression:

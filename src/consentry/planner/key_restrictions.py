@@ -53,7 +53,7 @@ def find_key_restrictions(
         else:
             facts[relation] = _derive_facts(relation, facts)
     received: dict[Relation, list[_Claims]] = defaultdict(list, {r: [_NO_CLAIMS] for r in roots})
-    required_marks = _find_required_marks(relations)
+    required_marks = find_required_marks(relations)
     results = {}
     for relation in reversed(relations):
         claims = frozenset.intersection(*received[relation] or [_NO_CLAIMS])
@@ -130,7 +130,7 @@ def _derive_facts(relation: Relation, facts: dict[Relation, _Claims]) -> _Claims
     return _NO_CLAIMS
 
 
-def _find_required_marks(relations: Sequence[Relation]) -> set[Relation]:
+def find_required_marks(relations: Sequence[Relation]) -> set[Relation]:
     """Return the MARK joins of which only the rows with a true mark are used: the semi joins."""
     received: dict[Relation, list[set[int]]] = defaultdict(list)
     joins: set[Relation] = set()

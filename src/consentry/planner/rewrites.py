@@ -1,22 +1,32 @@
 """Rewrites of relations that change how they are written or evaluated, but not their rows."""
 
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import fields, replace
 
 from msgspec import structs
 
 from consentry.planner.decomposition import ROW_COUNT
+from consentry.planner.expression_sql import has_sql_form
 from consentry.planner.expressions import (
     Expression,
     UnsupportedError,
+    create_cast,
+    create_column,
+    get_column_indexes,
+    has_exact_equality,
     has_template,
+    is_comparison,
     iter_subexpressions,
+    omit_normalization,
     split_terms,
     substitute_columns,
     transform_expression,
 )
 from consentry.planner.group_sizes import DISTINCT_COUNT_TEMPLATE
+from consentry.planner.key_restrictions import find_required_marks
+from consentry.planner.predicates import is_within
 from consentry.planner.relations import (
     Aggregate,
     Domain,
@@ -26,6 +36,7 @@ from consentry.planner.relations import (
     Relation,
     Scan,
     Stored,
+    Unnest,
     Values,
     list_relations,
     rewrite_relations,
@@ -46,10 +57,32 @@ def flatten_conjunctions(root: Relation) -> Relation:
         terms = (transform_expression(term, flatten) for term in split_terms(item))
         return structs.replace(item, children=tuple(terms))
 
+    return _transform_expressions(root, flatten)
+
+
+def omit_interval_normalizations(root: Relation) -> Relation:
+    """Write comparisons of intervals without the calls that DuckDB adds to them while binding.
+
+    DuckDB would wrap those calls again, so no SQL text binds to a comparison that names them.
+    """
+
+    def omit(item: Expression) -> Expression | None:
+        if not (is_comparison(item) or (item.kind == "operator" and item.name in ("IN", "NOT IN"))):
+            return None
+        operands = (omit_normalization(transform_expression(c, omit)) for c in item.children)
+        return structs.replace(item, children=tuple(operands))
+
+    return _transform_expressions(root, omit)
+
+
+def _transform_expressions(
+    root: Relation, find_replacement: Callable[[Expression], Expression | None]
+) -> Relation:
     def rewrite(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
         changes = {
             field.name: tuple(
-                transform_expression(item, flatten) for item in getattr(relation, field.name)
+                transform_expression(item, find_replacement)
+                for item in getattr(relation, field.name)
             )
             for field in fields(relation)
             if field.name in _EXPRESSION_FIELDS
@@ -89,6 +122,49 @@ def _find_constant_row(relation: Relation) -> tuple[Expression, ...] | None:
     if type(relation) is Project and (row := _find_constant_row(relation.inputs[0])) is not None:
         with suppress(UnsupportedError):
             return tuple(substitute_columns(item, row) for item in relation.expressions)
+    return None
+
+
+def inline_list_subqueries(root: Relation) -> Relation:
+    """Turn each filter `x = ANY($list)`, which binds as a join, into the predicate `x IN $list`.
+
+    They differ only in whether a mismatch is false or NULL, which a filter does not distinguish.
+    """
+    required_marks = find_required_marks(list_relations([root]))
+
+    def rewrite(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
+        if (
+            isinstance(relation, Join)
+            and relation in required_marks
+            and (test := _create_list_test(relation))
+        ):
+            return Project(inputs[:1], (*inputs[0].columns, test))
+        return replace(relation, inputs=inputs)
+
+    return rewrite_relations(root, rewrite)
+
+
+def _create_list_test(join: Join) -> Expression | None:
+    """Return the predicate for `join` if it only compares a value with the items of one list."""
+    left, right = join.inputs
+    match right, join.conditions:
+        case (
+            Project(
+                inputs=[Unnest(inputs=[Values(rows=[row])], expressions=[call])],
+                expressions=[output],
+            ),
+            [Expression(kind="function", name="=", children=[operand, item])],
+        ) if (
+            output == create_column(len(row), call.type)
+            and not get_column_indexes(call)
+            and item == create_cast(create_column(len(left.types), right.types[0]), operand.type)
+            and is_within(operand, range(len(left.types)))
+            and has_exact_equality(operand.type)
+            and call.children[0].type == f"{right.types[0]}[]"
+        ):
+            items = create_cast(call.children[0], f"{operand.type}[]")
+            test = Expression("function", "BOOLEAN", "contains", (items, operand))
+            return test if has_sql_form(test) else None
     return None
 
 

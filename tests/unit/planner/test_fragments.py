@@ -20,6 +20,9 @@ EXPECTED_FRAGMENTS = {
     "SELECT id FROM alliance.payments WHERE _owner = 'bank_01'": [
         "payments: id | _owner = 'bank_01'"
     ],
+    "SELECT id FROM alliance.payments WHERE to_hours(src) < INTERVAL 2 DAY": [
+        "payments: id | to_hours(src) < '2 days'"
+    ],
     "SELECT 1 FROM alliance.payments WHERE src = dst": ["payments:  | src = dst"],
     "SELECT count(*) FROM alliance.accounts": ["accounts:  | None"],
     "SELECT id FROM (SELECT *, amount * 2 AS twice FROM bank_01.payments) WHERE twice > 9": [
@@ -97,6 +100,29 @@ def test_fragments_hold_only_the_required_rows_and_columns(alliance, sql):
         f"{f.table}: {' '.join(f.source_columns)} | {f.row_filter}" for f in plan.fragments
     ]
     assert fragments == EXPECTED_FRAGMENTS[sql]
+
+
+@pytest.mark.parametrize("items", [[1, 2, 2], [3, None], [2**40, 3], [], [1.5, 2.0]])
+@pytest.mark.parametrize(
+    ("predicate", "is_pushed_down"),
+    [
+        ("id = ANY($items)", True),
+        ("src = ANY($items) AND dst + 1 = ANY($items)", True),
+        ("src IN (SELECT unnest($items))", True),
+        ("NOT src = ANY($items)", False),
+        ("src = ANY($items) OR id = 7", False),
+        ("(src = ANY($items)) IS NULL", False),
+        ("src > ANY($items)", False),
+        ("src IN (SELECT unnest($items) + 1)", False),
+        ("src IN (SELECT unnest($items) LIMIT 1)", False),
+    ],
+)
+def test_any_of_a_list_filters_at_the_owner(alliance, predicate, is_pushed_down, items):
+    sql, values = f"SELECT id FROM alliance.payments WHERE {predicate}", {"items": items}
+    plan = alliance.plan(sql, values)
+    alliance.assert_matches_pooled(plan, sql, values)
+    if items and isinstance(items[0], int):
+        assert ("$items" in (plan.fragments[0].row_filter or "")) == is_pushed_down
 
 
 def test_saved_step_receives_no_outer_filter_or_projection(alliance):

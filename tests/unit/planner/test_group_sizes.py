@@ -107,6 +107,11 @@ def test_group_size_is_measured_if_an_output_has_no_sql_form(clinics, output):
     assert clinics.measure_group_size(clinics.plan(f"{sql} LIMIT 1")) == 3
 
 
+def test_group_size_is_measured_behind_a_comparison_of_intervals(clinics):
+    sql = "SELECT region, count(*) FROM alliance.visits WHERE to_days(cost) > '1 month' GROUP BY 1"
+    assert clinics.measure_group_size(clinics.plan(sql)) == 2
+
+
 def test_subject_is_released_only_to_measure_groups(clinics):
     subjects = {"visits": "Person"}
     plan = clinics.plan(TOTALS, subjects=subjects)

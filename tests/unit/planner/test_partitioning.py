@@ -70,6 +70,12 @@ def choose_plan(partition_plans, account_bytes):
             id="self_join_with_shared_time_key",
         ),
         pytest.param(
+            f"SELECT count(*) {PAIRS} WHERE b.paid_at - a.paid_at BETWEEN '1 hour' AND '2 days'",
+            0,
+            ["payments hash dst", "payments hash src"],
+            id="self_join_with_interval_comparison",
+        ),
+        pytest.param(
             f"SELECT count(*), max(a.id + b.id) {PAIRS} AND a.kind = b.kind",
             0,
             ["payments hash dst kind", "payments hash src kind"],
