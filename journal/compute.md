@@ -85,7 +85,7 @@ written. The profile of the rest is flat apart from the page cache.
 
 **Reuse misses its factor of 10.** Recomputation became faster, and on one machine its job now takes
 0.38 s. Reuse needs 1.3 s of CPU, or 0.04 s of 32 cores, and takes 0.3 s. The gap is page faults, the
-remaining 40 GIL releases per group, and four loading threads. Raw buffers in place of IPC streams, and
+remaining 40 GIL releases per group, and the few loading threads. Raw buffers in place of IPC streams, and
 widening integers in SQL, would remove more than half of those releases; neither is built.
 
 ## Large joins and spilling
@@ -111,7 +111,7 @@ Means over the 14 fraud examples, with the variants running side by side (loaded
 | 1 thread | 7.5 and 10.3 ms | 85 to 95 |
 | 1 thread, and DuckDB's allocator keeps freed pages | 8.2 and 9.7 ms | 33 to 35 |
 
-One thread also finished sooner, for all eight examples between 18,000 and 175,000 staged rows, so jobs
+One thread also finished sooner, for all nine examples between 18,000 and 175,000 staged rows, so jobs
 below 200,000 rows get one. A query that does heavy work on few rows can now take twice as long. Keeping
 pages showed no gain in time here, but cut faults from 95,000 to 24,000 and CPU by 10% on larger inputs.
 
