@@ -176,7 +176,7 @@ class BlobReplica:
             try:
                 await (self.verify(blob) if node == local_node else self._download(blob, node))
             except MissingBlobError:
-                unchecked_nodes.remove(node)
+                unchecked_nodes.discard(node)
                 if unchecked_nodes:
                     raise
                 raise LostBlobError(

@@ -215,3 +215,19 @@ def test_part_is_reported_lost_only_once_every_node_has_answered(simulate):
         assert caught.value.reason is RefusalReason.INPUT_UNAVAILABLE
 
     simulate(run_scenario)
+
+
+def test_repair_waits_for_a_paused_node_that_has_the_only_good_copy(simulate):
+    async def run_scenario(machines):
+        table = await machines[0].load({"id": [1, 2]})
+        await asyncio.sleep(2)
+        for machine in machines[:-1]:
+            for name in machine.list_files():
+                (machine.directory / name).write_bytes(b"corrupt")
+        machines[-1].pause()
+        read = asyncio.create_task(machines[0].read_values(table.snapshot_id))
+        await asyncio.sleep(2)  # The other nodes are asked repeatedly meanwhile.
+        machines[-1].resume()
+        assert await read == [1, 2]
+
+    simulate(run_scenario)
