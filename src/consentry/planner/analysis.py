@@ -1,5 +1,6 @@
 """Validates a `PlanRequest`, binds its queries and pushes their filters down."""
 
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -36,6 +37,9 @@ from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
 QUERY_COUNT_MAX = 64
+
+# In the text of a type without a SQL form. Arrow stores such values as plain text.
+_UNSTORABLE_TYPE = re.compile(r'"id":"ENUM"|"collation":"[^"]')
 
 
 @dataclass(frozen=True)
@@ -77,6 +81,8 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
         root, removed_conjuncts = push_down_filters(root, bound.conjunct_counts)
         queries.append(AnalyzedQuery(name, statement, bound, root, removed_conjuncts))
     _check_steps_exist(request, queries)
+    if request.planner_version > 1:
+        _check_step_types(queries)
     return queries
 
 
@@ -124,3 +130,14 @@ def _check_steps_exist(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -
                 f"reuse.save: {label!r} must name a CTE in the outermost WITH clause that the "
                 "query reads"
             )
+
+
+def _check_step_types(queries: Sequence[AnalyzedQuery]) -> None:
+    for relation in list_relations(query.root for query in queries):
+        if isinstance(relation, Saved):
+            for name, type_name in zip(relation.names, relation.types, strict=True):
+                if _UNSTORABLE_TYPE.search(type_name):
+                    raise InvalidContractError(
+                        f"reuse.save: the column {name!r} of {relation.label!r} has an ENUM type "
+                        "or a collation, which a saved step cannot keep; apply it outside the step"
+                    )

@@ -136,3 +136,13 @@ def test_invalid_postcondition_is_refused(sql, expected_message):
 def test_postcondition_without_result_columns_is_only_parsed():
     with pytest.raises(InvalidContractError, match=r"post\[1\].*syntax error"):
         check_postconditions(("SELECT accuracy > 0.9 FROM result", "SELECT FROM FROM"), None)
+
+
+@pytest.mark.parametrize(
+    "column", ["kind::ENUM('wire', 'card', 'cash')", "['a'::ENUM('a')]", "kind COLLATE nocase"]
+)
+def test_step_column_whose_order_storage_would_change_is_refused(alliance, column):
+    sql = f"WITH s AS (SELECT {column} AS x FROM alliance.payments) SELECT min(x) FROM s"
+    alliance.assert_matches_pooled(alliance.plan(sql), sql)
+    with pytest.raises(InvalidContractError, match="column 'x' of 's' has an ENUM type or a coll"):
+        alliance.plan(sql, save=["s"])
