@@ -89,6 +89,23 @@ Moving to etcd would take a second server on every node, an implementation of `L
 transactions and prefix reads, and an operating rule that a restored member always rejoins empty.
 The simulator could then no longer run the production storage code.
 
+## After the redo log
+
+Series 3 repeated series 2 at commit 03421c1, with the [redo log](redo-log.md), at load averages of 68 to
+126. The default etcd finished only one run in the time available. It had a 94 s outage whose cause was
+not examined, so its tail is left out.
+
+| Three runs | Ledger | etcd tuned | etcd default |
+|---|---|---|---|
+| p50 ms, 1 in flight | 7.2, 10.9, 5.4 | 10.3, 14.9, 11.5 | 11.3 |
+| CPU ms per append, 1 in flight | 5.6, 6.1, 5.0 | 18.8, 19.8, 16.6 | 17.4 |
+| CPU ms per append, 64 in flight | 0.98, 0.95, 0.85 | 4.6, 7.0, 4.1 | 6.1 |
+| 25-bank p99 in ms (noise floor) | 157 (74), 577 (328), 218 (218) | 314 (93), 1,004 (573), 265 (210) | |
+| Slowest append around a paused primary, ms | 335, 539, 196 | 376, 1,510, 429 | |
+
+The ledger is no longer the slower one on a saturated machine: its p99 was lower in all three runs. That
+fits the guess that SQLite's checkpoints on the event loop caused the earlier tail, but does not prove it.
+
 ## A false alarm
 
 The first run reported a lost append in the ledger. The benchmark compared values with random bytes

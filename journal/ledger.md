@@ -34,14 +34,16 @@ A query carries the checksums of the coordinator's own matches, and a peer retur
 differences. So no read ships a value that the coordinator holds, and an empty difference from the
 whole quorum proves that no write-back is needed.
 
-## The fast round of `decide` needs all replicas
+## The first fast round of `decide` needed all replicas
+
+[A fixed quorum of three](fast-quorum.md) has since replaced it.
 
 Textbook Fast Paxos needs four of five. That is unsafe here. Let v be chosen by A, B, C and R, while
 E voted for w. A had once voted for w, lost its disk, and voted for v; now A is restored from the
 backup that holds w, and R is wiped. Two lost disks are within the fault model, yet recovery sees two
 votes for each value, exactly as if w had been chosen. With all five in the fast quorum, every
 intact replica holds the chosen value, and intact replicas are a majority. The scenario
-`restore_conflicting_fast_vote` shows that recovery must then count the votes.
+`restore_conflicting_fast_vote` showed that recovery must then count the votes.
 
 If any peer is late or has failed, the coordinator starts with classic rounds.
 
@@ -88,7 +90,9 @@ with a queue; the two were not measured apart.
 | Key listings, executor | 21.2, 23.2 | 9.1, 9.1 |
 | Fingerprints, plain thread (kept) | 17.6, 17.5 | 6.6, 6.7 |
 
-## Storage
+## The first storage design
+
+[A redo log](redo-log.md) has since replaced it, and removed the stalls below.
 
 All writes share one open transaction. It is committed when a reply needs it, or after 1 s. SQLite
 runs in WAL mode with `synchronous = NORMAL`, and a thread syncs the log, so that a slow disk does not
@@ -104,7 +108,7 @@ The five replicas write about six times the 95 kB of values. A separate redo log
 not built: `perf` put 41% of the CPU in the interpreter, 12% in `fdatasync`, 10% in SQLite and 6% in
 `pwrite`, and each random key would still dirty one index page.
 
-## Not solved
+### What it did not solve
 
 - Cost is not quite flat. With 10,000 analyses (100,000 records) stored, one run with 16 in flight
   took 8.3 ms and wrote 777 kB, against 5.9 ms and 536 kB on a new ledger, probably because index
@@ -113,4 +117,9 @@ not built: `perf` put 41% of the CPU in the interpreter, 12% in `fdatasync`, 10%
   busy. A second connection on the sync thread was rejected: SQLite restarts its log only for a
   transaction that begins after a complete checkpoint, which under load never happens. Each replica
   has a random threshold, so that a hedge finds another that is not checkpointing.
-- Closed permits are never compacted.
+
+## Compaction
+
+Closed permits are not compacted, and will not be. A permit and its closure are audit records, which
+the export needs to verify each release. Closing one already removes it from the index of open records,
+which is all that a revocation reads.

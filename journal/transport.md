@@ -53,6 +53,21 @@ chain. Tests cover three authorities with one subject name, and a certificate is
 A node that talks to 40 members in both directions spends about 130 ms on contexts, once. Session
 tickets are off, because a resumed session has no verified chain.
 
+**One context after all.** Most of a context's cost is loading the node's own key, and in a large
+alliance many connections are the first with their member. Roots whose subject is derived from their
+member's name cannot shadow each other, so they now share one context, to which each is added on first
+use. Any other root keeps its own, and a removal from the roster discards all contexts.
+
+| First use of each of 200 members, three alternated runs | CPU ms | Memory kB |
+|---|---|---|
+| A context each | 1.16, 2.20, 1.36 | 31 |
+| One shared context | 0.25, 0.24, 0.28 | 10 |
+
+Verification was compared with an excerpt of the manual of `SSL_CTX_set_verify`. A connection keeps the verify mode of
+the context that created it, so the accepting context requires a certificate too. The contexts are not
+made by `create_default_context`, so they load no system roots and accept no partial chain. Tests cover
+a missing, expired or foreign certificate, and a shared root that vouches for another member.
+
 ## Handshakes: a wrong guess
 
 The benchmark showed 11 ms of CPU per new connection. The guess was the certificate algorithm. Timing
@@ -101,6 +116,24 @@ packets dropped for 8 s in a network namespace, the peer was suspected after 40 
 trusted again 5.3 to 5.5 s after the healing. With `TCP_USER_TIMEOUT` at 3 s that became 1.0 s (three
 runs each; the figures depend on where in the backoff the partition ends). A paused process does not
 trigger it unless its receive buffer is full, since its kernel still acknowledges.
+
+### A saturated link
+
+On real machines, a transfer into an escrow node made a second node [repeat its job](real-machines.md).
+Reading the code gave two causes. Pings travel in the saturated direction. And a recheck of a silence
+was a new watch, which raised its alarm within 100 ms even if the peer had just answered late.
+
+A node now sends a heartbeat every 0.25 to 0.75 s on a connection with an unanswered request, in the
+direction that is free. Any frame from a suspected peer also suspends probing for 0.4 s, which restarts
+the confirmation. `test_long_request_is_not_repeated_while_pings_are_lost` drops all pings for 3 s, and
+fails without either change. Neither was run on a really saturated link. A job in its first second, or
+a node whose outgoing link is saturated, can still be repeated.
+
+### Waiting for a whole pause
+
+Once all other nodes had failed retryably, `hedge` waited for the silent one. One transient error
+during a pause thus cost the whole pause, 8 s in one measured run. The failed nodes are now retried for
+as long as the remaining one is silent.
 
 ## Idle cost
 
