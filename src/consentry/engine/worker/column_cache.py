@@ -76,18 +76,18 @@ class ColumnCache:
         return arrays
 
     def record_miss(self, part: PartFile, columns: Sequence[Column]) -> None:
-        """From the second miss of `part` on, load `columns` in the background if there is room.
+        """From the second miss of `part` on, load `columns` in the background if they fit.
 
         A table that is scanned once, or that exceeds the cache, then causes no wasted decoding.
         """
 
-        def load_if_room() -> None:
+        def load_without_eviction() -> None:
             if self.byte_count + self.scan_bytes_max <= self._byte_count_max:
                 self.load(part, columns)
 
         with self._lock:
             if self._missed_parts.get(part):
-                self._loader.submit(load_if_room)  # The next scan reports a failure
+                self._loader.submit(load_without_eviction)  # The next scan reports a failure
             self._missed_parts.put(part, True)
 
     def evict_idle(self, idle_seconds: float) -> None:

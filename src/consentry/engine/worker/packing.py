@@ -13,10 +13,10 @@ _DICTIONARY_SIZE_MAX = 128
 _SAMPLE_ROW_COUNT = 1024
 _INTEGER_TYPES = {8: pyarrow.int8(), 16: pyarrow.int16(), 32: pyarrow.int32(), 64: pyarrow.int64()}
 
-Column: TypeAlias = pyarrow.Array | pyarrow.ChunkedArray
+ArrowColumn: TypeAlias = pyarrow.Array | pyarrow.ChunkedArray
 
 
-def pack_column(column: Column) -> Column:
+def pack_column(column: ArrowColumn) -> ArrowColumn:
     """Return `column` as narrower integers or as `DICTIONARY_TYPE` if possible, else unchanged."""
     if column.type == pyarrow.string():
         return _pack_strings(column)
@@ -49,7 +49,7 @@ def _wrap_in_dictionary(strings: pyarrow.Array) -> pyarrow.Array:
     return pyarrow.DictionaryArray.from_arrays(indices, strings, safe=False)
 
 
-def _reinterpret(column: Column, column_type: pyarrow.DataType) -> Column:
+def _reinterpret(column: ArrowColumn, column_type: pyarrow.DataType) -> ArrowColumn:
     """Unlike `Array.view`, this keeps the GIL, whose handoff costs more than the call."""
     if column.type == column_type:
         return column
@@ -61,7 +61,7 @@ def _reinterpret(column: Column, column_type: pyarrow.DataType) -> Column:
     )
 
 
-def _pack_strings(column: Column) -> Column:
+def _pack_strings(column: ArrowColumn) -> ArrowColumn:
     if len(column.slice(0, _SAMPLE_ROW_COUNT).unique()) > _DICTIONARY_SIZE_MAX:
         return column
     encoded = column.dictionary_encode()
@@ -72,7 +72,7 @@ def _pack_strings(column: Column) -> Column:
     return encoded.cast(DICTIONARY_TYPE)
 
 
-def _pack_integers(column: Column) -> Column:
+def _pack_integers(column: ArrowColumn) -> ArrowColumn:
     bit_width = column.type.bit_width
     integers = _reinterpret(column, _INTEGER_TYPES[bit_width])
     bounds = pyarrow.compute.min_max(integers).as_py()
