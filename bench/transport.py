@@ -105,6 +105,7 @@ async def measure_detection(transport: TlsTransport, server: psutil.Process) -> 
         await asyncio.sleep(1.1)
         server.send_signal(signal.SIGCONT)
         await wait_until_trusted(transport)
+        await asyncio.sleep(0.5)  # A peer that has just resumed is not probed.
     print(
         f"SIGSTOP detected: median {statistics.median(durations):.0f}, max {max(durations):.0f} ms"
     )

@@ -129,6 +129,11 @@ the confirmation. `test_long_request_is_not_repeated_while_pings_are_lost` drops
 fails without either change. Neither was run on a really saturated link. A job in its first second, or
 a node whose outgoing link is saturated, can still be repeated.
 
+There is a price. A peer that pauses again just after a pause or a false alarm is detected in 355 ms
+instead of 98 ms (medians of 5, run at the same time). The benchmark did exactly that, and now waits
+0.5 s between pauses; it then gave 100 ms against 68 ms, with maxima of 117 and 112 ms. Tracking
+unanswered requests costs the server about 3.5 µs per call.
+
 ### Waiting for a whole pause
 
 Once all other nodes had failed retryably, `hedge` waited for the silent one. One transient error
