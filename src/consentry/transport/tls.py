@@ -106,7 +106,7 @@ class TlsIdentity:
         self._contexts.clear()
 
     def get_client_context(self, member: str) -> ssl.SSLContext:
-        """Return a context that accepts only servers of `member`."""
+        """Return a context that trusts `member`, among others. `authenticate` checks the peer."""
         if member not in self._fingerprints:
             raise AuthenticationError(f"member {member!r} is not in the roster")
         info = self._members_by_server_name[_format_server_name(self._fingerprints[member])]
