@@ -64,6 +64,7 @@ class RunWindow:
         self._run_count = 0
         self._waiters: deque[asyncio.Future[None]] = deque()
         self._congested_at = -math.inf
+        self._idle_at = -math.inf  # The start of the last run whose approvals met no queue
         self._hint_sent_at = self._hint_received_at = -math.inf
 
     def start(self) -> None:
@@ -95,7 +96,11 @@ class RunWindow:
         if delay_seconds <= _CONGESTED_DELAY_SECONDS:
             is_idle = delay_seconds <= _CONGESTED_DELAY_SECONDS / 4
             self._size += 1 if is_idle else 1 / self._size
+            if is_idle:
+                self._idle_at = _get_time() - delay_seconds
             self._admit_waiters()
+        elif self._idle_at > _get_time() - delay_seconds:
+            return  # A later run was approved at once, so the cause is one slow member.
         elif self.is_congested or self._run_count >= _CONGESTED_RUN_COUNT_MIN:
             # By Little's law, this many runs would have been delayed just to the threshold.
             size = max(self._run_count * _CONGESTED_DELAY_SECONDS / delay_seconds, 1)

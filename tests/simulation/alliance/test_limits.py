@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 
 from consentry.consent import resources
+from consentry.consent.messages import ProposeAttempt, RequestApproval
 from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
 from consentry.runs import coordination
@@ -16,11 +17,11 @@ from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
 
-async def submit_burst(workload, machine, count):
+async def submit_burst(workload, machine, count, **fields):
     """Return the number of submissions that `machine` accepts."""
 
     async def submit_draft():
-        draft = workload.create_draft()
+        draft = workload.create_draft(**fields)
         with contextlib.suppress(OverloadedError):
             return await machine.services.gateway.submit(ANALYST, draft, str(draft.parameters))
 
@@ -76,6 +77,23 @@ def test_runs_that_wait_for_a_paused_member_do_not_limit_others():
                 assert await submit_burst(workload, gateway, 5) == 5
                 await asyncio.sleep(5)
             owner.resume()
+
+    run_simulation(run_scenario())
+
+
+def test_runs_with_one_slow_member_do_not_limit_others():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [gateway], [owner] = map(workload.world.list_machines, (REQUESTER, OWNERS[0]))
+            proposal_types = RequestApproval, ProposeAttempt
+            workload.world.network.get_extra_delay = lambda _, destination, request, __: (
+                3.0 * (isinstance(request, proposal_types) and destination == owner.node)
+            )
+            for _ in range(20):
+                assert await submit_burst(workload, gateway, 1) == 1
+                await asyncio.sleep(0.5)
+                assert await submit_burst(workload, gateway, 1, owners=OWNERS[1:]) == 1
+                await asyncio.sleep(0.5)
 
     run_simulation(run_scenario())
 
