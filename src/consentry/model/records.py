@@ -8,6 +8,7 @@ id, if any, as their subject.
 | `contract/<contract>`                    | `Signed` contract; topic `contract`          |
 | `review/<contract>/<run>`                | `ReviewRecord`; open until decided           |
 | `endorsement/<contract>/<user>` *        | `EndorsementRecord`                          |
+| `review_request/<digest>`                | Result of the checks of an approve or reject |
 | `decision/<contract>/<n>` *              | `DecisionRecord`; n > 0 is a re-evaluation   |
 | `coverage/<contract>/<n>`                | `CoverageRecord`; its time is the expiry     |
 | `plan/<digest>`                          | Empty: the member derived this plan itself   |
@@ -23,9 +24,11 @@ id, if any, as their subject.
 | `computed/<contract>/<run>/<n>`          | `ResultReference` of a stored result         |
 | `placement/<contract>/<run>/<n>`         | `NodeId` that started the run as a large job |
 | `partition_scheme/<contract>/<run>`      | `PartitionScheme`                            |
+| `delivered/<contract>/<run>`             | Id of the one result that may be delivered   |
 | `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
 | `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
+| `revocation_request/<digest>`            | `ScopeGeneration` that the request revokes   |
 | `pending_deletion/<revocation key>`      | `ScopeGeneration`; open until repeated       |
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |

@@ -105,11 +105,11 @@ class ApprovalCollector:
                 self._reviewers[approver] = None
                 delay_seconds = poll_backoff.get_next_delay()
             except UnavailableError:
-                self._router.report_answer(approver, is_prompt_approval=False)
+                self._router.report_answer(approver, is_rule_approval=False)
                 self._progress.unreachable_members[approver] = None
                 delay_seconds = retry_backoff.get_next_delay()
             except RefusedError as error:
-                self._router.report_answer(approver, is_prompt_approval=False)
+                self._router.report_answer(approver, is_rule_approval=False)
                 raise RefusedError(error.reason, approver, str(error)) from None
             except ConsentryError as error:
                 message = f"{approver} refused the contract: {error}"
@@ -121,8 +121,8 @@ class ApprovalCollector:
         if reply.is_busy:
             self._router.report_busy(approver)
         signed = reply.approval
-        is_prompt_approval = signed is not None and approver not in self._reviewers
-        self._router.report_answer(approver, is_prompt_approval=is_prompt_approval)
+        is_rule_approval = signed is not None and approver not in self._reviewers
+        self._router.report_answer(approver, is_rule_approval=is_rule_approval)
         if signed is None:
             return
         approval = self._resources.signer.verify(signed, Approval)

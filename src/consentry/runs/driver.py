@@ -175,7 +175,7 @@ class Driver:
             bool(others)
             and entry.contract.reuse is None  # Runs that share a step find it by their snapshots.
             and age_seconds < _DELEGATION_SECONDS
-            and self._router.expects_prompt_approvals(others)
+            and self._router.expects_rule_approvals(others)
         )
 
     async def _delegate(
@@ -204,7 +204,7 @@ class Driver:
         if reply.result is not None:
             await collect_unreported()  # The outcome keeps every approval as evidence.
         for member in set(reply.waiting_for).intersection(others):
-            self._router.report_answer(member, is_prompt_approval=False)
+            self._router.report_answer(member, is_rule_approval=False)
         return reply.result
 
     def _rank_escrow_nodes(self, entry: SignedContract) -> list[NodeId]:

@@ -149,7 +149,7 @@ class Gateway:
         )
         (chosen,) = await resources.ledger.decide([record], [self._contracts.create_record(entry)])
         self._contracts.cache_contract(entry)
-        # Within the admission, so that the driver takes its room in the window.
+        # Within the admission, so that the window counts the run without a gap.
         self._drive_own_run(decode(chosen.value, RunRecord))
         return chosen
 

@@ -23,14 +23,14 @@ class Router:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._busy_until: dict[str, float] = {}
-        self._is_prompt: dict[str, bool] = {}  # By approver
+        self._is_rule_approval: dict[str, bool] = {}  # By approver
 
-    def report_answer(self, member: str, *, is_prompt_approval: bool) -> None:
-        self._is_prompt[member] = is_prompt_approval
+    def report_answer(self, member: str, *, is_rule_approval: bool) -> None:
+        self._is_rule_approval[member] = is_rule_approval
 
-    def expects_prompt_approvals(self, members: Iterable[str]) -> bool:
+    def expects_rule_approvals(self, members: Iterable[str]) -> bool:
         """Return False if one of `members` last refused, was unreachable or asked an officer."""
-        return all(self._is_prompt.get(member, True) for member in members)
+        return all(self._is_rule_approval.get(member, True) for member in members)
 
     def report_busy(self, member: str) -> None:
         self._busy_until[member] = asyncio.get_running_loop().time() + _SPREAD_SECONDS

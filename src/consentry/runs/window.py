@@ -56,7 +56,7 @@ class WindowEntry:
 
 
 class RunWindow:
-    """A congestion window: no limit by default, then one that keeps approvals prompt."""
+    """A congestion window: no limit by default, then one that bounds the approval latency."""
 
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
@@ -76,11 +76,11 @@ class RunWindow:
 
     @asynccontextmanager
     async def admit_submission(self) -> AsyncIterator[None]:
-        """Wait briefly for room in the window, or raise `OverloadedError`."""
+        """Wait briefly for capacity in the window, or raise `OverloadedError`."""
         if not self.is_congested and _get_time() < self._hint_received_at + _HINT_SECONDS:
             raise _create_overloaded_error()
-        if self._waiters or not self._has_room():
-            await self._wait_for_room()
+        if self._waiters or not self._has_capacity():
+            await self._wait_for_capacity()
         else:
             self._run_count += 1
         try:
@@ -107,10 +107,10 @@ class RunWindow:
             self._size = min(size, self._size) if self.is_congested else size
             self._congested_at = _get_time()
 
-    def _has_room(self) -> bool:
+    def _has_capacity(self) -> bool:
         return not self.is_congested or self._run_count + 1 <= self._size
 
-    async def _wait_for_room(self) -> None:
+    async def _wait_for_capacity(self) -> None:
         waiter = asyncio.get_running_loop().create_future()
         self._waiters.append(waiter)
         try:
@@ -133,7 +133,7 @@ class RunWindow:
         self._admit_waiters()
 
     def _admit_waiters(self) -> None:
-        while self._waiters and self._has_room():
+        while self._waiters and self._has_capacity():
             self._run_count += 1
             self._waiters.popleft().set_result(None)
 
