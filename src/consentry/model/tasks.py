@@ -75,8 +75,9 @@ async def wait_for_first(awaitables: Iterable[Awaitable[ResultT]]) -> ResultT:
         return next(future for future in futures if future.done()).result()
     finally:
         for future in futures:
-            if not future.cancel() and not future.cancelled():
-                future.exception()  # Marks the error as retrieved
+            future.cancel()
+            # A task that is being cancelled may still end with an error of its own.
+            future.add_done_callback(lambda done: done.cancelled() or done.exception())
 
 
 class Backoff:
