@@ -15,7 +15,7 @@ from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 from consentry.model.records import DecisionRecord
 
 
-class Admission(Struct, frozen=True):
+class CheckResult(Struct, frozen=True):
     """The result of the checks that a request passed."""
 
     decision: DecisionRecord  # The recorded decision if `is_recorded`, else the proposed one
@@ -23,16 +23,16 @@ class Admission(Struct, frozen=True):
     required_officers: int = 1
 
 
-async def admit_once(
-    resources: Resources, request_identity: object, checks: Awaitable[Admission]
-) -> Admission:
+async def check_once(
+    resources: Resources, request_identity: object, checks: Awaitable[CheckResult]
+) -> CheckResult:
     """Return or raise the outcome of `checks` that the ledger chose for `request_identity`.
 
     `checks` must not write. A `request_identity` of None means that the request has no copies.
     """
     if request_identity is None:
         return await checks
-    outcome: tuple[Admission | None, ErrorInfo | None]
+    outcome: tuple[CheckResult | None, ErrorInfo | None]
     try:
         outcome = await checks, None
     except UnavailableError:
@@ -41,8 +41,8 @@ async def admit_once(
         outcome = None, error.to_info()
     key = f"review_request/{compute_digest(request_identity)}"
     (chosen,) = await resources.ledger.decide([resources.create_record(key, outcome)])
-    admission, refusal = decode(chosen.value, tuple[Admission | None, ErrorInfo | None])
+    check_result, refusal = decode(chosen.value, tuple[CheckResult | None, ErrorInfo | None])
     if refusal is not None:
         raise ConsentryError.from_info(refusal)
-    assert admission is not None
-    return admission
+    assert check_result is not None
+    return check_result

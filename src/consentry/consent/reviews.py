@@ -18,7 +18,7 @@ from consentry.consent.decisions import (
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry, create_revoked_error
 from consentry.consent.resources import Resources
-from consentry.consent.review_requests import Admission, admit_once
+from consentry.consent.review_requests import CheckResult, check_once
 from consentry.consent.scopes import get_generation
 from consentry.ledger.interface import Record
 from consentry.model.consent import Scope
@@ -62,7 +62,7 @@ async def check_conditions(resources: Resources, contract: Contract, added: Cond
 
 @contextmanager
 def _retry_if_not_found() -> Iterator[None]:
-    """The node that admitted a request may hold the only copy of its contract so far."""
+    """The node that checked a request may hold the only copy of its contract so far."""
     try:
         yield
     except NotFoundError as error:
@@ -138,17 +138,17 @@ class Reviews:
         user.require_role("officer")
         resources, member = self._resources, self._resources.member
         conditions = conditions or Conditions()
-        admission = await admit_once(
+        check_result = await check_once(
             resources,
             idempotency_key and (idempotency_key, user.name, contract_id, conditions),
-            self._admit_approval(user, contract_id, conditions),
+            self._check_approval(user, contract_id, conditions),
         )
         with _retry_if_not_found():
             entry = await self._contracts.get_contract(contract_id)
-            decision = admission.decision
-            if not admission.is_recorded:
+            decision = check_result.decision
+            if not check_result.is_recorded:
                 endorsements = await self._endorse(contract_id, user, conditions)
-                if len(endorsements) < admission.required_officers:
+                if len(endorsements) < check_result.required_officers:
                     return await self._describe(contract_id)
                 for endorsement in endorsements:
                     merged = decision.conditions.merge(endorsement.conditions)
@@ -176,23 +176,23 @@ class Reviews:
     ) -> ContractInfo:
         """If one request with `idempotency_key` is refused, none of them takes effect."""
         user.require_role("officer")
-        admission = await admit_once(
+        check_result = await check_once(
             self._resources,
             idempotency_key and (idempotency_key, user.name, contract_id, reason),
-            self._admit_rejection(user, contract_id, reason),
+            self._check_rejection(user, contract_id, reason),
         )
         with _retry_if_not_found():
             entry = await self._contracts.get_contract(contract_id)
-            if (await self._decide(entry, admission.decision)).is_approved:
+            if (await self._decide(entry, check_result.decision)).is_approved:
                 raise ConflictError(
                     f"contract {contract_id} is already approved; "
                     "revoke it to withdraw the approval"
                 )
             return await self._describe(contract_id)
 
-    async def _admit_approval(
+    async def _check_approval(
         self, user: User, contract_id: str, conditions: Conditions
-    ) -> Admission:
+    ) -> CheckResult:
         resources, member = self._resources, self._resources.member
         entry = await self._get_reviewable_contract(contract_id)
         contract = entry.contract
@@ -202,16 +202,18 @@ class Reviews:
         await check_conditions(resources, contract, conditions)
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
         if assessment.decision is not None:
-            return Admission(assessment.decision, is_recorded=True)
+            return CheckResult(assessment.decision, is_recorded=True)
         if assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         check_approved(member, assessment.proposal)
-        return Admission(assessment.proposal, required_officers=assessment.policy.required_officers)
+        return CheckResult(
+            assessment.proposal, required_officers=assessment.policy.required_officers
+        )
 
-    async def _admit_rejection(self, user: User, contract_id: str, reason: str) -> Admission:
+    async def _check_rejection(self, user: User, contract_id: str, reason: str) -> CheckResult:
         entry = await self._get_reviewable_contract(contract_id)
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
-        return Admission(
+        return CheckResult(
             DecisionRecord(
                 is_approved=False,
                 policy_version=assessment.proposal.policy_version,
@@ -286,7 +288,7 @@ class Reviews:
     async def _describe(self, contract_id: str) -> ContractInfo:
         entry = await self._contracts.get_contract(contract_id)
         record = await self._resources.find_record(get_contract_key(contract_id))
-        if record is None:  # The cached contract came from a write that a full disk rolled back.
+        if record is None:
             raise NotFoundError(f"contract {contract_id!r} is not stored yet; try again")
         return await self._describe_entry(entry, record.time)
 

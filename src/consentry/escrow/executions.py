@@ -13,6 +13,7 @@ from consentry.consent.policies import Policies
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import AttemptStoppedError
+from consentry.escrow.failure_detection import watch_busy_node
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.jobs import Jobs
@@ -23,7 +24,6 @@ from consentry.escrow.messages import (
     ExecutionReply,
     PreviewReuse,
 )
-from consentry.escrow.siblings import watch_busy_node
 from consentry.escrow.task_index import TaskIndex
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId

@@ -8,8 +8,8 @@ from typing import Any
 
 from consentry.consent.attempts import MemberUnavailableError
 from consentry.consent.resources import Resources
+from consentry.escrow.failure_detection import watch_busy_node
 from consentry.escrow.objects import PartialOutput
-from consentry.escrow.siblings import watch_busy_node
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.tasks import wait_for_first

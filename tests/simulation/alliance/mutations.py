@@ -114,7 +114,7 @@ MUTATIONS = {
         rejection_ignored=[
             Edit("consent.decisions:check_approved", "not decision.is_approved", "False"),
             Edit(
-                "consent.reviews:Reviews._admit_rejection",
+                "consent.reviews:Reviews._check_rejection",
                 "is_approved=False,",
                 "is_approved=False, escrows=entry.contract.escrows,",
             ),
