@@ -36,6 +36,13 @@ def test_segment_round_trip(is_compressed):
     assert (segment.byte_count < segment.arrow_byte_count) == is_compressed
 
 
+def test_large_segment_without_buffers_has_no_size_of_zero():
+    batch = pyarrow.record_batch({"nothing": pyarrow.nulls(20_000)})
+    segment, data = encode_batch(batch)
+    assert segment.unpacked_byte_count is None
+    assert decode_segment(segment, data).equals(batch)
+
+
 def read_segment(segment, data, column_types, indexes):
     batch = decode_checked_segment(segment, data, column_types)
     return [column.chunk(0) for column in read_columns([batch], indexes, column_types)]

@@ -113,7 +113,8 @@ class _BufferList(io.RawIOBase):
 
 def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSegment:
     unpacked_byte_count = None
-    if batch.num_rows in _PACKED_ROW_COUNTS:
+    # Columns of type NULL have no buffers, and a receiver refuses a size of 0.
+    if batch.num_rows in _PACKED_ROW_COUNTS and batch.get_total_buffer_size():
         unpacked_byte_count = batch.nbytes
         columns = list(map(_pack_column, batch.columns))
         fields = (
