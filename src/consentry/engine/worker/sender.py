@@ -7,7 +7,6 @@ import mmap
 import socket
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
-from functools import lru_cache
 
 from consentry.engine import database
 from consentry.engine.interface import Scan
@@ -93,9 +92,8 @@ async def send_error(index: int, error: ErrorInfo) -> None:
 async def send_scan(index: int, scan: Scan) -> None:
     """Return, or raise a non-retryable error, only once the receiver has confirmed the stream."""
     connection = _connections.get(index)
-    hosts = (connection.transport.get_extra_info(name)[0] for name in ("peername", "sockname"))
     try:
-        reader = ScanReader(scan, wire.get_settings().member, _cache, _is_remote(*hosts))
+        reader = ScanReader(scan, wire.get_settings().member, _cache, _is_remote(connection))
         await _write_segments(connection, index, reader)
     except ConsentryError as error:
         await _end_stream(connection, wire.Failure(error.to_info()))
@@ -161,7 +159,9 @@ async def _end_stream(
     connection.end_stream()
 
 
-@lru_cache(maxsize=1024)
-def _is_remote(peer_host: str, local_host: str) -> bool:
+def _is_remote(connection: wire.DataConnection) -> bool:
     """Compression pays on a network link, and costs more than it saves within one machine."""
-    return peer_host != local_host and not ipaddress.ip_address(peer_host).is_loopback
+    peer, local = map(connection.transport.get_extra_info, ("peername", "sockname"))
+    if peer is None or local is None:
+        raise connection.abort("it was closed")
+    return peer[0] != local[0] and not ipaddress.ip_address(peer[0]).is_loopback
