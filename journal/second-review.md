@@ -48,8 +48,9 @@ it only as stopped attempts, which look like a stall, so it keeps the outputs fo
 In 4 of 4 seeds, 1 to 3 outputs remained after 10 minutes. They are encrypted, listed among the
 owners' holdings and never delivered, and they expire with the contract.
 
-Not fixed: it needs a new message from the requester. A shorter lifetime was rejected, because an
-output could then expire between its lookup and the merge.
+Deleting them at once needs a new message from the requester. Instead, the sweep now deletes a run's
+outputs once it has stored none for six hours, the timeout of an execution. A shorter time could discard
+the work of a slow run again and again. An output that is deleted before the merge is recomputed.
 
 ## Suspects that were cleared by reading
 

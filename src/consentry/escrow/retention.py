@@ -7,6 +7,7 @@ from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.resources import Resources
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates
+from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS
 from consentry.escrow.objects import (
     INTERMEDIATE_GROUP,
     PARTIAL_OUTPUT_GROUP,
@@ -63,12 +64,25 @@ class Retention:
         history = RunHistory(self._resources, output.contract_id, output.run_id)
         return history.get_result() is not None or history.get_failure() is not None
 
+    def _list_active_runs(self, now: float) -> set[tuple[str, str]]:
+        """An escrow is not told of a cancellation, so a run counts as active by its last output."""
+        outputs = [
+            decode(record.value, PartialOutput)
+            for record in self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
+            if now - record.time < EXECUTION_TIMEOUT_SECONDS
+        ]
+        return {
+            (item.contract_id, item.run_id)
+            for item in outputs
+            if item.expires_at > now and not self._is_finished(item)
+        }
+
     async def _delete_expired_objects(self) -> None:
         await self.evict_intermediates()
         now = self._resources.environment.get_time()
-        outputs = self.list_partial_outputs()
+        outputs, active_runs = self.list_partial_outputs(), self._list_active_runs(now)
         await self._delete_objects(
-            [item for item in outputs if item.expires_at <= now or self._is_finished(item)]
+            [item for item in outputs if (item.contract_id, item.run_id) not in active_runs]
         )
         # A result record's time is its expiry, and its blob expires by itself.
         closures = [

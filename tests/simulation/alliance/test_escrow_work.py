@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.consent.permits import Permits
+from consentry.escrow import retention
 from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP
 from consentry.model.contract import Conditions
 from consentry.model.errors import DiskWriteError, RefusalReason
@@ -15,6 +16,7 @@ from tests.simulation.alliance.engine import FakeWorkspace
 from tests.simulation.alliance.scenarios import SCOPE, pause_machine, start_workload
 from tests.simulation.alliance.test_disclosure import call_escrow, record_execution_requests
 from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
+from tests.simulation.alliance.users import Analyst
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
@@ -199,5 +201,26 @@ def test_revocation_deletes_the_partial_outputs_of_an_abandoned_run(seed, monkey
             assert {blob.blob_id for blob in merge.partials} == world.storages[
                 ESCROW
             ].deleted_blob_ids
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2])
+def test_partial_outputs_of_a_cancelled_run_are_deleted(seed, monkeypatch):
+    monkeypatch.setattr(retention, "EXECUTION_TIMEOUT_SECONDS", 150)
+    slow_computations(monkeypatch, 10)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+            world = workload.world
+            analyst = Analyst(world, REQUESTER)
+            await analyst.submit(workload.create_draft())
+            while not list_partial_outputs(world):
+                await asyncio.sleep(0.5)
+            await analyst.cancel()
+            await asyncio.sleep(100)
+            assert list_partial_outputs(world)
+            await asyncio.sleep(150)
+            assert list_partial_outputs(world) == []
 
     run_simulation(run_scenario())
