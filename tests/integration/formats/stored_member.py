@@ -45,9 +45,11 @@ def write_archive(path):
             reviewed.fetch_result()
             officer.revoke(purpose="research", reason="project ended")
             node_directory = Path(alliance.get_node(BANK, 0).data_directory)
+            alliance.close_clients()
+            alliance.kill_node(BANK, 0)  # A clean stop would leave nothing in the redo log
         with tarfile.open(path, "w:gz") as archive:
-            for name in ("ledger.db", "blobs"):
-                archive.add(node_directory / name, name)
+            for entry in [*sorted(node_directory.glob("ledger.db*")), node_directory / "blobs"]:
+                archive.add(entry, entry.name)
 
 
 if __name__ == "__main__":
