@@ -76,7 +76,6 @@ class Approvals:
     async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> ApprovalReply:
         # A flood from one member waits here, before any work is done for it.
         async with self._member_slots[peer.member]:
-            await self._resources.scheduler.wait_for_turn(peer.member)
             entry = await self._accept_contract(request.contract, peer.member)
             if request.slot is None and peer.member != self._resources.member:
                 raise PermissionDeniedError("only the requester's member allocates a run's slot")
@@ -85,7 +84,6 @@ class Approvals:
 
     async def _handle_attempt(self, peer: Peer, request: ProposeAttempt) -> PermitGrant:
         attempt, signed = request.attempt, request.contract
-        await self._resources.scheduler.wait_for_turn(peer.member)
         self._check_delegation(request)
         writes: list[PermitWrite] = []
 

@@ -118,7 +118,7 @@ class Permits:
         self._decisions = decisions
 
     def start(self) -> None:
-        self._resources.transport.register(RequestPermit, self._handle_request)
+        self._resources.transport.register(RequestPermit, self.grant_permit)
         self._resources.transport.register(
             ReturnPermits, lambda peer, request: self._accept_returns(peer, request.attempts)
         )
@@ -142,10 +142,6 @@ class Permits:
             closures.append(resources.create_closure(key, PermitClosure("holder")))
         # A lost closure only makes the sweep or a revocation ask the holder again.
         resources.ledger.publish(closures)
-
-    async def _handle_request(self, peer: Peer, request: RequestPermit) -> PermitGrant:
-        await self._resources.scheduler.wait_for_turn(peer.member)
-        return await self.grant_permit(peer, request)
 
     async def grant_permit(
         self, peer: Peer, request: RequestPermit, write: PermitWrite | None = None

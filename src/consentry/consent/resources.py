@@ -10,7 +10,6 @@ from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.identity import NodeId
 from consentry.model.rate_limit import RateLimiter
-from consentry.model.scheduling import Scheduler
 from consentry.model.signing import Signer
 from consentry.model.tasks import TaskSet
 from consentry.tables.interface import BlobStore, Tables
@@ -39,7 +38,6 @@ class Resources:
     blobs: BlobStore
     tables: Tables
     tasks: TaskSet = field(default_factory=TaskSet)
-    scheduler: Scheduler = field(default_factory=Scheduler)
     _ledger_quota: RateLimiter = field(default_factory=_create_ledger_quota)
 
     @property

@@ -107,7 +107,6 @@ class Revocations:
         task = resources.tasks.start(
             retry_while_unavailable(resources.environment.random, record_and_wait)
         )
-        resources.scheduler.prioritize_task(task)
         await asyncio.wait([task], timeout=timeout_seconds)
         if task.done():
             return task.result()

@@ -55,7 +55,6 @@ class Gateway:
 
     async def submit(self, user: User, draft: ContractDraft, idempotency_key: str) -> RunStatus:
         user.require_role("analyst")
-        await self._resources.scheduler.wait_for_turn(self._resources.member)
         run_id = self._get_run_id(user, idempotency_key)
         request_digest = compute_digest(draft_to_document(draft))
         record = self._resources.ledger.get_local(get_run_key(run_id))
