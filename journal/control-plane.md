@@ -54,9 +54,19 @@ owner's first node paused (8 trials, 9 owners, load average 46 to 58), approval 
 before and 192 to 306 ms after, while the unpaused time was 25 and 61 ms in those two runs. The whole
 run did not measurably improve (median 522 and 526 ms), as the machine was slower in the second.
 
-## Not done
+## Later
 
-- Folding the execution permit into the approval would save 3 calls per bank and a round trip. The
-  escrow would have to drive approvals, and hold attempts while officers think.
-- A fast Paxos round asks all five replicas. A ballot owned by one node would need three.
-- The 625 permit checks remain quadratic.
+The execution permit now [shares a call with the approval](delegated-approval.md), and
+[MACs](permit-macs.md) replace the owners' signature checks.
+
+## A hot owner
+
+Through gateways, `python -m bench t6` measures mostly the requesters, which record, approve and close
+each run. It now also sends signed proposals straight to the owner. A profile of that, at about 1,300
+approvals a second, put 36% of a node in anti-entropy, 25% in checkpoints and 5% in the approval
+handler. Anti-entropy has since been fixed. On a shared machine at load 35 to 45 an approval then cost the
+five nodes 3.9 to 4.8 ms, against the 2.5 ms that 2,000 a second allow.
+
+A flood of 128 concurrent proposals from one member changed the others' p99 by factors of 0.7 to 1.3
+in six runs with 6 banks, and by 1.4 and 2.7 in two runs with 12 banks on a busier machine. The earlier
+3.5 was measured with the flood and its victims in one client process.

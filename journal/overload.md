@@ -47,3 +47,38 @@ time; at eight times it took 1.57. Either factor made a selective query over a l
 a large join. Staging needs only page cache, so memory is now reserved after it, at four times the
 exact Arrow size. The size classes only decide whether a job gives up its slot for one of two large
 transfers.
+
+## Three times capacity
+
+Every submission was accepted, and its first steps took the CPU from runs that could have finished. The
+limit of 512 running runs per node never applied, and neither did the escrows' queues, since all nodes of
+one machine together have far more job slots than cores.
+
+A gateway now has a congestion window. Its signal is the time until all rules have approved a run, which
+includes the escrow's queue and does not depend on the size of the job. Above 1 s, the window shrinks to the
+run count that would have met that time. A submission waits 1 s for capacity, and then gets `overloaded`.
+The node tells its peers, at which the client would retry. Without slow approvals there is no limit.
+
+`python -m bench overload` on 6 cores of a shared machine (8 banks of 3 nodes, 15 s), one run each:
+
+| Version | Throughput over capacity | Retryable answers | p99 of the delivered |
+|---|--:|--:|--:|
+| No window | 0.48 | 0 | 46.9 s |
+| Halved once per round trip; a run counts for at most 5 s | 0.66 and 0.58 | 461 and 391 | 20.6 and 23.5 s |
+| Sized from the delay; a run counts for 30 s while unapproved | 0.61 | 893 | 12.4 s |
+| With a client backoff of 0.25 to 2 s, and the correction below | 0.71 | 621 | 9.2 s |
+
+The second row leaked: queued runs left the window after 5 s and admitted more. The backlog is now
+bounded, but throughput does not hold fully. About 2 s of arrivals are accepted before the first slow
+approval is seen, and refused clients retry on the same cores.
+
+A wrong assumption was that only load makes approvals slow. In the simulator, one bank that answered
+after 3 s made the window refuse 37 of 60 unrelated runs. A slow approval no longer counts if a run
+that started later was approved within 0.25 s, which left 2 of 60.
+
+## Ledger quota
+
+A member could make an owner store contracts and permits without limit. Each node now charges those
+bytes to a token bucket of about 1 GB, which refills in a day. A permit is charged to its holder and
+requester together, so that a requester cannot use up the quota that an escrow needs for others. A restart
+refills the bucket. Fences are not charged, because a revocation must never be refused.

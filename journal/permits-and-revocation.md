@@ -64,3 +64,31 @@ contract id is recorded, since its proposal may still be on its way.
 
 **One signing key per member.** A member's nodes trust each other, so a key per node would only add
 a certificate to each of the 625 permit checks of a 25-bank attempt.
+
+## Revocation at peak
+
+Timestamps in the revoking node (10 banks, 200 runs, load 21 to 31) showed no dominant step. Each of
+the six, from authentication to the last write, took 1 to 4 ms when idle and up to 800 ms under load.
+Only about 50 permits were open, because escrows admit few runs at a time, so batching the closings
+per peer was not built.
+
+| Change | Result |
+|---|---|
+| A first revocation of a scope is recorded while its idempotency key is being decided, since no reinstatement exists that a late copy could undo | Idle median 14 to 11 ms, one run each. Kept |
+| Route 2 starts when the holder is silent, at the latest after 500 ms | With the escrow paused, median 253 ms before and 666 ms after, on a busier machine: silence detection slows down under load. Reverted |
+| A node starts four proposals or permits per loop iteration, and none for 250 ms while it revokes | Medians at an owner saturated with proposals: 471, 625 and 571 ms without; 531, 470 and 777 ms with. Reverted |
+| The same, and the member's other nodes pause too | 393 and 748 ms. Not kept |
+
+The guess behind the last two was that long loop iterations delay each step. A lag probe contradicted
+it: a 10 ms timer fired after 60 to 150 ms in which the node had used only 6 to 15 ms of CPU. The node
+was waiting for a core or for the disk, which no order within the process changes. All of these runs
+shared one busy machine, so the scheduler may still help a node that has a core of its own.
+
+With 40 banks on a noisy host, the median of four loaded revocations was 732 ms without the scheduler,
+and 246 and 665 ms with it, against 11 ms idle. The target of ten times is still missed.
+
+## Deletion after a revocation
+
+Deleting 4,293 results took 11.1 s with one batch in flight, and 6.6 and 7.4 s with three. One run
+recorded only 3,993 receipts. The likely cause is a hedged request whose second node found the objects
+deleted, so the request is no longer hedged. A reply that is lost still loses its receipts.

@@ -41,3 +41,11 @@ the driver's hedge try all ten escrow nodes in turn, each collecting 24 permits 
 fragments. Among the others, the order is a hash of the owner set. Runs that could share a step then
 meet on one node with no directory, and different owner sets spread over the alliance.
 (Later narrowed to eight members: see [overload.md](overload.md).)
+
+**A finished run stays finished.** A chosen outcome is copied in the background, so another node could
+still report the run as running. Appending the outcome before reporting it would add a sync to every run.
+Instead a copy of each proposed outcome shares the proposal's batch. A node reads that key before it
+reports an unfinished run, and completes the decision if it finds it.
+
+A failed shortcut: reading the status while the run's record was being appended saved a round, but
+answered `not_found` on a full disk in 3 of 1,000 schedules.

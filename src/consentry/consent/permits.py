@@ -65,7 +65,7 @@ def verify_permit_set(
 ) -> dict[str, Permit]:
     """Return each approver's permit. Raises `PermissionDeniedError` unless the set is complete.
 
-    `tags` replace signature checks that the holder has made: see journal/control-plane.md.
+    `tags` replace signature checks that the holder has made: see journal/permit-macs.md.
     """
     signed_permits = {signed.member: signed for signed in permit_set.permits}
     missing = [approver for approver in approvers if approver not in signed_permits]

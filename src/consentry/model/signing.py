@@ -68,7 +68,7 @@ class Signer:
     ) -> DocumentT:
         """Return the document, or raise `PermissionDeniedError` unless `signed.member` issued it.
 
-        A valid `tag` from `create_tags` proves that to the local member at a fiftieth of the cost.
+        A valid `tag` from `create_tags` proves that to the local member at 4% of the cost.
         It does not prove that the signature would convince a third party.
         """
         if tag:
