@@ -70,11 +70,11 @@ noisy, so the ratio to pooled DuckDB in the same run is the better figure.
 | Off | 255, 140, 208 | 2.96, 2.71, 3.11 |
 | On | 143, 115, 153 | 2.32, 2.29, 2.60 |
 
-Five round trips and seven syncs remain in series.
+Five round trips and eight syncs remain in series, since the requester's delivery permit follows the commit.
 
 ## Not done
 
 - The run record and the requester's own approval could share a sync, which took 4 ms of the 166. A
   repeated submission would then approve a contract that loses the race for its idempotency key.
-- Permit returns are about 20 of the 280 calls of a reference analysis at 5 a second. Delaying them
+- Permit returns are about 20 of the 270 calls of a reference analysis at 5 a second. Delaying them
   further would leave more permits that a revocation must close through their holders.
