@@ -73,3 +73,19 @@ which would destroy a current table. So a deletion takes a turn in the version s
 newest upload time that it collected; later loads refuse such parts. A wrong clock can then remove old
 snapshots early, which refuses runs, but no current data. The price is that the parts of a failed load also
 stay for 33 days.
+
+## A part that changes after its verification
+
+A [fault run](fault-testing.md) corrupted a part between its verification and its scan, a window that
+includes the logging of the release. The run was refused as `execution_failed`. A directed test then
+showed worse: in one of three positions the file still parsed, and a wrong result was delivered. Merging
+small parts had the same window, and would have given the damage a valid checksum.
+
+| Option | Verdict |
+|---|---|
+| Hash each part again after the scan | Reads every column of every part for each stream |
+| Require the zero modification time that verification sets | A concurrent, failing verification sets it too |
+| **Pass the verified fingerprint to the reader** | Chosen. It compares before the first read, and again before it reports success or a failure of the data |
+
+The cost is a few `stat` calls per part. A media error changes no fingerprint, so it can still go
+unnoticed for the 15 minutes that a verification lasts.

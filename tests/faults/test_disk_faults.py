@@ -1,5 +1,6 @@
 """P3: acknowledged approvals, revocations and loads against old, empty, corrupt and full disks."""
 
+import os
 import time
 from contextlib import ExitStack
 
@@ -16,9 +17,11 @@ from tests.faults.scenarios import (
     assert_delivered,
     assert_refused,
     assert_stalled,
+    hold_requests,
     hold_transfers,
     revoke_scope,
     submit_analysis,
+    wait_for_permits,
     wait_for_transfer,
     wait_until,
 )
@@ -133,3 +136,20 @@ def test_full_disk_loses_nothing(testbed, users):
     testbed.wait_until_serving([NODE_A])
     with testbed.pause_nodes([NODE_B, NODE_C]):  # The majority now needs that node
         assert_changes_survived(users, approved)
+
+
+@pytest.mark.parametrize("position", [0.1, 0.33, 0.6])
+def test_part_that_is_corrupted_after_its_verification_is_not_used(testbed, users, position):
+    """The sender has verified its parts, and cannot yet log the release. Then they change."""
+    expected = assert_delivered(users, submit_analysis(users, "rows"))
+    nodes = testbed.list_nodes(BANK)
+    with ExitStack() as partition:
+        with hold_requests(testbed, BANK):
+            proposal = submit_analysis(users, "rows")
+            wait_for_permits(users, proposal, "execution")
+            time.sleep(STALL_SECONDS / 4)  # The permits reach the holder
+            partition.enter_context(testbed.stall_traffic(nodes, nodes))
+        time.sleep(STALL_SECONDS / 10)  # The request reaches the sender
+        for node in nodes[:2]:  # Callers prefer these
+            testbed.corrupt_part(max(testbed.list_parts(node), key=os.path.getsize), position)
+    assert assert_delivered(users, proposal) == expected

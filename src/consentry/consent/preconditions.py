@@ -17,14 +17,14 @@ async def create_scan(
     slice_index: int = 0,
     slice_count: int = 1,
 ) -> Scan:
-    _, paths = await resources.tables.get_parts(snapshot_id, slice_index, slice_count)
+    paths, fingerprints = await resources.tables.get_parts(snapshot_id, slice_index, slice_count)
     # The declared columns, since the approved flows say nothing about any other column.
     columns = next(
         schema.columns
         for schema in contract.computation.tables
         if (schema.owner, schema.table) == (fragment.owner, fragment.table)
     )
-    return Scan(fragment, contract.parameters, columns, paths)
+    return Scan(fragment, contract.parameters, columns, paths, part_fingerprints=fingerprints)
 
 
 async def enforce_preconditions(

@@ -6,6 +6,7 @@ from typing import Protocol, TypeVar
 from msgspec import Struct
 
 from consentry.model.contract import Conditions, Function
+from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import NodeId
 from consentry.model.plan import (
     Column,
@@ -54,6 +55,8 @@ class Scan(Struct, frozen=True):
     part_paths: tuple[str, ...]  # May be empty
     partition: RowPartition | None = None
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
+    # Of `part_paths` as verified. The scan fails retryably if a file differs before or after it.
+    part_fingerprints: tuple[Fingerprint, ...] = ()
 
 
 class StagedPart(Struct, frozen=True):

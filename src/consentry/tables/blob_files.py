@@ -10,10 +10,8 @@ from typing import Any, cast
 from blake3 import blake3
 
 from consentry.model.errors import InvalidRequestError
+from consentry.model.fingerprints import Fingerprint, read_fingerprint
 from consentry.model.storage import Blob
-
-# Inode, size, modification time and change time. Any write changes it.
-Fingerprint = tuple[int, int, int, int]
 
 _BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
 
@@ -31,7 +29,7 @@ class BlobDirectory:
     def get_fingerprint(self, blob_id: str) -> Fingerprint | None:
         """Return None if the file is missing. This reads only the inode."""
         try:
-            return _create_fingerprint(os.stat(self.get_path(blob_id)))
+            return read_fingerprint(self.get_path(blob_id))
         except FileNotFoundError:
             return None
 
@@ -44,7 +42,7 @@ class BlobDirectory:
         path = self.get_path(blob.blob_id)
         try:
             _sync_file(path)
-            fingerprint = _create_fingerprint(path.stat())
+            fingerprint = read_fingerprint(path)
             if _compute_checksum(path) != blob.checksum:
                 return None
         except FileNotFoundError:
@@ -67,7 +65,7 @@ class BlobDirectory:
         _sync_file(temporary_path)
         path = temporary_path.replace(self.get_path(blob.blob_id))
         self._sync_entries()
-        return _create_fingerprint(path.stat())
+        return read_fingerprint(path)
 
     def write(self, blob: Blob, data: bytes) -> Fingerprint | None:
         """Durably store `data` as `blob`. Return None if its checksum is wrong."""
@@ -119,7 +117,3 @@ def _sync_file(path: Path) -> None:
 def _compute_checksum(path: Path) -> str:
     with path.open("rb", buffering=0) as file:
         return str(hashlib.file_digest(file, cast("Any", blake3)).hexdigest())
-
-
-def _create_fingerprint(status: os.stat_result) -> Fingerprint:
-    return (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)

@@ -14,6 +14,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import NodeId
 from consentry.model.storage import Blob
 from consentry.model.tasks import TaskSet
@@ -99,6 +100,9 @@ class ReplicatedBlobStore:
             else:
                 return self.get_path(blob.blob_id)
         raise NotFoundError(f"blob {blob.blob_id} was deleted")
+
+    def get_verified_fingerprint(self, blob: Blob) -> Fingerprint:
+        return self._replica.get_verified_fingerprint(blob)
 
     async def delete(self, blob: Blob) -> None:
         key = _DELETION_PREFIX + blob.blob_id

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Protocol
 
-from consentry.model.plan import Column
+from consentry.model.fingerprints import Fingerprint
 from consentry.model.storage import Blob, TableInfo
 
 
@@ -32,8 +32,8 @@ class Tables(Protocol):
 
     async def get_parts(
         self, snapshot_id: str, slice_index: int, slice_count: int
-    ) -> tuple[tuple[Column, ...], tuple[str, ...]]:
-        """Return the columns, and verified local paths of one slice of the snapshot's parts.
+    ) -> tuple[tuple[str, ...], tuple[Fingerprint, ...]]:
+        """Return the verified local paths and fingerprints of one slice of the snapshot's parts.
 
         Slices are contiguous, disjoint, possibly empty, cover the snapshot and are the same on
         every node. Raises `RefusedError(input_unavailable)` if retention removed the snapshot, or

@@ -11,9 +11,10 @@ from typing import Any, ClassVar, TypeVar
 
 from consentry.model.environment import Environment
 from consentry.model.errors import UnavailableError
+from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import NodeId
 from consentry.model.storage import Blob
-from consentry.tables.blob_files import BlobDirectory, Fingerprint, append_bytes
+from consentry.tables.blob_files import BlobDirectory, append_bytes
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Lane, Peer, Request, Transport
 
@@ -86,6 +87,12 @@ class BlobReplica:
             and asyncio.get_running_loop().time() - verified_at < lifetime_seconds
             and self.files.get_fingerprint(blob.blob_id) == fingerprint
         )
+
+    def get_verified_fingerprint(self, blob: Blob) -> Fingerprint:
+        """Return the fingerprint that the file had when its checksum was last found right."""
+        if (entry := self._verified.get(blob.blob_id)) is None:
+            raise MissingBlobError(f"blob {blob.blob_id} has no verified copy on this node")
+        return entry[1]
 
     async def verify(self, blob: Blob) -> None:
         """Raise `UnavailableError` unless this node has a synced copy with the right checksum."""

@@ -15,6 +15,7 @@ from consentry.model.errors import (
     RefusalReason,
     RefusedError,
 )
+from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import User
 from consentry.model.plan import Column
 from consentry.model.records import EventRecord
@@ -65,13 +66,13 @@ class TableStore:
 
     async def get_parts(
         self, snapshot_id: str, slice_index: int, slice_count: int
-    ) -> tuple[tuple[Column, ...], tuple[str, ...]]:
+    ) -> tuple[tuple[str, ...], tuple[Fingerprint, ...]]:
         if not 0 <= slice_index < slice_count:
             raise InvalidRequestError(f"invalid {slice_index=} for {slice_count=}")
         try:
             snapshot = await self._catalog.read_snapshot(snapshot_id)
             parts = select_slice(snapshot.parts, slice_index, slice_count)
-            return snapshot.table.columns, await self._parts.ensure_local(parts)
+            return await self._parts.ensure_local(parts)
         except (NotFoundError, LostBlobError):
             member = self._environment.member
             raise RefusedError(

@@ -143,10 +143,10 @@ class Testbed:
                     paths.append(path)
         return paths
 
-    def corrupt_part(self, path):
+    def corrupt_part(self, path, position=1 / 3):
         """Overwrite bytes inside a page, so that the file may still parse."""
         with path.open("r+b") as file:
-            file.seek(path.stat().st_size // 3)
+            file.seek(int(path.stat().st_size * position))
             file.write(os.urandom(16))
 
     @contextmanager

@@ -53,9 +53,8 @@ class FakeStorage:
 
     async def get_parts(self, snapshot_id, slice_index, slice_count):
         table = snapshot_id.partition(".")[0]
-        return COLUMNS, (
-            Slice(self._node.member, table, snapshot_id, slice_index, slice_count).path,
-        )
+        path = Slice(self._node.member, table, snapshot_id, slice_index, slice_count).path
+        return (path,), ()
 
     async def _reach_majority(self):
         await self._world.sleep_in_worker()

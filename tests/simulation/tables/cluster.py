@@ -63,7 +63,7 @@ class StorageMachine(Machine):
 
     async def read_values(self, snapshot_id=None, column="id"):
         snapshot_id = snapshot_id or (await self.tables.list_tables())["transfers"].snapshot_id
-        _, paths = await self.tables.get_parts(snapshot_id, 0, 1)
+        paths, _ = await self.tables.get_parts(snapshot_id, 0, 1)
         return [value for path in paths for value in pq.read_table(path)[column].to_pylist()]
 
     async def restart(self):

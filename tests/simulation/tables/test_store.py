@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from consentry.model.encoding import decode
@@ -17,6 +18,7 @@ from consentry.model.errors import (
 from consentry.model.identity import User
 from consentry.model.records import AUDIT_TOPIC, EventRecord
 from consentry.model.tables import LoadRequest
+from consentry.tables import parquet_tasks
 from tests.simulation.tables.cluster import ADMIN, DAY_SECONDS, iter_chunks
 
 
@@ -100,10 +102,32 @@ def test_small_appends_are_merged_in_order(simulate):
         for index in range(40):
             columns = [("id", [index]), ("negated", [-index])]
             table = await machines[index % 3].load(dict(columns[:: 1 if index % 2 else -1]))
-        _, paths = await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
+        paths, _ = await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
         assert len(paths) < 10
         assert await machines[1].read_values() == list(range(40))
 
+    simulate(run_scenario, node_count=3)
+
+
+def test_part_that_changes_during_a_merge_is_not_merged(simulate, monkeypatch):
+    merge_parts = parquet_tasks.merge_parts
+
+    def merge_changed_parts(paths, output_path):
+        monkeypatch.setattr(parquet_tasks, "merge_parts", merge_parts)
+        pq.write_table(pa.table({"id": [-1]}), paths[0])
+        merge_parts(paths, output_path)
+
+    async def run_scenario(machines):
+        failure_count = 0
+        for index in range(20):
+            try:
+                await machines[0].load({"id": [index]})
+            except UnavailableError:
+                failure_count += 1
+                await machines[0].load({"id": [index]})
+        assert (failure_count, await machines[1].read_values()) == (1, list(range(20)))
+
+    monkeypatch.setattr(parquet_tasks, "merge_parts", merge_changed_parts)
     simulate(run_scenario, node_count=3)
 
 

@@ -1,6 +1,5 @@
 """Decoded columns of an owner's Parquet parts, shared by the scans of one sender."""
 
-import os
 import threading
 import time
 from collections import OrderedDict
@@ -15,6 +14,7 @@ from consentry.engine import database
 from consentry.engine.worker.segments import clear_null_slots
 from consentry.engine.worker.sources import format_source
 from consentry.model.cache import LruCache
+from consentry.model.fingerprints import Fingerprint, read_fingerprint
 from consentry.model.plan import Column
 
 _ENTRY_OVERHEAD_BYTES = 1024
@@ -25,14 +25,11 @@ class PartFile(NamedTuple):
     """One version of a file. A repaired or rewritten part matches no older entry."""
 
     path: str
-    byte_count: int
-    inode: int
-    changed_at_ns: int
+    fingerprint: Fingerprint
 
 
 def identify_part(path: str) -> PartFile:
-    status = os.stat(path)
-    return PartFile(path, status.st_size, status.st_ino, status.st_ctime_ns)
+    return PartFile(path, read_fingerprint(path))
 
 
 @dataclass(slots=True)

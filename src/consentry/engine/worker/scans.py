@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import threading
 from collections.abc import Generator, Iterator
+from functools import partial
 from typing import Any
 
 import duckdb
@@ -24,6 +25,7 @@ from consentry.engine.worker.segments import (
 from consentry.engine.worker.selections import Arrays, Selection, create_selection
 from consentry.engine.worker.sources import format_query, open_source
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.fingerprints import check_unchanged
 from consentry.model.tables import OWNER_COLUMN_NAME
 
 _READ_BYTES = 2 << 20
@@ -46,7 +48,7 @@ class ScanReader:
         self._cursor: database.Cursor | None = None
         self._lock = threading.Lock()
         self._interrupt_lock = threading.Lock()
-        with _hide_error_text(member):
+        with _guard_scan(scan, member):
             self._segments = self._iter_segments(self._choose_batches(), member, is_compressed)
 
     def read_segments(self) -> list[EncodedSegment]:
@@ -74,7 +76,7 @@ class ScanReader:
         parts = list(map(identify_part, scan.part_paths))
         if (
             scan.partition is None
-            and sum(part.byte_count for part in parts) <= self._cache.scan_bytes_max
+            and sum(part.fingerprint.byte_count for part in parts) <= self._cache.scan_bytes_max
             and (selection := create_selection(scan.fragment.sql, scan.table_columns, self._values))
         ):
             cached = {part: self._cache.get(part, selection.input_columns) for part in parts}
@@ -90,7 +92,7 @@ class ScanReader:
     def _iter_segments(
         self, batches: Iterator[pyarrow.RecordBatch], member: str, is_compressed: bool
     ) -> Generator[EncodedSegment, None, None]:
-        with _hide_error_text(member):
+        with _guard_scan(self._scan, member):
             for batch in batches:
                 for piece in split_batch(batch):
                     segment, buffers = encode_segment(piece, is_compressed)
@@ -111,7 +113,7 @@ class ScanReader:
         self, selection: Selection, part: PartFile, arrays: Arrays
     ) -> Iterator[pyarrow.RecordBatch]:
         columns = selection.input_columns
-        if len(arrays) < len(columns) and part.byte_count <= _SMALL_PART_BYTES_MAX:
+        if len(arrays) < len(columns) and part.fingerprint.byte_count <= _SMALL_PART_BYTES_MAX:
             arrays = self._cache.load(part, columns)
         if len(arrays) == len(columns):
             yield selection.apply(arrays)
@@ -121,7 +123,7 @@ class ScanReader:
 
 
 def count_scan_rows(scan: Scan, member: str) -> int:
-    with _hide_error_text(member), open_source(scan) as cursor:
+    with _guard_scan(scan, member), open_source(scan) as cursor:
         values = _get_parameter_values(scan, member)
         table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
         return int(table[0][0].as_py())
@@ -132,10 +134,15 @@ def _get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def _hide_error_text(member: str) -> Iterator[None]:
+def _guard_scan(scan: Scan, member: str) -> Iterator[None]:
+    """Hide the engine's error text, and accept no outcome that a changed part may have caused."""
+    check_parts = partial(check_unchanged, scan.part_paths, scan.part_fingerprints)
     try:
+        check_parts()
         yield
+        check_parts()
     except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
+        check_parts()
         if database.is_storage_error(error) or database.is_memory_error(error):
             raise UnavailableError(
                 "the owner's node ran out of memory or cannot read a part"
