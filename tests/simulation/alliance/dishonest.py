@@ -18,7 +18,7 @@ from consentry.consent.messages import (
     RequestPermit,
     ReturnPermits,
 )
-from consentry.escrow.messages import ExecutionReply, OpenDelivery, ReadDelivery
+from consentry.escrow.messages import ExecuteRun, ExecutionReply, OpenDelivery, ReadDelivery
 from consentry.model.consent import Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode, encode
@@ -71,7 +71,7 @@ class DishonestRequester:
             pinned = decode(response.permit.payload, Permit).snapshots
             self._snapshots |= {callee.member: pinned} if pinned else request.attempt.snapshots
             attack = self.pull_fragment if request.attempt.kind == "execution" else self.read_result
-        elif isinstance(response, ExecutionReply):
+        elif isinstance(request, ExecuteRun) and isinstance(response, ExecutionReply):
             attack = self.request_execution
         else:
             return
