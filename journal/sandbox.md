@@ -82,3 +82,10 @@ Arrow's IPC reader does not validate arrays, so every column that DuckDB reads i
 does not cover the contents of values that Arrow treats as bytes and DuckDB parses, such as `BIT` and
 `BIGNUM`, or the range of fixed-width values. Their handling in DuckDB was not examined. The number of a
 function's threads is bounded only by its memory limit and the system's limits.
+
+## A full disk while a function writes its output
+
+A [fault run](fault-testing.md) lost one delivery: the function's process could not write its output to
+a full disk, and the run was refused as an invalid return value. Letting that process report a full
+disk would let any function fail without using up its run, and repeat that to signal. The output file
+is now in memory, under the same size limit, so only the trusted worker writes to the disk.

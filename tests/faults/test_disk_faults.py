@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from tests.faults.checker.dataset import FUNCTION_PURPOSE
 from tests.faults.harness.injector import record_outage
 from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.users import repeat_call
@@ -153,3 +154,16 @@ def test_part_that_is_corrupted_after_its_verification_is_not_used(testbed, user
         for node in nodes[:2]:  # Callers prefer these
             testbed.corrupt_part(max(testbed.list_parts(node), key=os.path.getsize), position)
     assert assert_delivered(users, proposal) == expected
+
+
+def test_function_whose_output_does_not_fit_one_disk_runs_on_another_node(testbed, users):
+    if NODE_A not in testbed.tmpfs_nodes:
+        pytest.skip("mounting a tmpfs is not permitted; run under `unshare -rm`")
+    peers = [node for node in testbed.list_nodes(BANK) if node != NODE_A]
+    terms = {"owners": ("bank_04", "bank_05"), "escrows": (BANK,), "purpose": FUNCTION_PURPOSE}
+    # The function's input of 0.7 MB fits. Its output of 0.9 MB then does not.
+    with testbed.fill_disk(NODE_A, free_bytes=1_300_000):
+        with testbed.stall_traffic(testbed.list_nodes(REQUESTER), peers):
+            proposal = submit_analysis(users, "rows", function="add_nonce", **terms)
+            assert_stalled(users, proposal)
+        assert_delivered(users, proposal)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import os
 import tempfile
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -131,17 +132,17 @@ class JobRunner:
         self, worker: Worker, function: Function, request: ComputeRequest, target: ObjectFile
     ) -> tuple[ObjectSummary, StepSummaries]:
         with contextlib.ExitStack() as files:
-
-            def create_file() -> io.FileIO:
-                return files.enter_context(
+            query_files = {
+                query.name: files.enter_context(
                     tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
                 )
-
-            query_files = {query.name: create_file() for query in request.plan.queries}
+                for query in request.plan.queries
+            }
             steps = await worker.call(
                 "compute:export_queries", (request, query_files), StepSummaries
             )
-            output_file = create_file()
+            # In memory, since an untrusted process could not be believed that the disk is full.
+            output_file = files.enter_context(io.FileIO(os.memfd_create("output"), "r+"))
             await self._run_function(function, request, query_files, output_file)
             # The function's process is gone, so it cannot change the output after it is checked.
             result = await worker.call(
