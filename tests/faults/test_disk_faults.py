@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.faults.checker.dataset import FUNCTION_PURPOSE
+from tests.faults.checker.dataset import SLOW_FUNCTION_SECONDS
 from tests.faults.harness.injector import record_outage
 from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.users import repeat_call
@@ -156,14 +156,18 @@ def test_part_that_is_corrupted_after_its_verification_is_not_used(testbed, user
     assert assert_delivered(users, proposal) == expected
 
 
-def test_function_whose_output_does_not_fit_one_disk_runs_on_another_node(testbed, users):
+def test_function_whose_disk_fills_up_runs_on_another_node(testbed, users):
     if NODE_A not in testbed.tmpfs_nodes:
         pytest.skip("mounting a tmpfs is not permitted; run under `unshare -rm`")
-    peers = [node for node in testbed.list_nodes(BANK) if node != NODE_A]
-    terms = {"owners": ("bank_04", "bank_05"), "escrows": (BANK,), "purpose": FUNCTION_PURPOSE}
-    # The function's input of 0.7 MB fits. Its output of 0.9 MB then does not.
-    with testbed.fill_disk(NODE_A, free_bytes=1_300_000):
+    owners, peers = ("bank_04", "bank_05"), set(testbed.list_nodes(BANK)) - {NODE_A}
+    with ExitStack() as full_disk:
         with testbed.stall_traffic(testbed.list_nodes(REQUESTER), peers):
-            proposal = submit_analysis(users, "rows", function="add_nonce", **terms)
+            started_at = time.time()
+            proposal = submit_analysis(users, "rows", owners, [BANK], function="add_nonce_slowly")
+            approve_contract(users, proposal, proposal.approvers)
+            for owner in owners:
+                wait_for_transfer(testbed, owner, started_at, [NODE_A])
+            time.sleep(SLOW_FUNCTION_SECONDS / 2)  # The function has its input, and sleeps
+            full_disk.enter_context(testbed.fill_disk(NODE_A))
             assert_stalled(users, proposal)
         assert_delivered(users, proposal)

@@ -13,6 +13,7 @@ APPENDED_ROW_COUNT = 200
 WIRE_COUNT = 30_000
 FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
 FUNCTION_PURPOSE = "fraud_2"
+SLOW_FUNCTION_SECONDS = 3
 JOIN_KEY_RULES = ("fraud_0", "fraud_1")  # Those with `allow_join_keys`
 
 
@@ -106,8 +107,9 @@ CONDITIONS = {
 }
 
 # The nonce differs between executions, so a result that was computed twice is detected.
-FUNCTION_SOURCE = """
+FUNCTION_SOURCE = f"""
 import os
+import time
 
 import pyarrow
 
@@ -118,6 +120,12 @@ import consentry
 def add_nonce(context):
     table = context.read()
     return table.append_column("nonce", pyarrow.array([os.urandom(8).hex()] * table.num_rows))
+
+
+@consentry.contract_function
+def add_nonce_slowly(context):
+    time.sleep({SLOW_FUNCTION_SECONDS})
+    return add_nonce(context)
 
 
 @consentry.contract_function

@@ -190,16 +190,14 @@ class Testbed:
             yield
 
     @contextmanager
-    def fill_disk(self, node, free_bytes=0):
-        """Shrink the tmpfs of `node`, and fill all but `free_bytes` of what remains."""
+    def fill_disk(self, node):
+        """Shrink the tmpfs of `node`, and fill what remains."""
         directory = self.get_directory(node)
         self._resize_tmpfs(directory, shutil.disk_usage(directory).used + _FILLER_BYTES)
         try:
             with suppress(OSError), (directory / "filler").open("wb", buffering=0) as file:
                 while True:
                     file.write(bytes(1 << 20))
-            if free_bytes:
-                self._resize_tmpfs(directory, shutil.disk_usage(directory).used + free_bytes)
             yield
         finally:
             self._resize_tmpfs(directory, _TMPFS_SIZE)
