@@ -152,7 +152,7 @@ The first run had two findings.
    officer's approval, and 30 ms after it the release. The officer's next call began later still. The
    likely cause is a hedged copy of the first call, which was still waiting for the contract at another
    node. The officer had asked for exactly this approval, but the error said that it had not happened.
-   An error from a hedged call must be reported as indeterminate, or the other copies must be voided.
+   The copies of a decision now [agree on their answer](late-decisions.md).
 2. **Two transfers had no matching release record.** The relay named `bank_01/1` as their receiver,
    and that node was down. The sender's trail has two releases to `bank_06/4`, 11 and 16 ms earlier and
    of matching sizes, for which the relay saw no transfer. The relay named a connection's source by
@@ -171,6 +171,66 @@ process's start time with that in `cluster.json`, and the same script reports no
 A further 30-minute run (seed 3, 5c2c53c) has no verdict: its driver process ended early, for an unknown
 reason.
 
+### Seed 20270108 again
+
+All three ran for 30 minutes at 5 analyses per second, beside other work at a load of 20 to 70. The
+third has the [extended load](promises.md), with a wave of 300 every 150 s.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Commit | f32816d | f32816d | 5792a2b |
+| Analyses | 8,968 | 9,108 | 12,843 |
+| Faults, of which outages of a bank | 48, 5 | 608, 39 | 560, 37 |
+| Acknowledged revocations | 1,674 | 1,620 | 1,859 |
+| Transfers matched with records | 25,439 | 24,103 | 48,750 |
+| Results equal to pooled DuckDB | 7,613 | 6,760 | 7,961 |
+| Violations | None | None | None |
+| Approvable analyses delivered | 7,228 of 7,228 | 5,391 of 5,391 | 5,776 of 5,777 |
+| Median and p99 to delivery | 0.27 s, 4.8 s | 0.61 s, 8.9 s | 1.35 s, 22.9 s |
+| Verdict | **Failed** | Passed | Passed |
+
+**The first failed through a mistake in starting it.** It had a private `TMPDIR`, and so a private file
+of port reservations. After a minute, a restarted node found its port in use, most likely by another
+alliance on the machine. Within three minutes all four injector threads had ended, and the load ran on
+without faults. An error of the harness now ends the run at once.
+
+**The third run's one miss led to a wrong result.** The run was refused as `execution_failed`, 160 ms
+after the injector had corrupted a part on two nodes that were just resuming from a pause. A node
+verified a part, then logged the release, and only then read the file, without looking at it again. A
+refusal was the better outcome. `test_part_that_is_corrupted_after_its_verification_is_not_used` holds
+the release record back and corrupts the part meanwhile. Of three positions in the file, two gave that
+refusal, and **one delivered wrong rows as a complete result**. No random run had shown this, since it
+needs a corruption within milliseconds of a scan that still parses.
+
+The nodes' logs of these runs showed two faults that no client saw: a `TypeError` in a sender whose
+connection had just been reset, and an unretrieved exception of a driver's task. Both are fixed.
+
+### Short runs while the product changed
+
+| Seed | Commit | Seconds | Delivered | Verdict |
+|---|---|---|---|---|
+| 501 | 19946d4 | 60 | 233 of 233 | Passed, with the original load |
+| 502 | f32816d | 60 | 286 of 286 | **Failed**: the new check of officers' records, and a wrong command for the export |
+| 503 | 91ec8ee | 60 | 341 of 341 | Passed, but partitioned nothing: the planner does not merge a sum of `UBIGINT` |
+| 504 | 6718bf7 | 90 | 430 of 430 | Passed |
+| 510 | 9f6f38e | 140 | 547 of 547 | **Failed**: the check of officers' records again |
+| 511 | e698c1a | 140 | 549 of 549 | Passed |
+| 512 | 5792a2b | 140 | 636 of 636 | Passed |
+| 520 | 2bf5216 | 100 | 461 of 461 | Passed |
+| 521 | 2749636 | 100 | 424 of 424 | Passed |
+| 522 | ff2d59e | 100 | 529 of 529 | Passed |
+| 523 | f200405 | 100 | 529 of 530 | **Failed**: 99.81% delivered |
+| 9101 | 9ad31e2 | Stopped after 3 minutes of 30 | | None: the fix for seed 523 had landed |
+
+Seeds 502 to 504 ran with uncommitted changes to the harness.
+
+**Seed 523: a full disk refused a function's run for good.** One escrow node's disk filled while a
+function ran. The function's process could not write its output, and that was reported as an invalid
+return value. The output is now [kept in memory](sandbox.md). The first regression test filled the disk
+beforehand, and passed without the fix at five amounts of free space: the attempt failed earlier, and
+retryably. `test_function_whose_disk_fills_up_runs_on_another_node` fills it while the function sleeps,
+and fails without the fix.
+
 ## Changes to the tests after a failure
 
 Each was checked by someone other than its author.
@@ -180,4 +240,5 @@ Each was checked by someone other than its author.
 | The 200-flow case spreads its 40 streaming runs over three escrows | A node now queues before it overflows, so one escrow opened fewer than the 10 streams that the set-up waits for. The counts and assertions are the same |
 | The relay cuts after a TLS record of up to 1,024 bytes, not 256 | It only chooses where to cut. The test still requires a cut below 90% of the stream, and a complete result |
 | The relay cuts each attempt after a later write, until the stream is whole | Every cut must be rejected for the result to equal pooled DuckDB. Two cuts must lie below 90% of the stream, where one did before |
+| An endorsement may precede a `conflict` | The check was new. It is still a violation if the trail has an approval, or if the record is later than the call |
 | P2 exempts an escrow that the revoking bank had removed from its roster | This one is weaker on purpose, and follows the changed rule in [review.md](review.md). It applies only to that escrow's own records, while the removal overlaps the revocation |
