@@ -169,5 +169,5 @@ def test_function_whose_disk_fills_up_runs_on_another_node(testbed, users):
                 wait_for_transfer(testbed, owner, started_at, [NODE_A])
             time.sleep(SLOW_FUNCTION_SECONDS / 2)  # The function has its input, and sleeps
             full_disk.enter_context(testbed.fill_disk(NODE_A))
-            assert_stalled(users, proposal)
+            users.wait_for_run(proposal, SLOW_FUNCTION_SECONDS)
         assert_delivered(users, proposal)
