@@ -159,3 +159,10 @@ reset arrive together, uvloop calls the reader once and then closes its poll han
 treated a short read as "nothing more for now", to save a system call, so the call waited for its
 timeout. It now reads until the socket would block: 0 failures in 60 runs of the unchanged test. The
 cost of the extra call was not measured.
+
+## A gap between heartbeats that exceeded the confirmation time
+
+`test_long_request_is_not_repeated_while_pings_are_lost` failed on two busy cores, and then in 4 of 12
+runs on one shared core. The timer rounded the heartbeat interval up to whole ticks, so a request that
+was 2 to 2.5 s old had gaps of 0.5 s, while its silence was confirmed after 0.38 to 0.5 s. The cost was
+a repeated request. The interval is now rounded down, and the unchanged test passed 16 of 16 such runs.

@@ -52,8 +52,9 @@ class Heartbeats:
         now = self._loop.time()
         for connection, period in self._periods.items():
             interval = (now - period.start_time) * _INTERVAL_PER_BUSY_SECOND
-            interval = min(max(interval, 0.8 * _TICK_SECONDS), _INTERVAL_SECONDS_MAX)
-            if now - period.send_time >= interval:
+            interval = min(interval, _INTERVAL_SECONDS_MAX)
+            # Rounded down to whole ticks, so that a gap is shorter than a silence's confirmation.
+            if now - period.send_time >= max(interval - _TICK_SECONDS, 0.8 * _TICK_SECONDS):
                 period.send_time = now
                 connection.send(_HEARTBEAT_FRAME, is_urgent=True)
         self._timer = self._loop.call_later(_TICK_SECONDS, self._send_heartbeats)
