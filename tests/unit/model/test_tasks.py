@@ -3,25 +3,24 @@
 import asyncio
 import gc
 
-import pytest
-
 from consentry.model.errors import UnavailableError
 from consentry.model.tasks import wait_for_first
 
-pytestmark = pytest.mark.anyio
 
-
-async def test_error_during_cancellation_is_retrieved():
+def test_error_during_cancellation_is_retrieved():
     async def fail_when_cancelled():
         try:
             await asyncio.Event().wait()
         finally:
             raise UnavailableError("failed")
 
+    async def run_scenario():
+        asyncio.get_running_loop().set_exception_handler(lambda _, item: contexts.append(item))
+        await wait_for_first([asyncio.sleep(0), fail_when_cancelled()])
+        for _ in range(3):
+            await asyncio.sleep(0)
+        gc.collect()
+
     contexts = []
-    asyncio.get_running_loop().set_exception_handler(lambda _, context: contexts.append(context))
-    await wait_for_first([asyncio.sleep(0), fail_when_cancelled()])
-    for _ in range(3):
-        await asyncio.sleep(0)
-    gc.collect()
+    asyncio.run(run_scenario())
     assert contexts == []
