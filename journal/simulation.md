@@ -84,3 +84,15 @@ On 12 cores of a shared machine, an alliance schedule takes about 0.2 s of one c
 The long run had 522 million callbacks, 173,511 delivered results, 50,999 revocations, 29,009
 computations that reused a saved step and 66,149 dishonest actions. All 59 alliance mutations and all
 24 ledger mutations are detected, and `pytest tests/simulation` checks that each time.
+
+## 100,000 schedules after delegated approvals and partitions
+
+`run --count 100000 --first-seed 1000000` found two faults, both in the test code. Someone other than
+their author checked each change.
+
+| Seed | Report | Cause | Change |
+|---|---|---|---|
+| 1006135 | The schedule crashed | The dishonest requester took an escrow's internal `AwaitJob` for an execution request | It varies only `ExecuteRun` |
+| 1093018 | P1: a release of a snapshot that was not approved | The owner's rule had approved, and its ledger had decided the pin, but its nodes crashed before one signed the approval. The dishonest requester then had the escrow ask for permits. The owner's signed permit named the pinned snapshot, but the checker learned pins only from signed approvals | It also learns a pin from a signed permit, and requires that all of a member's statements of it agree |
+
+The consent behind each release is still checked against the officers' own calls.

@@ -48,18 +48,25 @@ class Checker:
             approvals = self.consents[signed.member].approvals
             earlier_escrows = approvals.get(document.contract_id, ())
             approvals[document.contract_id] = {*earlier_escrows, *document.escrows}
-            key = document.contract_id, document.run_id, signed.member
-            pinned = self._pins.setdefault(key, document.snapshots)
-            self._require(pinned == document.snapshots, "P4", f"{key} pinned two snapshot sets")
-            requester = self.contracts[document.contract_id].requester
-            is_started = (*key[:2], requester) in self._pins or requester == self.dishonest_member
-            self._require(is_started, "P1", f"{key} names a run that its requester did not start")
+            self._observe_pin(document, signed.member, document.snapshots)
         elif isinstance(document, Permit):
             self._issuers[document.attempt_id].add(signed.member)
+            if document.snapshots:  # A node that failed may have decided the pin without signing it
+                attempt = self._attempts[document.attempt_id][0]
+                self._observe_pin(attempt, signed.member, document.snapshots)
             if document.conditions.min_group_size:
                 self._aggregate_attempt_ids.add(document.attempt_id)
         elif isinstance(document, FenceReceipt):
             self._unconfirmed_senders[document.attempt_id].update(document.open_senders)
+
+    def _observe_pin(self, run, member, snapshots):
+        """`run` is an approval or an attempt."""
+        key = run.contract_id, run.run_id, member
+        pinned = self._pins.setdefault(key, snapshots)
+        self._require(pinned == snapshots, "P4", f"{key} pinned two snapshot sets")
+        requester = self.contracts[run.contract_id].requester
+        is_started = (*key[:2], requester) in self._pins or requester == self.dishonest_member
+        self._require(is_started, "P1", f"{key} names a run that its requester did not start")
 
     def observe_revoke(self, member, record):
         if record.key.startswith("scope/"):
