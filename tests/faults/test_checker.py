@@ -157,6 +157,7 @@ VIOLATIONS = {
         "recomputed": lambda s: s.add_fetch("first", 42)["result"].update(nonces=["1"]),
         "unreadable": lambda s: s.first["fetch"].update(result={"error": "truncated"}),
         "two_runs": lambda s: s.add_status("status", "first", 42, "ready", run_id="other"),
+        "running_again": lambda s: s.add_status("status", "first", 42, "running"),
         "two_outcomes": lambda s: s.add_status("status", "first", 70, "refused", "revoked"),
     },
     "P5": {

@@ -1,5 +1,6 @@
 """P4: one run per key, with one outcome: the pooled answer, or a refusal with a reason."""
 
+import math
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -26,6 +27,9 @@ def check_results(history):
             outcomes.add(("ready", None))
         if len(outcomes) > 1:
             verdict.violations.append(f"{key}: several outcomes: {sorted(map(str, outcomes))}")
+        finished_at = min((status["end"] for status in finished), default=math.inf)
+        if any(status["start"] > finished_at and status not in finished for status in statuses):
+            verdict.violations.append(f"{key}: reported as unfinished after its outcome")
         if ("refused", None) in outcomes:
             verdict.violations.append(f"{key}: refused without a reason")
         if statuses and not outcomes:
