@@ -96,3 +96,5 @@ their author checked each change.
 | 1093018 | P1: a release of a snapshot that was not approved | The owner's rule had approved, and its ledger had decided the pin, but its nodes crashed before one signed the approval. The dishonest requester then had the escrow ask for permits. The owner's signed permit named the pinned snapshot, but the checker learned pins only from signed approvals | It also learns a pin from a signed permit, and requires that all of a member's statements of it agree |
 
 The consent behind each release is still checked against the officers' own calls.
+The same 100,000 seeds then ran without a failure at eb95399, in 1,399 s on 20 cores. They included 46,174
+partitions, 64,484 releases of join keys, 48,827 revocations and 74,339 dishonest actions.
