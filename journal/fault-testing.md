@@ -231,6 +231,59 @@ beforehand, and passed without the fix at five amounts of free space: the attemp
 retryably. `test_function_whose_disk_fills_up_runs_on_another_node` fills it while the function sleeps,
 and fails without the fix.
 
+## The last check
+
+### One machine
+
+6 banks of 5 nodes with the extended load, beside other work. 82834d2 has the fixes for the corrupt part
+and the full disk. eb95399 differs from it in the product by two lines, the rounding of a heartbeat's
+interval.
+
+| | Seed 9102, 30 minutes | Seed 9103, 20 minutes |
+|---|---|---|
+| Commit | 82834d2 | eb95399 |
+| Analyses; most at once | 12,524; 322 | 8,308; 318 |
+| Faults, of which outages of a bank | 639, 39 | 427, 25 |
+| Acknowledged revocations | 1,906 | 1,205 |
+| Transfers matched with records | 48,376 | 31,938 |
+| Results equal to pooled DuckDB | 7,912 | 5,683 |
+| Of these: reuses, functions, partitioned, with join keys | 902, 451, 400, 409 | 867, 358, 270, 305 |
+| Console downloads | 1,007 | 779 |
+| Approvable analyses delivered | 5,874 of 5,874 | 4,457 of 4,457 |
+| Median and p99 to delivery | 0.67 s, 13.2 s | 0.92 s, 18.4 s |
+| Verdict | Passed | Passed |
+
+The latencies include the waves of 300 and the officers' delays. They are no benchmark.
+
+### Separate machines
+
+5 banks of 5 machines with 2 cores each, and one machine for the load. The round trip was 30 ms between
+banks, and 2 to 3 ms within one and to the load. Power loss drops unsynced writes.
+
+| | Seed 601, 370 s | Seed 9201, 450 s | Seed 9202, 450 s |
+|---|---|---|---|
+| Commit | ebe2d0b | 82834d2 | eb95399 |
+| Power losses: one node, two of a bank, a whole bank | 2, 8, 7 | 4, 8, 10 | 4, 8, 10 |
+| Kills, partitions, pauses | 2, 4, 4 | 1, 5, 4 | 1, 5, 4 |
+| Analyses; most at once | 2,731; 309 | 3,190; 309 | 3,121; 303 |
+| Acknowledged revocations | 418 | 517 | 494 |
+| Results equal to pooled DuckDB | 1,842 | 2,154 | 2,212 |
+| Of these: reuses, functions, partitioned, with join keys | 259, 125, 92, 98 | 211, 150, 128, 101 | 302, 138, 102, 122 |
+| Calls during an outage | 218 | 379 | 335 |
+| Approvable analyses delivered | 1,364 of 1,364 | 1,630 of 1,630 | 1,688 of 1,688 |
+| The same with no exemption for outages | 1,660 of 1,660 | 1,920 of 1,920 | 1,985 of 1,985 |
+| Verdict | Passed | Passed | Passed |
+
+The last two runs had the same schedule of faults. In it, all five banks lose power within 5 s, one bank
+loses power 7 s after it was killed and restarted, and two nodes lose power behind a partition. After a
+whole bank's restart, all its nodes served again within 3.0 to 4.6 s, by a poll every 0.5 s.
+
+Each verdict is that of `--check` with the outages' times. The load's own report lacks them, and so gave
+P5 as `unknown`. No relay observes these runs, so P1 and P2 rest on audit trails and client calls.
+
+The check that a finished run is never reported as unfinished was added afterwards. The stored histories
+of seeds 601, 9102, 9201 and 9202 meet it.
+
 ## Changes to the tests after a failure
 
 Each was checked by someone other than its author.
@@ -241,4 +294,5 @@ Each was checked by someone other than its author.
 | The relay cuts after a TLS record of up to 1,024 bytes, not 256 | It only chooses where to cut. The test still requires a cut below 90% of the stream, and a complete result |
 | The relay cuts each attempt after a later write, until the stream is whole | Every cut must be rejected for the result to equal pooled DuckDB. Two cuts must lie below 90% of the stream, where one did before |
 | An endorsement may precede a `conflict` | The check was new. It is still a violation if the trail has an approval, or if the record is later than the call |
+| The full-disk function case fills the disk while the function runs | The first version passed without the fix. This one fails without it |
 | P2 exempts an escrow that the revoking bank had removed from its roster | This one is weaker on purpose, and follows the changed rule in [review.md](review.md). It applies only to that escrow's own records, while the removal overlaps the revocation |

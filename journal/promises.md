@@ -26,6 +26,8 @@ directory are in `tests/faults`. Those marked † were not in the fault run befo
 | Acknowledged approvals, rejections, revocations, loads† and policies† survive a minority, also with old or empty disks | P3 | `test_disk_faults.py` |
 | They survive the crash of a whole bank | P3; syncing only on real machines | `test_disk_faults.py` |
 | One run per idempotency key, with one outcome, also against a cancellation† | P4 | `test_peer_faults.py` |
+| A finished run is never reported as unfinished† | P4 | |
+| A part that is corrupted at any time before or during its scan is not used† | P4 | `test_disk_faults.py` |
 | The result equals pooled DuckDB over whole snapshots, pinned once†, that hold every earlier load | P4 | `test_run_faults.py` |
 | The same when the run is partitioned† or reduced by join keys† | P4 | `test_large_joins.py` |
 | Every fetch returns the same result; a function runs once | P4 | `test_peer_faults.py` |
@@ -70,6 +72,8 @@ directory are in `tests/faults`. Those marked † were not in the fault run befo
   partitioned only because the nodes' limit is set to 2 MiB.
 - The relay decrypts nothing. That a stream holds only the logged columns and rows rests on its size,
   and on the engine's tests, which search the bytes of a stream for excluded values.
+- Corruption is injected by a write, which changes the file's times. Silent corruption is not injected.
+- Real machines get power loss, partitions and pauses, but no disk faults, and no relay observes them.
 - A member is removed and added again, but no new member joins during a fault run. A removal is checked
   only when the removing bank has no faulty node, since such a node learns of it later.
 - The load imitates the console's requests. Only the three named cases use Chromium; one of them
