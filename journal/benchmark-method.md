@@ -101,8 +101,8 @@ locally for the check.
 
 | Fault | How it showed | Change |
 |---|---|---|
-| Scale 0.02 only | A large analysis took as long as a small one | T1 and T3 also run at scale 0.2. Five replicas of that take 35 GB, and the machine has about 65 GB free |
-| T1 had 195 analyses per pass, with the faults always last | Ratios below 1 | Thousands of analyses, in alternating order |
+| Scale 0.02 only | A large analysis took as long as a small one | T1 and T3 also run at scale 0.1. Its replicas take about 18 GB, and the machine has 65 GB free |
+| T1 had 195 analyses per pass, with the faults always last | Ratios below 1 | 703 analyses per condition in alternating order, and over 4,000 on real machines |
 | Capacity was 200 analyses divided by their time | It included the drain of the last large analysis | A fixed window |
 | T8 warmed both sizes with 200 analyses | 45% more CPU per analysis on the larger one | 120 s' worth of arrivals, which is the idle timeout of workers and connections |
 | T8's owners were smaller with 200 banks | 18% less input per analysis, which favored the larger alliance | Its data is scaled to the same mean input |

@@ -1,22 +1,139 @@
 # Runs on separate machines
 
 One machine cannot show a lost sync, a saturated link or a wide-area round trip. These runs used up
-to 200 virtual machines, and found two faults in the product and two in its test tools.
+to 210 virtual machines. [Fault testing](fault-testing.md) has the later power-loss run.
 
 ## Conditions
 
-- Each node had a machine of 2 cores, 8 GB and about 24 GB of free disk. One bank had 4 cores and
-  16 GB per machine, and one had 8 cores and 32 GB.
-- The round trip was 30 ms between sites and about 3 ms within one. With more than 8 banks, the banks
-  shared 8 sites, so about one pair in ten had no wide-area delay. All clients ran on one machine in
+- Each node had a machine of 2 cores, 8 GB and about 24 GB of free disk. The escrow of the 50 GB joins
+  had 4 cores and 16 GB per machine.
+- The round trip was 30 ms between sites and 2 to 3 ms within one. With more than 8 banks, the banks
+  shared 8 sites, so about one pair in ten had no wide-area delay. The clients ran on 8-core machines in
   the site of `bank_01`, so most client calls also paid 30 ms.
-- Links were capped at 1 Gbit/s per node, except in the fault runs and while the 50 GB were loaded.
+- Links were capped at 1 Gbit/s per node, except in the power-loss runs and while data was loaded.
 - Traffic went through tunnels that use the machines' own cores, with an MTU of 60,000 bytes.
   Processor speed differs by up to a factor of 2 between machines. An fsync took under 1 ms.
-- Every figure is from a single run unless two are shown. CPU cost was not measured.
+- CPU cost was not measured.
 
 Alliances were created with `consentry cluster prepare` and started with `cluster start-host`
 ([local alliance](../docs/local-alliance.md)).
+
+## 40 banks of 5 machines
+
+Commit 9ad31e2 at scale 0.1: mean inputs of 16 MB, 330 MB and 3.3 GB. Reuse was on, and appends and
+revocations ran throughout. Capacity was 55.7 analyses a second (at 50d8a18), so passes ran at 28.
+
+```sh
+python -m bench run --alliance DIR --scale 0.1 --rate 28 --seconds 50 --wave 0 --warm-up 60
+python -m bench run --alliance DIR --scale 0.1 --rate 1 --seconds 0 --wave 300 --warm-up 60
+python -m bench pause DIR --pause-fraction 0.006 --seconds 250    # On every host, for the faults
+```
+
+For the faults, one machine at a time was also cut off from all others, for 5 s in every 6.5 s. Together
+that is 1% of the nodes on average; the paused share was not sampled. Each pass had new arrivals. The
+first followed a restart and 1,300 warm-up analyses. **All 8,413 analyses were delivered**, and every
+result equalled pooled DuckDB's.
+
+| Pass, in order | Analyses | Small p50 | Small p99 | Medium p99 | Slowest of 27 to 30 large | Slowest revocation |
+|---|--:|--:|--:|--:|--:|--:|
+| No faults | 1,472 | 0.435 s | 1.86 s | 2.63 s | 9.43 s | 0.16 s |
+| Faults | 1,380 | 0.450 s | 1.21 s | 1.81 s | 11.0 s | 0.92 s |
+| Faults | 1,383 | 0.499 s | 1.34 s | 1.83 s | 8.82 s | 0.36 s |
+| Faults | 1,399 | 0.545 s | 1.50 s | 2.18 s | 4.96 s | 0.25 s |
+| No faults | 1,417 | 0.470 s | 0.98 s | 1.42 s | 4.90 s | 0.17 s |
+| No faults | 1,362 | 0.481 s | 1.08 s | 1.29 s | 5.08 s | 0.15 s |
+| **Median with faults, over median without** | | 1.06 | **1.24** | **1.29** | **1.74** | |
+
+The large class's ratio is above 1.5, but it compares maxima that vary by a factor of 2 under either
+condition. The small median rose with each pass under faults, and did not return to its first value.
+A guess is that callers moved to colder nodes and stayed there.
+
+**Small analyses wait at the escrow.** In each pass with faults, the three slowest small analyses had
+the same escrow, and waited 1.4 to 2.6 s between approval and result. The first pass without faults
+shows the same wait. A large job on that escrow's two cores would explain it; that was not confirmed.
+It is why the small p99 misses the guide of 1 s.
+
+Three waves of 300 ran under the same faults. All 900 were delivered, in 7.96, 6.72 and 7.96 s, with
+small medians of 4.0 to 4.6 s. Eight of their nine slowest small analyses had `bank_04` as their escrow.
+
+## 1,000 nodes
+
+200 banks of 5 nodes on the same 200 machines, five nodes of different banks on each. The commit and
+rate were the same, and `--scale 0.1226` gave the same mean input. The warm-up was 3,360 analyses, up to
+128 at a time, of which two were still refused as overloaded after 30 s. There were no faults.
+
+| Pass | Delivered | Small p50 | Small p99 | Medium p99 | Slowest large |
+|---|--:|--:|--:|--:|--:|
+| First | 1,404 of 1,404 | 0.663 s | 4.62 s | 5.05 s | 20.9 s |
+| Second | 1,412 of 1,412 | 0.633 s | 1.62 s | 2.48 s | 5.94 s |
+| Wave | 300 of 300, in 8.65 s | 4.91 s | 8.60 s | 8.59 s | 5.86 s |
+
+The small p99 is 1.5 and 4.3 times the median of 200 nodes, so T8 is missed here. The slowest again
+shared one escrow in each pass, and waited there for up to 5.5 s. The median is 1.35 to 1.4 times as
+high too. The comparison is not like for like. Five nodes shared each pair of cores. And by mistake they
+had the limits of the 32-core machine on which the alliance was prepared (32 threads and 6 jobs each),
+while a node that is alone on its host sizes itself.
+
+## 50 GB over 25 banks
+
+568 million transactions, or 50 GB as Arrow and 22 GB as Parquet. `bank_26` was the escrow, in a site
+with no owner; at ce1f26a all owners shared one site. The largest bank took 4.6 minutes to generate and load its share.
+
+```sh
+consentry cluster prepare DIR --hosts hosts.txt --banks 26 --nodes-per-bank 5 --synthetic-rows 22168200
+python -m bench t4 --alliance DIR --escrow bank_26 --join self --check-windows 18    # Also --join accounts
+```
+
+| Join | Commit | Seconds, from the cold first run on | Released GB |
+|---|---|---|---|
+| Self-join | fd32301 | Did not finish: 8.2 GB staged on one node, then the spill filled its disk | |
+| | ce1f26a, [partitioned](partitioned-joins.md) | 43.3, 39.2 | 7.23, 7.27 |
+| | 50d8a18 | **41.7, 36.6, 37.3** | 7.24, 7.55, 7.73 |
+| To accounts | 7cd21f3 | 114, on one node and repeated by a second | 14.3 |
+| | ce1f26a, partitioned | 30.0, 38.9 | 6.03, 6.85 |
+| | 50d8a18 | **25.6, 25.2, 25.7** | 6.10, 6.09, 5.85 |
+
+Every result was correct. Samples every 4 s showed at most 8.9 GB of memory in use on an escrow machine,
+and 1.4 GB of disk (at ce1f26a). Each of the five ran one partition. The 38.9 s run probably repeated
+one; its logs were not kept, and the six later runs logged no moved partition.
+
+The self-join at ce1f26a spent 3 s on the abandoned first attempt, 16 s on the transfer at 95 MB/s per
+node, and 20 s on the computation. The first 12 s of that were 70 to 85% system time, while memory grew
+to 8 GB. Transfer and computation do not overlap, since each node has only one partition.
+
+## Before partitioning: two faults
+
+At commits fd32301 to 7cd21f3, one escrow node ran the whole join. A self-join of 16.7 GB took 106 s,
+and one of 25 GB filled the disk.
+
+### A saturated link made every escrow node repeat the job
+
+Within 35 s, all five escrow nodes were staging the same 8.2 GB. The job opened all its streams at
+once, the link dropped packets (TLS handshakes timed out too), and the driver took the node for
+silent. It hedged to the next node, which then did the same.
+
+1. *Bound the streams.* With at most 12 large pulls at a time, the link was still full, and all five
+   nodes still repeated the job, about 5 s apart. That guess was wrong, or not enough.
+2. *Require a continuous silence.* `confirm_silence` waited for silence, slept, and waited again
+   without a limit, so any two late pongs during a long transfer confirmed it. It now rechecks
+   throughout the confirmation time, and starts again when the peer has answered. With both changes,
+   one node ran the 16.7 GB job, but **two** ran the 50 GB join with accounts, which released 14.3 GB.
+   The second began within about 5 s, when the confirmation time is still short. So duplication is
+   reduced, not removed. The second change was not measured without the first.
+
+Regression test: `tests/simulation/test_silence.py`. A [record of each large job](partitioned-joins.md)
+has since removed the duplication.
+
+### A job that filled every disk was retried without end
+
+A full disk was reported as a retryable failure, so the driver tried all nodes again and again. The
+run stayed `running` with no message, and the owners' audit logs showed 116 GB released after five
+minutes. It would have continued until the contract expired. A node whose disk could not hold the
+computation is now not asked again by that driver, and the run is refused once that holds for all
+escrow nodes. This was tested in the simulator only
+(`test_run_is_refused_when_no_escrow_disk_holds_the_job`).
+
+A disk that fills during staging is now treated in the same way.
 
 ## Power loss and partitions
 
@@ -54,114 +171,10 @@ run also showed the price of distrusting a restarted disk: after `bank_03` lost 
 restarted and stayed `recovering`, because the fifth never came back. The bank served nothing for
 the rest of the run.
 
-## 40 banks of 5 machines
+## Earlier figures
 
-Commit 9f46ea7 with the bound on large pulls that is described below. The scale was 0.02, so the mean
-inputs were 3.3 MB, 66 MB and 730 MB. Appends and revocations ran throughout. Every analysis was
-delivered, and every result equalled pooled DuckDB's.
-
-```sh
-python -m bench t1 --alliance DIR --rate 15 --seconds 40 --pause-fraction 0 --warm-up 100 --seed 1
-python -m bench pause DIR --seconds 175    # On every host, while the first command runs again
-```
-
-With `--pause-fraction 0`, `t1` runs the same 592 arrivals twice without reuse, which gives two passes
-per condition. Sampled once a second, 0 to 6 of the 200 nodes were paused, and about 2 on average.
-
-| Class (count) | p50 | p99 | p50 with pauses | p99 with pauses | p99 ratio |
-|---|---|---|---|---|---|
-| Small (474) | 0.506, 0.495 s | 0.917, 0.735 s | 0.528, 0.536 s | 1.02, 1.01 s | 1.11, 1.37 |
-| Medium (106) | 0.552, 0.513 s | 0.986, 0.851 s | 0.552, 0.554 s | 0.984, 0.827 s | 1.00, 0.97 |
-| Large (12) | 0.925, 0.565 s | 2.41, 1.83 s | 0.622, 0.699 s | 1.73, 1.77 s | 0.72, 0.97 |
-
-The passes with pauses came later, on a warmer alliance, which favours them. The large class's p99 is
-its maximum. The slowest of the 113 revocations took 0.20 s.
-
-| `bench run --wave 300` | Delivered | Wall time | Small p50 | Small p99 |
-|---|---|---|---|---|
-| No faults, seed 7 | 300 | 8.61 s | 5.43 s | 8.35 s |
-| 1 to 4 nodes paused, seed 8 | 300 | 8.55 s | 4.86 s | 8.18 s |
-
-The first wave overlapped the 25 GB join below, on the same machines.
-
-The 5 s of arrivals before the second wave were worse than any pass above: small p99 2.79 s of 61,
-and medium p50 1.15 s. They had reuse on, 30 warm-up analyses, and 2 to 5 nodes paused. The cause was
-not investigated.
-
-`bench pause` began with a pause on each host. With one node per host, that would have stopped all 200
-at once. It now starts at a random offset.
-
-## 50 GB over 25 banks
-
-`cluster prepare --banks 25 --nodes-per-bank 5 --synthetic-rows 22730000` gives 568 million
-transactions, or 50 GB as Arrow. The escrow was the bank with 4 cores and 16 GB per node.
-
-`bench t4` needs all Parquet files and a pooled join on one machine, which did not fit its disk. Its
-self-join (`LARGE_JOIN`) was therefore submitted through the client, with a date filter for the
-smaller sizes. Pairs lie within one hour, so the reference was computed by DuckDB in three-day windows
-and summed.
-
-| Query | Input | Commit | Outcome |
-|---|---|---|---|
-| Self-join | 50 GB | fd32301 | **Did not finish.** 8.2 GB staged in 75 s, then the spill filled the other 15.5 GB |
-| Self-join | 25 GB | 9f46ea7 | **Did not finish.** 4.0 GB staged, then the spill filled the other 19.6 GB |
-| Self-join | 16.7 GB | 7cd21f3 | Correct in 106 s: about 25 s of staging at the link's rate, then the join. Peak 16 GB of disk and 11 GB of memory |
-| Transactions joined to accounts | 50 GB | 7cd21f3 | Correct in 114 s: about 55 s of staging (6.5 GB), then the join in under 4 GB of memory. Pooled DuckDB took 23 s on 8 cores |
-
-The last query joins every transaction to its payee's account, out of about 28 million, and aggregates
-expressions over both sides by channel and country. It has no filter, and all 568,261,973 transactions
-matched. It misses the target of 60 s; staging alone takes nearly that long on this link. One or two
-machines of the 203 had been lost by then, unplanned.
-
-The self-join needs about as much disk as its input's Arrow size, so 50 GB would need about 50 GB on
-the escrow node. Whether it then completes within 16 GB of memory is not shown. Memory in use was at
-most about 12 GB in the samples. In the first run only the escrow's site had capped links.
-
-### A saturated link made every escrow node repeat the job
-
-Within 35 s, all five escrow nodes were staging the same 8.2 GB. The job opened all its streams at
-once, the link dropped packets (TLS handshakes timed out too), and the driver took the node for
-silent. It hedged to the next node, which then did the same.
-
-1. *Bound the streams.* With at most 12 large pulls at a time, the link was still full, and all five
-   nodes still repeated the job, about 5 s apart. That guess was wrong, or not enough.
-2. *Require a continuous silence.* `confirm_silence` waited for silence, slept, and waited again
-   without a limit, so any two late pongs during a long transfer confirmed it. It now rechecks
-   throughout the confirmation time, and starts again when the peer has answered. With both changes,
-   one node ran the 16.7 GB job, but **two** ran the 50 GB join with accounts, which released 14.3 GB.
-   The second began within about 5 s, when the confirmation time is still short. So duplication is
-   reduced, not removed. The second change was not measured without the first.
-
-Regression test: `tests/simulation/test_silence.py`.
-
-### A job that filled every disk was retried without end
-
-A full disk was reported as a retryable failure, so the driver tried all nodes again and again. The
-run stayed `running` with no message, and the owners' audit logs showed 116 GB released after five
-minutes. It would have continued until the contract expired. A node whose disk could not hold the
-computation is now not asked again by that driver, and the run is refused once that holds for all
-escrow nodes. This was tested in the simulator only
-(`test_run_is_refused_when_no_escrow_disk_holds_the_job`).
-
-A disk that fills during staging, before the computation starts, is not covered by this change.
-
-## 1,000 nodes
-
-200 banks of 5 nodes on the same 200 machines, five nodes of different banks on each, commit 7cd21f3.
-All 1,000 were serving when first polled, within 25 s of the start. One machine was then lost,
-unplanned, so 995 nodes ran the load.
-
-```sh
-python -m bench run --alliance DIR --rate 15 --seconds 40 --wave 300 --seed 1
-```
-
-| Class | Count | p50 | p99 | Count in the wave | p50 | p99 |
-|---|---|---|---|---|---|---|
-| Small | 503 | 0.788 s | 1.32 s | 240 | 5.58 s | 8.99 s |
-| Medium | 114 | 0.906 s | 1.37 s | 53 | 4.90 s | 8.09 s |
-| Large | 12 | 0.888 s | 1.59 s | 7 | 8.09 s | 9.62 s |
-
-All 929 were delivered and equalled pooled DuckDB's results. The wave took 9.63 s. The small p99 is 1.4
-to 1.8 times that of 200 nodes without faults, against a target of 1.25, though the commit, the arrivals
-and the reuse setting differ. A likely cause, not profiled, is that 300 warm-up analyses leave most
-connections between 200 banks unopened, and a new one costs several round trips.
+At commits 9f46ea7 and 7cd21f3, scale 0.02 and 15 analyses a second, in passes of about 600 analyses, the
+small p99 was 0.92 and 0.74 s without faults, 1.02 and 1.01 s with pauses, and 1.32 s on 1,000 nodes. A
+wave took 8.6 s. The current runs have five times the data at nearly twice the rate, so they do not
+compare with these. `bench pause` then began with a pause on each host, which would have stopped all 200
+nodes at once. It now starts at a random offset.

@@ -1,112 +1,128 @@
 # The missed targets
 
-[Performance](../docs/performance.md) has the figures, and [roofline.md](roofline.md) the floors. The
-profiles cited here were taken while each part was built, not during the final runs. Where a cause is
-a guess, the entry says so.
+[Performance](../docs/performance.md) has the figures, and [roofline.md](roofline.md) the floors. Where a
+cause is a guess, the entry says so.
 
-## T2 and T3: fixed cost
+## Where the work started
 
-**Gap.** T2 needs 115 ms and takes 145. T3 needs 249 ms of CPU per analysis to be four times as
-efficient as Trino, and 154 ms to reach half of pooled DuckDB. It uses 860 ms.
+Commit 93516e8 on an idle machine at scale 0.05, three runs each:
 
-**Profile.** Flat: SQLite, sockets with TLS, and the event loop, in processes that wake for one message
-([control-plane.md](control-plane.md)). Signatures are under a tenth.
+| Load | Finding | Led to |
+|---|---|---|
+| 12 analyses a second | Nodes used 520 to 770 ms of CPU per analysis, senders 110 to 130, and all else under 100 | [A redo log](redo-log.md), [a fast quorum](fast-quorum.md), [delegated approval](delegated-approval.md), [MACs](permit-macs.md), [a column cache](column-cache.md) |
+| A wave | 22 to 31 s with 15 to 18 cores busy. Node CPU doubled, and the slowest runs were approved after 16 to 25 s. The guess was the shared disk | The redo log. Waves now keep 20 to 26 cores busy, and take 11 to 12.5 s on twice the data |
+| 1% paused | One analysis waited 8 s, the whole pause of an owner's node | [Completing its decision](paused-approver.md). The slowest small analysis of 561 now takes 0.58 s |
+| 3 times capacity | Throughput fell to 0.23 to 0.27 of capacity, with timeouts and no retryable answer | [A congestion window](overload.md): 0.72 and 0.86, and no timeout |
 
-**Roofline.** About 120 ms in nodes, 100 ms for streams and up to 77 ms for the query. That is near the
-Trino target and twice the DuckDB target, so at scale 0.02 the latter is out of reach. Larger inputs
-should favor both ratios, but T3 was not run with them.
+Each linked entry says what its change gained by itself, or that it was not timed alone.
 
-**Tried.** Calls fell from 1,380 to 460 per analysis, and stream CPU from 46 to 25 ms
-([streams.md](streams.md)). Against the first version, analyses per core-hour rose 1.6 times and the
-small median fell by 39%. T2 did not move beyond its spread. A likely reason is that the removed calls
-were background work, which idle cores absorbed, while the nine syncs in series remain.
+## T1: met when pooled
 
-**Next.** Fold the execution permit into the approval, and cache encoded fragments at the owner.
+The small p99 of single passes was 404, 410 and 492 ms with pauses, and 218, 370 and 307 ms without. A pass
+has about 190 small analyses, so its p99 is its second slowest. The four slowest took 0.46 to 0.58 s. In three of
+them, a node of the requester or node 0 of an owner was paused. On
+[real machines](real-machines.md) the ratios were 1.24, 1.29 and 1.74, and the tail is a wait at the escrow.
+
+## T3: CPU per analysis
+
+**Gap.** At scale 0.02, four times Trino's efficiency allows about 200 ms and half of pooled DuckDB's 160 ms.
+An analysis uses 557 ms. At scale 0.1 the limits are 730 and 400 ms, and it uses 866. Both ratios improve with
+the input, and no larger scale was run.
+
+**Profile.** Node processes are 73% and 59% of that. Their profile is flat: the interpreter has 42%, and
+syncs 13% ([redo-log.md](redo-log.md)).
+
+**Roofline.** About 67 ms in nodes, if their messages came in batches. Even then, with the workers as they
+are, scale 0.02 would cost 215 ms.
+
+**Tried.** The changes above. Against the first version, CPU per analysis is about half.
+
+**Next.** Fewer ledger operations per owner, since each costs a wake-up on three replicas.
+
+## T2: borderline
+
+The one run beside Trino gave 0.49 on a contended host, which may have favored either system. The quiet
+median of 103 ms would be 0.45 of the 229 ms that Trino took in an earlier run, but not side by side.
 
 ## T4: a large join
 
-**Gap.** 2.7 times pooled DuckDB. A ratio of 1.57 measured earlier was flattered by other load, which
-slowed DuckDB more than the product.
+**Gap.** 2.34 times pooled DuckDB at 5 GB, down from 2.7. The target allows 1.41 s, and it takes 2.21.
 
-**Profile.** Staging is about a third of the time and does not overlap with the join, because every
-input is verified first ([streams.md](streams.md)). The rest is still well above DuckDB's time, and was
-not profiled on the idle machine.
+**Profile.** At best, the escrow's job alone takes 1.06 s ([compute.md](compute.md)). Staging took 0.3 s for
+3 GB ([streams.md](streams.md)), and does not overlap with the job, because every input is verified first.
 
-**Roofline.** Streams add about 6 ms per 3.2 MB to the scan that DuckDB also does, and twice the floor is
-measured. The target allows 0.45 s on top of DuckDB, of which the fixed cost takes 0.1 s.
+**Roofline.** Pooled DuckDB's 0.94 s, 0.1 s of fixed cost, and 2.3 GB through both ends of the streams at
+390 MB/s per core, which is 0.2 s: 1.3 times.
 
-**Tried.** Reserving memory from the staged size stopped a needless spill ([overload.md](overload.md)).
-[Partitioning](partitioned-joins.md) gains nothing on equal cores.
-
-**50 GB.** On [real machines](real-machines.md), a join to accounts completed and the self-join ran out of
-disk. Neither was run on the 32-core machine.
+**Tried.** A receiver per stream, the column cache, narrowed columns, inlined CTEs, and loading segments in
+groups. Huge pages failed. [Partitioning](partitioned-joins.md) gains nothing on equal cores.
 
 ## T5: revocation at peak
 
-**Gap.** 60 times an idle revocation. The idle one takes 10 ms (at most 21), so the target allows
-210 ms. The median of three loaded ones was 461 ms, and the slowest 1.29 s.
+**Gap.** 63 times an idle revocation, on a contended host. It did not improve on the earlier 60.
 
-**Cause, not profiled.** A revocation of one analysis during a wave is about as slow (medians of 205 to
-356 ms). That points to queueing in busy nodes, not to the number of flows. With the escrow paused it
-was faster, which agrees: no computation then competes for the cores.
+**Profile.** No step dominates. Each of six takes 1 to 4 ms when idle, and up to 800 ms while the node waits
+for a core or the disk ([permits-and-revocation.md](permits-and-revocation.md)).
 
-**Roofline.** One synced write, one round trip to the holders, and one write to close the permits.
+**Roofline.** One synced write, one round trip to the holders, and one write to close the permits. On real
+machines, revocations of one analysis during waves took at most 0.83 s.
 
-**Tried.** Either end can close a permit ([permits-and-revocation.md](permits-and-revocation.md)), and
-workers run at a lower priority than nodes. No change was timed against this target.
+**Tried.** Three ways of ordering work within a node, without a measurable gain. All were removed.
 
 ## T6: a hot owner
 
-**Gap.** A decision costs the owner 3.2 to 3.9 ms of CPU, and 2,000 a second on five cores allows 2.5.
-The measured 411 a second kept only 1.6 of the owner's cores busy, so it is limited elsewhere; the
-single client process is a suspect.
+**Gap.** An approval costs the owner 4.0 ms of CPU, and 2,000 a second on five cores allow 2.5. After 100,000
+contracts it cost 7.5 ms. That is one run on a contended host, so part of the rise may be the host's.
 
-**Roofline.** Rules take 50 µs. The cost is the decision's Paxos round, which writes on five replicas.
-It was not profiled separately.
+**Profile.** The approval handler was 5% of a node, anti-entropy 36% and checkpoints 25%
+([control-plane.md](control-plane.md)). In a large ledger each random key dirties a page of its own.
 
-**Tried.** A node handles four proposals of one member at a time ([overload.md](overload.md)). A flood
-raised the others' p99 9.3 times in an early run on a small alliance and a busy machine, and now 3.5
-times. The two runs are not comparable. The others' median rises only from 67 to 88 ms.
+**Roofline.** Rules take 50 µs and a signature check 87 µs. The rest is storing each record five times.
 
-**100,000 stored contracts** have no figure: the one attempt hit its 325 s limit while still storing them.
-[long-history.md](long-history.md) times other operations at that size.
+**Tried.** Anti-entropy left the profile. A larger page cache and a larger WAL saved at most 14% of a
+checkpoint ([redo-log.md](redo-log.md)). The fix would be an index that is written sequentially.
 
 ## T7: reuse
 
-**Gap.** 3.0 times at 5 GB and 2.0 at 1 GB. Ten times would be 142 ms at 5 GB.
+**Gap.** 1.66 times at 5 GB, down from 3.0: recomputation fell from 1.42 s to 711 ms, and reuse only from 472 to
+430 ms. **Reuse has regressed** since commit 6ed4f84, where it took 0.30 s. It took 0.46 s once segments were
+loaded in groups, and the smaller prefetch window did not restore it. The cause is not confirmed. The final run
+shared its machine with T8's 1,000 idle nodes.
 
-**Roofline.** A reusing run still needs every approval and permit, and a 25-bank analysis over small
-tables already takes 145 ms. With recomputation at 1.42 s on loopback, ten times is therefore out of
-reach even if the query were free. A slow link changes that: recomputation releases 912 MB uncompressed.
+**Roofline.** Ten times would be about 100 ms, which is the fixed cost of any 25-bank analysis. On one machine
+the target is therefore out of reach even if the query were free. Over a 1 Gbit/s link, recomputation
+would also have to transfer its input; that was not measured.
 
-**Profile and tried.** Half of a reuse's CPU is the query over the saved rows. Four changes to saving
-and decryption are timed in [streams.md](streams.md).
-
-**Unexpected.** The saving run took 3.3 s at 1 GB and 16.3 s at 5 GB, against 0.45 and 1.42 s for the
-other query without saving. It releases twice the bytes, which explains only part of that. The rest
-was not profiled.
+**Profile and tried.** The reusing job needs 1.3 s of CPU but is limited by page faults and the GIL. Stripes,
+packing and groups are timed in [compute.md](compute.md).
 
 ## T8: 1,000 nodes
 
-**Gap.** The small class has a p99 ratio of 1.28 in one run of about 120 analyses, which is within the
-spread between runs (355 to 427 ms for the same configuration). The medians are clearer: 187 and
-278 ms, with 45% more CPU per analysis.
+**Gap.** p99 ratios of 1.51, 1.80 and 1.32, in one run of three passes per size. The small median is 134 ms
+against 111. On [real machines](real-machines.md) the small ratio was 1.5 and 4.3.
 
-**Cause, a guess.** The same load over five times the banks meets more cold connections (about 5 ms of
-CPU each), workers and plan caches, and the warm-up was 200 analyses for both sizes.
+**Profile.** An analysis costs 680 to 790 ms of CPU against 604 to 664. Planners account for 33 to 48 ms of that
+against 5 to 8, and nodes for 554 to 641 against 505 to 561. So a rarely used bank still plans templates that it
+has not seen, and probably opens new connections.
 
-**Roofline.** A ratio of 1, since an analysis involves only its own members. Nothing was tried.
+**Idle memory is now missed too:** 28.8 MB per node, where an earlier version had 21.7 MB after about a fifth
+of the analyses. The [redo log](redo-log.md) keeps more memory after load; the two causes were not separated.
 
-## T1: met, with an unexplained run
+**Roofline.** A ratio of 1, since an analysis involves only its own members.
 
-One run (`t1 --seconds 20 --warm-up 100 --rate 12`, directly after a wave) had ratios of 0.65 to 0.77,
-only because its pass without faults had a p99 of 2.3 s. Its medians were normal. A ledger checkpoint
-that blocks a busy node ([ledger.md](ledger.md)) would fit, but that was not confirmed. Its ratios
-are no evidence for the target.
+**Tried.** One TLS context for all members, and data connections that open while permits are requested.
+Neither was timed against this target.
 
-## A benchmark mistake
+## Three times capacity
 
-The first alternated comparison measured a commit in which no worker could start, and its output filter
-dropped the outcome of the first version's waves. The comparison was repeated after a three-bank analysis
-had passed. The first version's wave was rerun once: it does not always collapse on an idle machine, but
-12 of 300 were not delivered, and it used 814 CPU-seconds against the current 254 to 273.
+Throughput is 0.72 and 0.86 of capacity, and accepted analyses have a median of 6 to 9 s. Arrivals are accepted
+until the first slow approval is seen, and refused clients retry on the same cores
+([overload.md](overload.md)). In the arrivals that followed, the small median was back at 0.15 and 0.25 s.
+
+## Benchmark mistakes
+
+- The first alternated comparison measured a commit in which no worker could start, and was repeated.
+- The host of the final comparison became contended: in one run, the virtual CPUs waited 2,244 s in all, against
+  8 s in the first. T3 and a 10 GB T4 then hit their 240 s limits, and were repeated on another machine, T4 at
+  5 GB. That left time for scale 0.1 and not the planned 0.2, and none to repeat T2, T5 and T6.
+- An earlier T4 ratio of 1.57 was flattered by other load, which slowed DuckDB more than the product.
