@@ -184,7 +184,6 @@ class Session:
     ) -> ResultT:
         failure_backoff, delay_seconds = Backoff(random.SystemRandom()), 0.0
         overload_backoff = Backoff(random.SystemRandom(), initial_seconds=0.25, max_seconds=2.0)
-        failed_at: dict[Endpoint, float] = {}
         endpoint = first or self.endpoints[0]
         while True:
             watchers = []
@@ -203,20 +202,23 @@ class Session:
                 endpoint = attempts.pop(attempt)
                 try:
                     return attempt.result()
-                except OverloadedError as error:
-                    # The node stays preferred for other requests, since its caches are warm.
-                    errors[endpoint], failed_at[endpoint] = error, time.monotonic()
-                    delay_seconds = overload_backoff.get_next_delay()
                 except UnavailableError as error:
-                    errors[endpoint], failed_at[endpoint] = error, time.monotonic()
+                    errors.pop(endpoint, None)  # `errors` is ordered by the latest failure.
+                    errors[endpoint] = error
+                    if isinstance(error, OverloadedError):
+                        # The node stays preferred for other requests, since its caches are warm.
+                        delay_seconds = overload_backoff.get_next_delay()
+                        continue
                     self._demote(endpoint)
                     if len(errors) == len(self.endpoints):
                         delay_seconds = failure_backoff.get_next_delay()
             faults = [error for error in errors.values() if isinstance(error, NodeFaultError)]
             if len(faults) == len(self.endpoints):
                 raise ConsentryError(str(faults[-1]))
-            idle = (candidate for candidate in self.endpoints if candidate not in attempts.values())
-            endpoint = min(idle, key=lambda node: failed_at.get(node, 0.0), default=endpoint)
+            candidates = [*(node for node in self.endpoints if node not in errors), *errors]
+            endpoint = next(
+                (node for node in candidates if node not in attempts.values()), endpoint
+            )
 
     def _demote(self, endpoint: Endpoint) -> None:
         self.endpoints.remove(endpoint)
