@@ -36,7 +36,7 @@ exercised, because loopback streams are not compressed.
 
 | Finding | Since | Outcome |
 |---|---|---|
-| A saved step lost a column's `ENUM` type or collation, so the outer query compared it as plain text | 0.1.0 | Refused in planner version 2. Stored contracts keep their plans |
+| A saved step lost a column's `ENUM` type or collation, so the outer query compared it as plain text | 0.1.0 | Refused in planner version 2. For a stored contract of version 1 the escrow keeps the step in a temporary DuckDB table, which has both, and does not save it |
 | A fragment with only null-typed columns and 8,192 or more rows declared a size of 0. The escrow refused it and retried without end | Packing | Fixed |
 | `min_group_size` refused a query whose output has no verified SQL text | Version 2 | [Fixed](planner-versions.md) |
 | A comparison of intervals blocked pushdown, partitioning and group sizes | 0.1.0 | [Fixed](planner-versions.md) in version 2 |

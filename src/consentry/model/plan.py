@@ -1,5 +1,6 @@
 """The planner's input and output. A plan is independent of the owner list and parameter values."""
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
@@ -18,6 +19,13 @@ JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receive
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
 
 _PARTITION_SHARE_MAX = 0.7  # Of the whole input, per partition
+# In the text of a type without a SQL form
+_ENUM_OR_COLLATION = re.compile(r'"id":"ENUM"|"collation":"[^"]')
+
+
+def is_storable_type(type_name: str) -> bool:
+    """Return whether a step's column keeps its order in Arrow, which has no ENUM or collation."""
+    return _ENUM_OR_COLLATION.search(type_name) is None
 
 
 class Column(Struct, frozen=True):
@@ -78,6 +86,11 @@ class Step(Struct, frozen=True):
     columns: tuple[Column, ...]
     tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs behind the step
     descriptor: bytes  # Normalized subplan; opaque outside the planner
+
+    @property
+    def is_storable(self) -> bool:
+        """False only in plans of version 1. The escrow computes such a step without saving it."""
+        return all(is_storable_type(column.type) for column in self.columns)
 
 
 class ReusedStep(Struct, frozen=True):

@@ -1,6 +1,5 @@
 """Validates a `PlanRequest`, binds its queries and pushes their filters down."""
 
-import re
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -14,6 +13,7 @@ from consentry.model.plan import (
     ColumnUse,
     PlanRequest,
     TableSchema,
+    is_storable_type,
 )
 from consentry.planner.binding import BoundStatement, bind_statement, report_sql_errors
 from consentry.planner.database import RESERVED_PREFIX, normalize_type
@@ -37,9 +37,6 @@ from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
 QUERY_COUNT_MAX = 64
-
-# In the text of a type without a SQL form. Arrow stores such values as plain text.
-_UNSTORABLE_TYPE = re.compile(r'"id":"ENUM"|"collation":"[^"]')
 
 
 @dataclass(frozen=True)
@@ -136,7 +133,7 @@ def _check_step_types(queries: Sequence[AnalyzedQuery]) -> None:
     for relation in list_relations(query.root for query in queries):
         if isinstance(relation, Saved):
             for name, type_name in zip(relation.names, relation.types, strict=True):
-                if _UNSTORABLE_TYPE.search(type_name):
+                if not is_storable_type(type_name):
                     raise InvalidContractError(
                         f"reuse.save: the column {name!r} of {relation.label!r} has an ENUM type "
                         "or a collation, which a saved step cannot keep; apply it outside the step"

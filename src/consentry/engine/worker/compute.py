@@ -58,7 +58,7 @@ def compute_result(
         sql = check_group_size(session, query, request.conditions)
         if request.conditions.post:
             session.create_table("result", sql)
-            session.drop_views()
+            session.drop_relations_except("result")
             check_postconditions(session, request.conditions)
             sql = "FROM result"
         with session.export_query(sql) as (schema, batches):
@@ -162,6 +162,9 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
             session.add_source(fragment.name, source, fragment.columns)
         steps = {}
         for step in request.plan.steps:
+            if not step.is_storable:
+                session.create_table(step.name, step.sql)
+                continue
             stripes = request.steps[step.name]
             reader = session.open_reader(step.sql, is_lossless=True)
             expected_bytes = row_count * _STEP_BYTES_PER_INPUT_ROW

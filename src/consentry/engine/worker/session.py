@@ -31,6 +31,7 @@ class Session:
         self._cursor = cursor
         self._parameters = parameters
         self._view_names: list[str] = []
+        self._table_names: set[str] = set()
 
     def add_source(self, name: str, source: BatchSource, columns: Sequence[Column] = ()) -> None:
         """Expose `source` as `name`, casting `columns` whose type Arrow does not preserve."""
@@ -50,15 +51,19 @@ class Session:
             name, self._cursor.sql(sql, params=database.select_parameters(sql, self._parameters))
         )
 
-    def drop_views(self) -> None:
+    def drop_relations_except(self, table_name: str) -> None:
         while self._view_names:
             self._cursor.unregister(self._view_names.pop())
+        for name in self._table_names - {table_name}:
+            self._cursor.execute(f"DROP TABLE {quote_identifier(name)}").fetchall()
+        self._table_names &= {table_name}
 
     def create_table(self, name: str, sql: str) -> None:
         self._cursor.execute(
             f"CREATE TEMP TABLE {quote_identifier(name)} AS\n{sql}",
             database.select_parameters(sql, self._parameters),
         ).fetchall()
+        self._table_names.add(name)
 
     def fetch_row(self, sql: str) -> tuple[Any, ...]:
         """Return the row of an aggregate query that has no parameters."""
