@@ -25,7 +25,7 @@ from consentry.escrow.messages import (
     PreviewReuse,
 )
 from consentry.escrow.task_index import TaskIndex
-from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.tasks import wait_for_first
 from consentry.policy.document import matches_member
@@ -89,7 +89,7 @@ class Executions:
     async def _route_job(self, entry: SignedContract, request: ExecuteRun) -> ExecutionReply:
         """Run the job here, or on the node that holds an intermediate for it."""
         resources, contract = self._resources, entry.contract
-        member, transport = resources.member, resources.transport
+        member = resources.member
         check_expiry(resources.environment, contract.expires_at)
         if request.delegation is not None and self._intermediates.may_reuse(contract):
             return ExecutionReply()  # Matching needs the snapshots, which the driver then brings.
@@ -110,17 +110,30 @@ class Executions:
                 reuse = await find_reuse(is_local=True)
             if reuse is None or reuse.node == resources.environment.node:
                 return await self._run_job(entry, request, reuse)
+            return await self._forward_job(entry, request, reuse.node)
 
-            async def run_on_node(node: NodeId) -> ExecutionReply:
-                if node == resources.environment.node:
+    async def _forward_job(
+        self, entry: SignedContract, request: ExecuteRun, holder: NodeId
+    ) -> ExecutionReply:
+        """Run the job on the `holder` of an intermediate, or else recompute it on this node."""
+        transport, local_node = self._resources.transport, self._resources.environment.node
+
+        async def run_on_node(node: NodeId) -> ExecutionReply | DiskWriteError:
+            if node == local_node:
+                try:
                     return await self._run_job(entry, request, None)
-                forwarded = replace(request, is_forwarded=True)
-                reply = await transport.call(node, forwarded, EXECUTION_TIMEOUT_SECONDS)
-                if reply.waiting_for:  # This node may reach them, and then recomputes
-                    raise UnavailableError(f"{node} cannot reach {', '.join(reply.waiting_for)}")
-                return reply
+                except DiskWriteError as error:
+                    return error  # `hedge` would repeat it, and its releases, for a silent holder.
+            forwarded = replace(request, is_forwarded=True)
+            reply = await transport.call(node, forwarded, EXECUTION_TIMEOUT_SECONDS)
+            if reply.waiting_for:  # This node may reach them, and then recomputes
+                raise UnavailableError(f"{node} cannot reach {', '.join(reply.waiting_for)}")
+            return reply
 
-            return await hedge(transport, [reuse.node, resources.environment.node], run_on_node)
+        outcome = await hedge(transport, [holder, local_node], run_on_node)
+        if isinstance(outcome, DiskWriteError):
+            raise outcome
+        return outcome
 
     async def _run_job(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None

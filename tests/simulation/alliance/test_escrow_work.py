@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from consentry.consent.permits import Permits
 from consentry.escrow import retention
 from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP
-from consentry.model.contract import Conditions
+from consentry.model.contract import Conditions, ReuseDraft
 from consentry.model.errors import DiskWriteError, RefusalReason
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.engine import FakeWorkspace
@@ -164,6 +164,32 @@ def test_run_is_refused_when_staging_fills_every_disk(seed, is_partitioned, monk
             assert "disk space" in status.message
 
     monkeypatch.setattr(FakeWorkspace, "pull", fill_disk)
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_recomputation_on_a_full_disk_is_not_repeated_for_a_silent_holder(seed, monkeypatch):
+    attempted_nodes = []
+
+    async def fill_disk(workspace, job):
+        attempted_nodes.append(workspace.machine.node)
+        raise DiskWriteError("no space left")
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW]) as workload:
+            world = workload.world
+            await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
+            await asyncio.sleep(5)
+            holder = next(m for m in world.list_machines(ESCROW) if m.engine.intermediate_ids)
+            monkeypatch.setattr(FakeWorkspace, "compute", fill_disk)
+            pause_machine(workload, holder, 60)
+            run = workload.start(finish_run(workload))
+            await asyncio.sleep(50)
+            assert len(attempted_nodes) == len(set(attempted_nodes)) == 2
+            status = await run
+            assert status.reason is RefusalReason.EXECUTION_FAILED
+            assert "disk space" in status.message
+
     run_simulation(run_scenario())
 
 
