@@ -81,4 +81,10 @@ that started later was approved within 0.25 s, which left 2 of 60.
 A member could make an owner store contracts and permits without limit. Each node now charges those
 bytes to a token bucket of about 1 GB, which refills in a day. A permit is charged to its holder and
 requester together, so that a requester cannot use up the quota that an escrow needs for others. A restart
-refills the bucket. Fences are not charged, because a revocation must never be refused.
+refills the bucket. A `plan/` record is charged to the requester, and left out past the quota.
+
+Fences were first left uncharged, because a revocation must never be refused, so a member could fill
+another's disk with fences of invented attempts. They cannot simply be refused either: a real fence may
+arrive before the attempt's permit request. A fence is now free if the replica holds a permit, release or
+fence of the attempt. Any other is charged to a second bucket, which only that caller's fences use. It holds
+over 3 million of them and refills at about 40 a second, and a caller that has emptied it retries.

@@ -1,5 +1,6 @@
 """Verification and lookup of signed contracts."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 
 from consentry.consent.resources import Resources
@@ -8,7 +9,12 @@ from consentry.model.cache import LruCache
 from consentry.model.contract import Contract
 from consentry.model.drafts import validate_contract
 from consentry.model.encoding import compute_digest, decode
-from consentry.model.errors import InvalidContractError, NotFoundError, PermissionDeniedError
+from consentry.model.errors import (
+    InvalidContractError,
+    NotFoundError,
+    OverloadedError,
+    PermissionDeniedError,
+)
 from consentry.model.records import CONTRACT_TOPIC
 from consentry.model.signing import Signed
 from consentry.model.version import VERSION
@@ -64,7 +70,10 @@ class Contracts:
                 f"the contract's flows differ from those that {resources.member} derives from its "
                 "SQL; check that both members run the same Consentry version"
             )
-        resources.ledger.publish([resources.create_record(key, None)])
+        records = [resources.create_record(key, None)]
+        with suppress(OverloadedError):  # Without the record, a node only plans again.
+            resources.charge_records([contract.requester], records)
+            resources.ledger.publish(records)
 
     def create_record(self, entry: SignedContract) -> Record:
         return self._resources.create_record(

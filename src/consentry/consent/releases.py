@@ -115,10 +115,12 @@ class ReleaseLog:
         resources, attempt_id = self._resources, request.attempt_id
         if len(attempt_id) != _ATTEMPT_ID_LENGTH:
             raise InvalidRequestError(f"attempt_id must have {_ATTEMPT_ID_LENGTH} characters")
+        fence = resources.create_record(get_fence_key(attempt_id), None)
+        if not self._has_record_of(attempt_id):
+            # A quota of its own, so that no other request of any member can delay a revocation.
+            resources.charge_records([peer.member], [fence], "fences")
         # Either a release's append sees the fence, or the fence sees that release.
-        records = await resources.ledger.revoke(
-            resources.create_record(get_fence_key(attempt_id), None), _get_release_group(attempt_id)
-        )
+        records = await resources.ledger.revoke(fence, _get_release_group(attempt_id))
         senders = await gather_or_cancel(
             self._stop_sender(record, peer, request) for record in records
         )
@@ -126,6 +128,15 @@ class ReleaseLog:
         is_released = bool(records or await resources.find_record(_get_permit_set_key(attempt_id)))
         open_senders = tuple(dict.fromkeys(sender for sender in senders if sender is not None))
         return resources.signer.sign(FenceReceipt(attempt_id, is_released, open_senders))
+
+    def _has_record_of(self, attempt_id: str) -> bool:
+        """Return whether the local replica holds a permit, release or fence of the attempt."""
+        ledger = self._resources.ledger
+        return bool(
+            ledger.get_local(_get_permit_set_key(attempt_id))
+            or ledger.get_local(get_fence_key(attempt_id))
+            or ledger.get_last_local(get_permit_key(attempt_id, ""))
+        )
 
     async def _stop_sender(
         self, record: Record, peer: Peer, request: FenceAttempt

@@ -49,14 +49,16 @@ class Resources:
     ) -> Record:
         return Record(key, encode(value), self.environment.get_time(), group, topic, subject)
 
-    def charge_records(self, members: Iterable[str], records: Iterable[Record]) -> None:
+    def charge_records(
+        self, members: Iterable[str], records: Iterable[Record], quota_name: str = "records"
+    ) -> None:
         """Count `records` against the joint quota of `members`, or raise `OverloadedError`.
 
         An escrow has one quota with each requester, so neither can use up the other's.
         """
         if others := sorted(set(members) - {self.member}):
             byte_count = sum(len(record.value) + _RECORD_OVERHEAD_BYTES for record in records)
-            self._ledger_quota.acquire(" with ".join(others), byte_count)
+            self._ledger_quota.acquire(f"{quota_name} of {' with '.join(others)}", byte_count)
 
     def create_closure(self, key: str, value: object = None) -> Record:
         """Return the record that closes the open record `key`."""

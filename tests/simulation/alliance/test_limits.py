@@ -7,13 +7,14 @@ from dataclasses import replace
 import pytest
 
 from consentry.consent import resources
-from consentry.consent.messages import ProposeAttempt, RequestApproval
+from consentry.consent.messages import FenceAttempt, ProposeAttempt, RequestApproval
+from consentry.consent.releases import get_fence_key
 from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
 from consentry.runs import coordination
-from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.users import ANALYST, Analyst
-from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
+from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
 
@@ -113,4 +114,48 @@ def test_member_past_its_ledger_quota_delays_only_its_own_runs(monkeypatch):
 
     # A day's quota is then less than one contract, and more than a few permits.
     monkeypatch.setattr(resources, "LEDGER_BYTES_PER_SECOND", 2500 / 86400)
+    run_simulation(run_scenario())
+
+
+def test_fences_of_unknown_attempts_have_a_quota_that_delays_no_revocation(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world = workload.world
+            [caller], [owner] = map(world.list_machines, OWNERS)
+
+            async def request_fence(number):
+                with contextlib.suppress(OverloadedError):
+                    return await caller.transport.call(owner.node, FenceAttempt(f"{number:064x}"))
+
+            receipts = [await caller.process.create_task(request_fence(n)) for n in range(100)]
+            assert 10 < sum(receipt is not None for receipt in receipts) < 60
+            assert owner.ledger.get_local(get_fence_key(f"{99:064x}")) is None
+            # Only fences can close the permit of a paused holder.
+            [escrow] = world.list_machines(ESCROW)
+            is_paused = asyncio.Event()
+            workload.add_trigger("compute", 1, lambda _: (escrow.pause(), is_paused.set()))
+            await Analyst(world, REQUESTER).submit(workload.create_draft())
+            await is_paused.wait()
+            await world.wait_for(workload.officers[OWNERS[0]].revoke(SCOPE), 3, "the revocation")
+            escrow.resume()
+
+    monkeypatch.setattr(resources, "LEDGER_BYTES_PER_SECOND", 15_000 / 86400)
+    run_simulation(run_scenario())
+
+
+def test_plan_record_is_not_stored_past_the_ledger_quota(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [owner] = workload.world.list_machines(OWNERS[0])
+            plan_records = []
+            owner.ledger.add_listener("plan/", plan_records.append)
+            analysts = [Analyst(workload.world, REQUESTER) for _ in range(4)]
+            for row_count, analyst in enumerate(analysts, 1):
+                await analyst.submit(workload.create_draft(row_count=row_count))
+                await asyncio.sleep(5)
+            assert len(plan_records) == 1
+            for analyst in analysts:
+                await analyst.cancel()
+
+    monkeypatch.setattr(resources, "LEDGER_BYTES_PER_SECOND", 100 / 86400)
     run_simulation(run_scenario())
