@@ -91,4 +91,6 @@ and 246 and 665 ms with it, against 11 ms idle. The target of ten times is still
 
 Deleting 4,293 results took 11.1 s with one batch in flight, and 6.6 and 7.4 s with three. One run
 recorded only 3,993 receipts. The likely cause is a hedged request whose second node found the objects
-deleted, so the request is no longer hedged. A reply that is lost still loses its receipts.
+deleted, so the request is no longer hedged. A lost reply then still lost its receipts, so the escrow now stores each receipt in the
+write that closes the objects' records, and returns it to every retry. Blobs are deleted before that
+write, which lets a retry finish an interrupted deletion.

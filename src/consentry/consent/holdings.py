@@ -132,7 +132,7 @@ class Holdings:
         resources = self._resources
         random = resources.environment.random
         request = DeleteDerivedData(tuple(contract_ids))
-        # Not hedged: a second node would find the objects deleted, and return no receipts.
+        # Not hedged: a second node would sign a second receipt for the same objects.
         nodes = cycle(resources.transport.rank_nodes(escrow))
         receipts = await retry_while_unavailable(
             random, lambda: resources.transport.call(next(nodes), request)

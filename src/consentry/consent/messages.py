@@ -173,7 +173,7 @@ class Ping(Request[None], frozen=True):
 
 
 class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
-    """Approver to escrow, after a revocation. Returns a `DeletionReceipt` for each contract."""
+    """Approver to escrow, after a revocation. Returns each `DeletionReceipt` issued so far."""
 
     contract_ids: tuple[str, ...]
 

@@ -44,6 +44,10 @@ class _Progress:
     closers: dict[str, PermitCloser] = field(default_factory=dict)
 
     @property
+    def has_failed(self) -> bool:
+        return self.task.done() and self.task.exception() is not None
+
+    @property
     def waiting_for(self) -> tuple[str, ...]:
         steps = [step for closer in self.closers.values() for step in closer.waiting_for.values()]
         return tuple(sorted({name for step in steps for name in step}))
@@ -100,7 +104,9 @@ class Revocations:
                 if (first_target := decode(chosen.value, ScopeGeneration)) != target:
                     target = first_target
                     last_record = await resources.find_record(target.revocation_key)
-            record, progress = started.get(target) or start_revocation(target, last_record)
+            if target not in started or started[target][1].has_failed:
+                start_revocation(target, last_record)
+            record, progress = started[target]
             await asyncio.shield(progress.task)
             return await self._describe(record)
 
@@ -206,10 +212,14 @@ class Revocations:
             index = self._resources.environment.node.index
             await asyncio.sleep(_RESUME_DELAY_SECONDS * (1 + index))
             if self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
-                self._resume(record)
+                progress = self._resume(record)
+                await asyncio.wait([progress.task])
+                if progress.has_failed:
+                    self._schedule_resumption(record)
 
         if record.group == REVOCATION_GROUP:
-            self._resources.tasks.start(resume_if_open())
+            tasks, random = self._resources.tasks, self._resources.environment.random
+            tasks.start(retry_while_unavailable(random, resume_if_open))
 
     def _resume(self, record: Record) -> _Progress:
         progress = self._progress.get(record.key)

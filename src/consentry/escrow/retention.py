@@ -29,6 +29,7 @@ from consentry.model.views import Holding
 from consentry.transport.interface import Peer
 
 _SWEEP_INTERVAL_SECONDS = 60.0
+_RECEIPT_TOPIC = "issued_receipt"
 
 
 class Retention:
@@ -64,26 +65,22 @@ class Retention:
         history = RunHistory(self._resources, output.contract_id, output.run_id)
         return history.get_result() is not None or history.get_failure() is not None
 
-    def _list_active_runs(self, now: float) -> set[tuple[str, str]]:
+    def _list_spent_outputs(self, now: float) -> list[PartialOutput]:
         """An escrow is not told of a cancellation, so a run counts as active by its last output."""
-        outputs = [
-            decode(record.value, PartialOutput)
-            for record in self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
-            if now - record.time < EXECUTION_TIMEOUT_SECONDS
-        ]
-        return {
+        records = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
+        outputs = [decode(record.value, PartialOutput) for record in records]
+        active_runs = {
             (item.contract_id, item.run_id)
-            for item in outputs
-            if item.expires_at > now and not self._is_finished(item)
+            for record, item in zip(records, outputs, strict=True)
+            if now < min(record.time + EXECUTION_TIMEOUT_SECONDS, item.expires_at)
+            and not self._is_finished(item)
         }
+        return [item for item in outputs if (item.contract_id, item.run_id) not in active_runs]
 
     async def _delete_expired_objects(self) -> None:
         await self.evict_intermediates()
         now = self._resources.environment.get_time()
-        outputs, active_runs = self.list_partial_outputs(), self._list_active_runs(now)
-        await self._delete_objects(
-            [item for item in outputs if (item.contract_id, item.run_id) not in active_runs]
-        )
+        await self._delete_objects(self._list_spent_outputs(now))
         # A result record's time is its expiry, and its blob expires by itself.
         closures = [
             self._resources.create_closure(record.key)
@@ -108,20 +105,25 @@ class Retention:
         closures = await self._resources.ledger.read(list(by_key))
         return [item for key, item in by_key.items() if key not in closures]
 
-    async def _find_results(self, topic: str, contract_id: str) -> list[StoredResult]:
-        pages = self._resources.iter_pages(topic, subject=contract_id)
-        return [decode(record.value, StoredResult) async for page in pages for record in page]
+    async def _list_records(self, topic: str, subjects: Iterable[str]) -> list[Record]:
+        async def list_subject(subject: str) -> list[Record]:
+            pages = self._resources.iter_pages(topic, subject=subject)
+            return [record async for page in pages for record in page]
 
-    async def _delete_objects(self, objects: Sequence[StoredObject]) -> None:
-        if not objects:
-            return
+        return list(chain.from_iterable(await gather_or_cancel(map(list_subject, subjects))))
+
+    async def _delete_objects(
+        self, objects: Sequence[StoredObject], receipts: Sequence[Record] = ()
+    ) -> None:
+        """Close the records last, so that a repetition finishes an interrupted deletion."""
         resources = self._resources
-        await resources.ledger.append([resources.create_closure(item.key) for item in objects])
         await gather_or_cancel(
             resources.blobs.delete(item.blob)
             for item in objects
             if not isinstance(item, Intermediate)
         )
+        closures = [resources.create_closure(item.key) for item in objects]
+        await resources.ledger.append([*closures, *receipts])
 
     def _remove_file(self, closure: Record) -> None:
         resources = self._resources
@@ -163,25 +165,40 @@ class Retention:
         return tuple(holdings[: request.limit])
 
     async def _handle_deletion(self, peer: Peer, request: DeleteDerivedData) -> tuple[Signed, ...]:
-        resources = self._resources
-        derived: dict[str, list[StoredObject]] = {key: [] for key in request.contract_ids}
-        found = await gather_or_cancel(
-            self._find_results(topic, contract_id)
-            for contract_id in derived
-            for topic in (RESULT_TOPIC, RESULT_ORIGIN_TOPIC)
-        )
-        results = await self._select_stored(chain.from_iterable(found))
-        for item in [*results, *await self._list_intermediates()]:
-            for contract_id in item.list_contracts(peer.member):
-                if contract_id in derived:
-                    derived[contract_id].append(item)
-        objects = {item.blob.blob_id: item for items in derived.values() for item in items}
-        await self._delete_objects(list(objects.values()))
-        now = resources.environment.get_time()
-        return tuple(
-            resources.signer.sign(
-                DeletionReceipt(contract_id, tuple(item.blob.blob_id for item in items), now)
-            )
+        derived = await self._find_derived(peer.member, request.contract_ids)
+        # Read after the objects, so that it finds the receipt of each one that was seen as deleted.
+        subjects = (f"{peer.member}/{contract_id}" for contract_id in derived)
+        earlier = await self._list_records(_RECEIPT_TOPIC, subjects)
+        receipts = [
+            self._create_receipt(peer.member, contract_id, items)
             for contract_id, items in derived.items()
             if items
+        ]
+        objects = {item.blob.blob_id: item for items in derived.values() for item in items}
+        await self._delete_objects(list(objects.values()), receipts)
+        return tuple(decode(record.value, Signed) for record in (*earlier, *receipts))
+
+    async def _find_derived(
+        self, approver: str, contract_ids: Iterable[str]
+    ) -> dict[str, list[StoredObject]]:
+        """Return the stored objects behind which `approver` approved each of `contract_ids`."""
+        derived: dict[str, list[StoredObject]] = {key: [] for key in contract_ids}
+        found = await gather_or_cancel(
+            self._list_records(topic, derived) for topic in (RESULT_TOPIC, RESULT_ORIGIN_TOPIC)
         )
+        results = (decode(record.value, StoredResult) for record in chain.from_iterable(found))
+        for item in [*await self._select_stored(results), *await self._list_intermediates()]:
+            for contract_id in item.list_contracts(approver):
+                if contract_id in derived:
+                    derived[contract_id].append(item)
+        return derived
+
+    def _create_receipt(
+        self, approver: str, contract_id: str, objects: Sequence[StoredObject]
+    ) -> Record:
+        resources, subject = self._resources, f"{approver}/{contract_id}"
+        object_ids = tuple(item.blob.blob_id for item in objects)
+        now = resources.environment.get_time()
+        signed = resources.signer.sign(DeletionReceipt(contract_id, object_ids, now))
+        key = f"{_RECEIPT_TOPIC}/{subject}/{signed.digest[:16]}"
+        return resources.create_record(key, signed, topic=_RECEIPT_TOPIC, subject=subject)

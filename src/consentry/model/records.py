@@ -32,6 +32,7 @@ id, if any, as their subject.
 | `pending_deletion/<revocation key>`      | `ScopeGeneration`; open until repeated       |
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
+| `issued_receipt/<member>/<contract>/<id>`| The same at the escrow, for a retry          |
 | `event/<id>` *                           | `EventRecord`                                |
 | `audit_index/<field>=<value>/<time>`     | Empty; see `get_audit_index_fields`          |
 | `escrow_use/<escrow>/<time>`             | Escrow name; an approval names it until then |

@@ -1,0 +1,92 @@
+"""A revocation and the deletions after it finish although single steps fail."""
+
+import asyncio
+
+import pytest
+
+from consentry.consent.closing import PermitCloser
+from consentry.consent.messages import DeleteDerivedData, ReturnPermits
+from consentry.consent.revocations import REVOCATION_GROUP
+from consentry.ledger.interface import Record
+from consentry.model.consent import DeletionReceipt
+from consentry.model.contract import ReuseDraft
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import UnavailableError
+from consentry.model.records import ScopeGeneration, ScopeRecord
+from consentry.model.signing import Signed, decode_document
+from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.simulation.alliance.storage import FakeStorage
+from tests.simulation.alliance.users import OFFICER
+from tests.simulation.alliance.workload import ESCROW, OWNERS
+from tests.simulation.runner import run_simulation
+
+
+def fail_first_calls(monkeypatch, owner, name, count):
+    """Make the coroutine method `name` of the class `owner` fail `count` times."""
+    method, errors = getattr(owner, name), [UnavailableError("injected")] * count
+
+    async def call_or_fail(*arguments):
+        if errors:
+            raise errors.pop()
+        return await method(*arguments)
+
+    monkeypatch.setattr(owner, name, call_or_fail)
+    return errors
+
+
+async def list_receipted_objects(machine):
+    records = await machine.process.create_task(
+        machine.ledger.list_records("audit", key_prefix="deletion/")
+    )
+    receipts = [decode_document(decode(item.value, Signed), DeletionReceipt) for item in records]
+    return sorted(object_id for receipt in receipts for object_id in receipt.object_ids)
+
+
+@pytest.mark.parametrize("fault", ["lost_reply", "interrupted_deletion"])
+def test_retried_deletion_returns_one_receipt_for_each_object(fault, monkeypatch):
+    async def run_scenario():
+        async with start_workload(0, [ESCROW]) as workload:
+            world = workload.world
+            await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
+            reply_delays = [1000.0] if fault == "lost_reply" else []
+            fail_first_calls(monkeypatch, FakeStorage, "delete", 1 - len(reply_delays))
+            world.network.get_extra_delay = lambda _, __, request, is_reply: (
+                reply_delays.pop()
+                if reply_delays and is_reply and isinstance(request, DeleteDerivedData)
+                else 0.0
+            )
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+            [owner] = world.list_machines(OWNERS[0])
+            for seconds in (20, 150):  # Before and after the sweep repeats the request
+                await asyncio.sleep(seconds)
+                assert await list_receipted_objects(owner) == sorted(world.derived)
+            assert len(world.derived) == 2
+            assert len(world.storages[ESCROW].deleted_blob_ids) == 1
+            assert not reply_delays
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("is_caller_waiting", [False, True])
+def test_revocation_is_acknowledged_after_its_task_has_failed(is_caller_waiting, monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.world.slow_work_probability = 0.0
+            delay_requests(workload, ReturnPermits, seconds=60.0)
+            await workload.run_analysis(workload.create_draft())
+            errors = fail_first_calls(monkeypatch, PermitCloser, "close_permit", 3)
+            [owner] = workload.world.list_machines(OWNERS[0])
+            ledger, revocations = owner.ledger, owner.services.revocations
+            workload.world.counts["revocations"] += 1
+            if is_caller_waiting:
+                call = revocations.revoke(OFFICER, SCOPE, "", 0.9)
+                assert (await owner.process.create_task(call)).state == "acknowledged"
+            else:
+                value = ScopeRecord(ScopeGeneration(SCOPE, 0), OFFICER.name)
+                record = Record(value.target.revocation_key, encode(value), 0.0, REVOCATION_GROUP)
+                await owner.process.create_task(ledger.append([record]))
+                await asyncio.sleep(10)
+            assert not errors
+            assert ledger.list_open_local(REVOCATION_GROUP) == []
+
+    run_simulation(run_scenario())
