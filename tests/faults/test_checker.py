@@ -66,6 +66,10 @@ def add_transfer_during_a_removal(script):
     script.add_transfer(44, 45).update(receiver="a/0")
 
 
+def add_holding(script, key, time):
+    script.add_call("list_holdings", time, bank="b", contract_ids=[f"contract_{key}"])
+
+
 def add_failed_precondition(script):
     terms = {**script.first["terms"], "condition": "false_precondition", "step": "unused"}
     script.add_status("submit", "small", 100, "refused", "precondition", bank="a", terms=terms)
@@ -86,6 +90,7 @@ VIOLATIONS = {
         "two_transfers_for_one_record": lambda s: s.add_transfer(12.3, 12.4),
         "result_without_a_release": lambda s: s.reusing["status"].update(reused_steps=[]),
         "reuse_for_another_purpose": lambda s: s.first["terms"].update(purpose="other"),
+        "reuse_for_another_recipient": lambda s: s.reusing["terms"].update(recipient="e"),
         "reuse_of_an_unsaved_step": lambda s: s.first["terms"].update(is_saved=False),
         "reuse_without_an_approver": lambda s: s.first["terms"].update(approvers=["e"]),
         "reuse_without_a_condition": lambda s: s.first["terms"].update(condition="true_conditions"),
@@ -117,6 +122,11 @@ VIOLATIONS = {
     },
     "P2": {
         "fetch": lambda s: s.add_fetch("first", 70),
+        "recipient_as_counterparty": lambda s: (
+            s.add_analysis("shared", 100, recipient="r"),
+            s.add_revocation(110, {"bank": "b", "kind": "counterparty", "name": "r"}),
+            s.add_fetch("shared", 130),
+        ),
         "partial_fetch": lambda s: s.add_fetch("first", 70, outcome="unknown", byte_count=1),
         "late_bytes": lambda s: s.add_fetch("first", 45, 70, last_arrival_after=55),
         "derived_result": lambda s: s.add_fetch("reusing", 70),
@@ -185,6 +195,10 @@ VIOLATIONS = {
         "read_outside_the_contract": lambda s: s.reusing["terms"].update(function="read_outside"),
         "fetch_after_expiry": lambda s: s.first["terms"].update(valid_seconds=3),
         "second_run_is_ready": lambda s: s.add_status("start_run", "first", 42, "ready"),
+        "second_run_after_a_revocation": lambda s: (
+            s.first["terms"].update(max_runs=2),
+            s.add_status("start_run", "first", 70, "ready"),
+        ),
         "release_for_a_second_run": lambda s: s.first["release"].update(run_id="other"),
         "non_recipient": lambda s: s.add_call("foreign_fetch", 42, bank="b", key="first"),
     },
@@ -196,6 +210,8 @@ VIOLATIONS = {
         "fetch_by_a_removed_member": add_fetch_during_a_removal,
         "fetch_while_another_bank_is_faulty": lambda s: add_fetch_during_a_removal(s, "a/0"),
         "transfer_to_a_removed_member": add_transfer_during_a_removal,
+        "revoked_result_is_stored": lambda s: add_holding(s, "first", 500),
+        "derived_result_is_stored": lambda s: add_holding(s, "reusing", 500),
         "export_does_not_verify": lambda s: s.add_call("verify_audit", 999, bank="b", problem="?"),
     },
 }
@@ -218,6 +234,7 @@ PERMITTED = {
         s, 100.5, "e", outcome="failed", code="conflict"
     ),
     "removal_that_a_faulty_node_missed": lambda s: add_fetch_during_a_removal(s, "b/0"),
+    "deletion_is_pending": lambda s: add_holding(s, "first", 100),
     "officers_approve_in_time": lambda s: s.add_reviewed_analysis("approve", 100),
     "buffered_bytes_read_late": lambda s: s.add_fetch("first", 45, 70, last_arrival_after=46),
     "stream_stopped_in_time": lambda s: add_unclosed_release(s, "first", 45, 50.5),

@@ -121,7 +121,7 @@ def test_corrupt_copies_of_a_part_are_not_read(testbed, users):
     assert_delivered(users, submit_analysis(users, "rows"))  # The copies are now known as good
     for node in nodes[1:]:
         for path in testbed.list_parts(node):
-            testbed.corrupt_part(path)
+            testbed.corrupt_file(path)
     # The node with the good copy cannot serve the escrow itself.
     with testbed.stall_traffic(nodes[:1], set(testbed.nodes).difference(nodes)):
         assert_delivered(users, submit_analysis(users, "rows"))
@@ -152,7 +152,7 @@ def test_part_that_is_corrupted_after_its_verification_is_not_used(testbed, user
             partition.enter_context(testbed.stall_traffic(nodes, nodes))
         time.sleep(STALL_SECONDS / 10)  # The request reaches the sender
         for node in nodes[:2]:  # Callers prefer these
-            testbed.corrupt_part(max(testbed.list_parts(node), key=os.path.getsize), position)
+            testbed.corrupt_file(max(testbed.list_parts(node), key=os.path.getsize), position)
     assert assert_delivered(users, proposal) == expected
 
 

@@ -101,7 +101,7 @@ def _check_reuse(history, analysis):
         admitted_purposes = origin.terms["reuse_purposes"] or [origin.terms["purpose"]]
         if not (
             analysis.terms["purpose"] in admitted_purposes
-            and origin.requester == analysis.requester
+            and origin.recipient == analysis.recipient
             and origin.approvers <= analysis.approvers
             and origin.terms["condition"] in (None, analysis.terms["condition"])
         ):

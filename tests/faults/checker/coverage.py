@@ -23,6 +23,10 @@ def count_features(history):
             "functions": terms["function"],
             "with conditions": terms["condition"],
             "with a further approver": terms["approvers"],
+            "with a recipient at another bank": analysis.recipient != analysis.requester,
+            "with an owner as escrow": any(
+                item["bank"] == item["destination"] for item in analysis.releases
+            ),
         }
         counts.update(name for name, is_used in features.items() if is_used)
     return counts

@@ -38,8 +38,12 @@ class Analysis:
         return {self.requester, *self.terms["owners"], *self.terms["approvers"]}
 
     @property
+    def recipient(self):
+        return self.terms["recipient"] or self.requester
+
+    @property
     def parties(self):
-        return {*self.approvers, *self.terms["escrows"]}
+        return {*self.approvers, *self.terms["escrows"], self.recipient}
 
     @property
     def rule(self):

@@ -1,10 +1,12 @@
-"""What docs/operator.md and docs/auditor.md promise of roster changes and audit exports."""
+"""What the other pages of docs/ promise of roster changes, deletions and audit exports."""
 
 from tests.faults.checker.history import has_received_bytes
 from tests.faults.checker.verdict import Verdict
 
 # A roster change waits this long for each of the member's nodes to apply it.
 _NOTIFICATION_TIMEOUT_SECONDS = 2.0
+# By then each of five nodes has had its turn to repeat a lost request for deletion.
+_DELETION_TIMEOUT_SECONDS = 360.0
 
 
 def check_operations(history):
@@ -19,12 +21,32 @@ def check_operations(history):
             verdict.violations.append(f"{entry['bank']} lost roster version {entry['version']}")
     for removal in history.list_confirmed("remove_member"):
         _check_removal(history, verdict, removal)
+    for listing in history.list_confirmed("list_holdings"):
+        _check_deletions(history, verdict, listing)
     for entry in history.list_entries("verify_audit"):
         verdict.evidence["verified exports"] += 1
         if entry["problem"]:
             verdict.violations.append(f"the export of {entry['bank']}: {entry['problem']}")
     verdict.require_audit_trails(history)
     return verdict
+
+
+def _check_deletions(history, verdict, listing):
+    bank, stored_ids = listing["bank"], set(listing["contract_ids"])
+    revoked_before = listing["start"] - _DELETION_TIMEOUT_SECONDS
+    for analysis in history.analyses.values():
+        if (
+            bank in analysis.terms["owners"]
+            and analysis.ready_at < revoked_before
+            and analysis.submitted_at + analysis.terms["valid_seconds"] > listing["end"]
+            and any(
+                history.find_acknowledged_revocation(source, revoked_before, listing["end"])
+                for source in history.list_lineage(analysis)
+            )
+        ):
+            verdict.evidence["deletions after a revocation"] += 1
+            if analysis.contract_id in stored_ids:
+                verdict.violations.append(f"{analysis.key}: revoked, but an escrow still stores it")
 
 
 def _check_removal(history, verdict, removal):
@@ -43,7 +65,7 @@ def _check_removal(history, verdict, removal):
         return
     suffix = f"while {bank} had removed {member} from {start:.3f} to {end:.3f}"
     for analysis in history.analyses.values():
-        if any({bank, member} == {analysis.requester, other} for other in analysis.approvers):
+        if any({bank, member} == {analysis.recipient, other} for other in analysis.approvers):
             for fetch in analysis.fetches:
                 if start < fetch["start"] < end:
                     verdict.evidence["fetches during a removal"] += 1

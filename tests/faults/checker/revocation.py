@@ -58,7 +58,7 @@ def check_revocation(history):
 def _is_gateway_removed(removals, revocation, analysis, fetch):
     """A bank does not wait for a member that it removed, which may relay what it already has."""
     return fetch["start"] < revocation.acknowledged_at and _is_removed(
-        removals, revocation, analysis.requester
+        removals, revocation, analysis.recipient
     )
 
 

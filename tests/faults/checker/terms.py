@@ -18,16 +18,23 @@ def check_terms(history):
                     verdict.violations.append(f"{analysis.key}: delivered after its expiry")
         if len({record["run_id"] for record in analysis.releases}) > 1:
             verdict.violations.append(f"{analysis.key}: released for more than one run")
-    for entry in history.list_confirmed("start_run"):
-        verdict.evidence["runs past the limit"] += 1
-        if entry["state"] == "ready":
-            verdict.violations.append(f"{entry['key']}: a second run is ready, with max_runs 1")
+    for entry in history.list_entries("start_run"):
+        _check_second_run(history, verdict, entry)
     for entry in history.list_entries("foreign_fetch"):
         verdict.evidence["fetches by non-recipients"] += 1
         if has_received_bytes(entry):
             verdict.violations.append(f"{entry['key']}: delivered to {entry['bank']}")
     verdict.require_audit_trails(history)
     return verdict
+
+
+def _check_second_run(history, verdict, entry):
+    """The load starts a second run only past the run limit, or after a revocation."""
+    is_limited = history.analyses[entry["key"]].terms["max_runs"] == 1
+    cause = "past the limit" if is_limited else "after a revocation"
+    verdict.evidence[f"runs {cause}"] += entry["outcome"] != "unknown"
+    if entry.get("state") == "ready":
+        verdict.violations.append(f"{entry['key']}: a second run is ready {cause}")
 
 
 def _check_required_refusal(history, verdict, analysis):

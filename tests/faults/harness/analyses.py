@@ -30,6 +30,7 @@ def draw_proposal(generator, users):
         function=draw_weighted(generator, _FUNCTION_WEIGHTS),
         condition=draw_weighted(generator, _CONDITION_WEIGHTS),
         is_saved=template == "join",
+        max_runs=generator.randint(1, 2),
         **draw_terms(generator, users.banks),
     )
 
@@ -40,7 +41,8 @@ def _draw_any_parties(generator, banks):
     return {
         "bank": generator.choice(banks),
         "owners": owners,
-        "escrows": generator.sample(others, 2),
+        "escrows": generator.sample(banks if generator.random() < 0.25 else others, 2),
+        "recipient": generator.choice(banks) if generator.random() < 0.2 else None,
         "approvers": generator.sample(others, generator.random() < 0.1),
         "purpose": generator.choice([*RULE_PURPOSES, *RULE_PURPOSES[:-1], REVIEW_PURPOSE]),
         "valid_seconds": draw_weighted(generator, {900: 95, SHORT_VALIDITY_SECONDS: 5}),
@@ -55,6 +57,7 @@ def _draw_shared_join(generator, banks):
         "bank": owners[generator.random() < 0.1],
         "owners": owners,
         "escrows": banks[-2:][::-1],
+        "recipient": owners[generator.random() < 0.5] if generator.random() < 0.1 else None,
         "approvers": banks[-1:] if generator.random() < 0.1 else [],
         "purpose": generator.choice(_SHARED_JOIN_PURPOSES),
         "reuse_purposes": generator.choice([[], list(_SHARED_JOIN_PURPOSES)]),

@@ -29,7 +29,7 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     with Workload(users, load), Injector(testbed, recorder, load.seed, fault_seconds_max):
         recorder.has_error.wait(load.duration_seconds)
     record_observations(testbed, users)
-    map_in_threads(users.verify_audit_export, users.banks)
+    _record_operations(users)
 
 
 def run_without_faults(alliance, recorder, load):
@@ -41,7 +41,7 @@ def run_without_faults(alliance, recorder, load):
     with Workload(users, load):
         recorder.has_error.wait(load.duration_seconds)
     users.record_final_state()
-    map_in_threads(users.verify_audit_export, users.banks)
+    _record_operations(users)
 
 
 def record_observations(testbed, users):
@@ -49,3 +49,8 @@ def record_observations(testbed, users):
     with users.recorder.record_interval("read_transfers") as entry:
         entry["transfers"] = testbed.list_transfers()
     users.record_final_state()
+
+
+def _record_operations(users):
+    map_in_threads(users.record_holdings, users.banks)
+    map_in_threads(users.verify_audit_export, users.banks)

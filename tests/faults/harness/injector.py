@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 
 _MINORITY_COUNT = 2
+_CORRUPT_RESULT_COUNT = 20
 
 
 @contextmanager
@@ -46,6 +47,7 @@ class Injector:
             "roll_back": self._roll_back_disks,
             "wipe": self._wipe_disks,
             "corrupt": self._corrupt_part,
+            "corrupt_objects": self._corrupt_objects,
             **({"fill": self._fill_disk} if testbed.tmpfs_nodes else {}),
         }
         minority_faults = {**faults, "partition_between_banks": self._partition_from_other_banks}
@@ -127,7 +129,18 @@ class Injector:
             with suppress(FileNotFoundError):  # A merge may have removed the part
                 parts = self._testbed.list_parts(node)
                 for path in heapq.nlargest(2, parts, key=lambda path: path.stat().st_size):
-                    self._testbed.corrupt_part(path)
+                    self._testbed.corrupt_file(path)
+        yield
+
+    @contextmanager
+    def _corrupt_objects(self, nodes):
+        """The load fetches the newest results again, and may reuse any intermediate."""
+        testbed = self._testbed
+        for node in nodes:
+            results = testbed.list_results(node)[-_CORRUPT_RESULT_COUNT:]
+            for path in results + testbed.list_intermediates(node):
+                with suppress(FileNotFoundError):
+                    testbed.corrupt_file(path)
         yield
 
     def _fill_disk(self, nodes):

@@ -13,12 +13,15 @@ DEFAULT_TERMS = {
     "min_amount": 0,
     "valid_seconds": 900,
     "approvers": [],  # Besides the requester and the owners
+    "recipient": None,  # The bank whose analyst gets the result; by default the requester
+    "max_runs": 1,
     "function": None,  # A name in `dataset.FUNCTION_SOURCE`
     "condition": None,  # A key of `dataset.CONDITIONS`
     "is_saved": False,
     "reuse_purposes": [],  # If empty, only the contract's own purpose
     "retention_seconds": 900,
 }
+_VERBATIM_TERMS = ("purpose", "owners", "escrows", "approvers", "max_runs")
 
 
 @dataclass
@@ -34,6 +37,10 @@ class Proposal:
         return list(dict.fromkeys([self.bank, *self.terms["owners"], *self.terms["approvers"]]))
 
     @property
+    def recipient(self):
+        return self.terms["recipient"] or self.bank
+
+    @property
     def needs_review(self):
         return dataset.find_rule(self.terms) not in (*RULE_PURPOSES, dataset.FUNCTION_RULE)
 
@@ -44,8 +51,10 @@ class Proposal:
             "parameters": {"min_amount": terms["min_amount"]},
             "sql": template.sql.format(step=terms["step"]),
             "valid_for": f"{terms['valid_seconds']}s",
-            **{name: terms[name] for name in ("purpose", "owners", "escrows", "approvers")},
+            **{name: terms[name] for name in _VERBATIM_TERMS},
         }
+        if terms["recipient"]:
+            contract["recipients"] = [f"{terms['recipient']}/analyst"]
         if terms["is_saved"]:
             contract["reuse"] = {
                 "save": [terms["step"]],

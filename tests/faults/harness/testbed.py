@@ -23,6 +23,7 @@ RECOVERY_TIMEOUT_SECONDS = 120
 
 _TMPFS_SIZE = "4g"
 _FILLER_BYTES = 16 << 20
+_OBJECT_HEADER = b"CONSENTRY-OBJECT"
 _STATE_PATTERNS = ("ledger.db*", "blobs", "engine")
 
 
@@ -135,15 +136,17 @@ class Testbed:
         shutil.rmtree(copy)
 
     def list_parts(self, node):
-        """Return the paths of the table parts on `node`. Its other blobs are encrypted."""
-        paths = []
-        for path in sorted((self.get_directory(node) / "blobs").iterdir()):
-            with suppress(OSError), path.open("rb") as file:
-                if file.read(4) == b"PAR1" and not path.suffix:
-                    paths.append(path)
-        return paths
+        """Return the paths of the table parts on `node`, oldest first."""
+        return self._list_files(node, "blobs/*", b"PAR1")
 
-    def corrupt_part(self, path, position=1 / 3):
+    def list_results(self, node):
+        """Return the paths of the results and partial outputs on `node`, oldest first."""
+        return self._list_files(node, "blobs/*", _OBJECT_HEADER)
+
+    def list_intermediates(self, node):
+        return self._list_files(node, "engine/intermediates/*/*", _OBJECT_HEADER)
+
+    def corrupt_file(self, path, position=1 / 3):
         """Overwrite bytes inside a page, so that the file may still parse."""
         with path.open("r+b") as file:
             file.seek(int(path.stat().st_size * position))
@@ -202,6 +205,14 @@ class Testbed:
         finally:
             self._resize_tmpfs(directory, _TMPFS_SIZE)
             (directory / "filler").unlink(missing_ok=True)
+
+    def _list_files(self, node, pattern, header):
+        change_times = {}
+        for path in self.get_directory(node).glob(pattern):
+            with suppress(OSError), path.open("rb", buffering=0) as file:
+                if file.read(len(header)) == header and not path.suffix:
+                    change_times[path] = path.stat().st_ctime
+        return sorted(change_times, key=change_times.get)
 
     def _wait_until_paused(self, node):
         process = psutil.Process(self.alliance.get_node(*split_node(node)).pid)

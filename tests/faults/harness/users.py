@@ -110,14 +110,16 @@ class Users:
         return entry
 
     def fetch(self, proposal, timeout_seconds=TIMEOUT_SECONDS):
-        with self._record_analyst_call("fetch", proposal) as entry:
-            table = proposal.run.fetch_result(timeout_seconds)
-            entry["result"] = dataset.summarize_result(table)
+        with self._record_fetch(proposal) as entry:
+            run = proposal.run
+            if proposal.recipient != proposal.bank:
+                run = self._connect(proposal.recipient).get_run(run.run_id)
+            entry["result"] = dataset.summarize_result(run.fetch_result(timeout_seconds))
         return entry
 
     def download(self, proposal, node_index, wait_between_reads=lambda: None, bank=None):
         """Fetch as curl does, with no receipt. The analyst of another `bank` is no recipient."""
-        op, bank = "foreign_fetch" if bank else "fetch", bank or proposal.bank
+        op, bank = "foreign_fetch" if bank else "fetch", bank or proposal.recipient
         fields = {"bank": bank, "key": proposal.key, "node_index": node_index, "client": "curl"}
         with (
             self.recorder.record_call(op, **fields) as entry,
@@ -130,10 +132,10 @@ class Users:
         self, proposal, node_index, wait_between_reads=lambda: None, preview_bytes=math.inf
     ):
         """Fetch as `fetchResult` in the console's `results/delivery.js` does."""
-        fields = {"node_index": node_index, "client": "console"}
-        with self._create_downloader(proposal.bank, node_index, wait_between_reads) as downloader:
+        bank, fields = proposal.recipient, {"node_index": node_index, "client": "console"}
+        with self._create_downloader(bank, node_index, wait_between_reads) as downloader:
             for attempt in range(1, _CONSOLE_ATTEMPT_COUNT + 1):
-                with self._record_analyst_call("fetch", proposal, **fields) as entry:
+                with self._record_fetch(proposal, **fields) as entry:
                     run_id = proposal.run.run_id
                     body = downloader.read_result_with_receipt(run_id, entry, preview_bytes)
                     entry["result"] = _summarize_body(body)
@@ -205,6 +207,17 @@ class Users:
         map_in_threads(self._record_runs, self.banks)
         map_in_threads(self._record_audit_trail, self.banks)
 
+    def record_holdings(self, bank):
+        """Record the contracts of which escrows still store data of `bank`."""
+
+        def list_holdings():
+            with self.recorder.record_call("list_holdings", bank=bank) as entry:
+                holdings = self._connect(bank, "officer").list_holdings()
+                entry["contract_ids"] = sorted({holding.contract_id for holding in holdings})
+            return entry
+
+        repeat_call(list_holdings)
+
     def verify_audit_export(self, bank):
         """Record what `consentry audit export` or `consentry audit verify` objects to."""
         path = self.recorder.path.with_name(f"audit_{bank}.jsonl")
@@ -251,6 +264,10 @@ class Users:
 
     def _record_analyst_call(self, op, proposal, **fields):
         return self.recorder.record_call(op, bank=proposal.bank, key=proposal.key, **fields)
+
+    def _record_fetch(self, proposal, **fields):
+        fields.update(bank=proposal.recipient, key=proposal.key)
+        return self.recorder.record_call("fetch", **fields)
 
     def _load_batch(self, bank, table, row_count):
         batch = self._batch_counts[bank, table]

@@ -113,7 +113,7 @@ class Workload:
         self._ready_runs.append(proposal)
         if generator.random() < 0.25 or proposal.terms["template"] == "rows":
             self._start_task(self._download_result, generator.random(), proposal)
-        if generator.random() < 0.02:
+        if generator.random() < 0.04 and proposal.terms["max_runs"] == 1:
             self._start_task(users.start_second_run, proposal)
         if (valid_seconds := proposal.terms["valid_seconds"]) == SHORT_VALIDITY_SECONDS:
             self._start_task(_call_later, valid_seconds, users.fetch, proposal, 5)
@@ -133,15 +133,15 @@ class Workload:
     def _download_result(self, seed, proposal):
         users, generator = self._users, random.Random(seed)
         wait_between_reads = partial(time.sleep, generator.choice([0, 0.02, 0.1]))
-        arguments = proposal, generator.randrange(users.get_node_count(proposal.bank))
+        arguments = proposal, generator.randrange(users.get_node_count(proposal.recipient))
         if generator.random() < 0.5:
             preview_bytes = generator.choice([_PREVIEW_BYTES, math.inf, math.inf])
             users.download_in_console(*arguments, wait_between_reads, preview_bytes)
         else:
             users.download(*arguments, wait_between_reads)
         if generator.random() < 0.1:
-            other_bank = generator.choice([bank for bank in users.banks if bank != proposal.bank])
-            users.download(proposal, 0, bank=other_bank)
+            other_banks = [bank for bank in users.banks if bank != proposal.recipient]
+            users.download(proposal, 0, bank=generator.choice(other_banks))
 
     def _start_refetch(self, generator):
         if runs := list(self._ready_runs):
@@ -162,6 +162,8 @@ class Workload:
         step = proposal.terms["step"]
         derived = [p for p in list(self._ready_runs) if step in p.run.status.reused_intermediates]
         self._probe_runs([proposal, *derived])
+        if proposal.terms["max_runs"] > 1 and proposal.run.status.state == "ready":
+            self._start_task(self._users.start_second_run, proposal)  # Its approvals were used
         self._stopped.wait(10)
         self._users.call_scope("get_revocation", *scope)
 
@@ -203,7 +205,7 @@ class Workload:
             runs = [
                 proposal
                 for proposal in list(self._ready_runs)
-                if {bank, member} <= set(proposal.approvers) and proposal.bank in (bank, member)
+                if any({bank, member} == {proposal.recipient, name} for name in proposal.approvers)
             ]
             self._probe_runs(runs[::-1])
             self._stopped.wait(generator.uniform(0, 3))
