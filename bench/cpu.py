@@ -1,5 +1,6 @@
 """Attributes the CPU time of a local alliance to the kinds of its processes."""
 
+import asyncio
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
@@ -8,6 +9,8 @@ import psutil
 
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.processes import find_processes
+
+_SETTLE_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -33,13 +36,19 @@ def sample_cpu(alliance: LocalAlliance) -> CpuSample:
     return CpuSample(seconds, total_seconds)
 
 
-def compute_seconds_by_kind(before: CpuSample, after: CpuSample) -> dict[str, float]:
-    """Return CPU seconds per kind. A worker that is gone in `after` counts as `exited`."""
+async def sample_settled_cpu(alliance: LocalAlliance) -> CpuSample:
+    """Sample once the work that follows the last delivery, such as closing permits, is done."""
+    await asyncio.sleep(_SETTLE_SECONDS)
+    return sample_cpu(alliance)
+
+
+def compute_ms_per_analysis(before: CpuSample, after: CpuSample, count: int) -> dict[str, float]:
+    """Return CPU time per kind. A worker that is gone in `after` counts as `exited`."""
     seconds: Counter[str] = Counter()
     for (kind, _), increase in _compute_increases(before, after).items():
         seconds[kind] += increase
     seconds["exited"] = after.total_seconds - before.total_seconds - seconds.total()
-    return dict(seconds.most_common())
+    return {kind: round(1000 * total / count, 1) for kind, total in seconds.most_common()}
 
 
 def find_busiest_processes(before: CpuSample, after: CpuSample, count: int) -> dict[str, float]:

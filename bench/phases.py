@@ -1,6 +1,5 @@
 """The phases that measurements of the reference workload are made of."""
 
-import asyncio
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import nullcontext
@@ -18,7 +17,6 @@ _WARM_UP_CONCURRENCY = 32
 _CAPACITY_CONCURRENCY = 64
 _CAPACITY_SECONDS = 20.0
 _RAMP_SHARE = 0.25  # The start of a window, which throughput figures leave out
-_SETTLE_SECONDS = 1.0  # Permits and releases are closed after the result has been delivered.
 _LISTED_COUNT = 3
 
 
@@ -66,20 +64,18 @@ async def measure_arrivals(
     async with disturbances.run() if disturbances else nullcontext():
         outcomes = await driver.run_open_loop(testbed, arrivals, submit_timeout_seconds)
         wall_seconds = time.monotonic() - outcomes[0].scheduled_at
-    await asyncio.sleep(_SETTLE_SECONDS)
-    after = cpu.sample_cpu(testbed.alliance)
+    after = await cpu.sample_settled_cpu(testbed.alliance)
     disk_after = psutil.disk_io_counters()
     delivered_count = count_delivered(outcomes)
-    seconds_by_kind = cpu.compute_seconds_by_kind(before, after)
-    seconds_by_kind["client"] = testbed.client_pool.get_cpu_seconds() - client_seconds
+    client_seconds = testbed.client_pool.get_cpu_seconds() - client_seconds
     cpu_seconds = after.total_seconds - before.total_seconds if testbed.is_local else float("nan")
     report = {
         **summarize_outcomes(outcomes),
         **(disturbances.summarize() if disturbances else {}),
         "cost": summarize_cost(delivered_count, cpu_seconds, wall_seconds),
         "cpu_ms_per_analysis": {
-            kind: round(1000 * seconds / max(delivered_count, 1))
-            for kind, seconds in seconds_by_kind.items()
+            **cpu.compute_ms_per_analysis(before, after, max(delivered_count, 1)),
+            "client": 1000 * client_seconds / max(delivered_count, 1),
         },
         "disk_per_analysis": {
             "writes": (disk_after.write_count - disk_before.write_count) / len(outcomes),

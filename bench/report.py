@@ -3,12 +3,16 @@
 import math
 import statistics
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 from typing import Any
 
 from bench.clients import Outcome
 from bench.workload import SIZE_CLASSES
 
 Report = dict[str, Any]
+
+_LISTED_RUN_COUNT_MAX = 10
+_BATCH_COUNT = 3
 
 
 def get_percentile(values: Iterable[float], percent: float) -> float:
@@ -24,6 +28,15 @@ def summarize_seconds(seconds: Sequence[float]) -> Report:
         "p99_seconds": get_percentile(seconds, 99),
         "max_seconds": get_percentile(seconds, 100),
     }
+
+
+def summarize_runs(seconds: Sequence[float]) -> Report:
+    """Return the percentiles and each run. Many runs are listed as the medians of three batches."""
+    if len(seconds) <= _LISTED_RUN_COUNT_MAX:
+        return {**summarize_seconds(seconds), "runs": list(seconds)}
+    bounds = [len(seconds) * index // _BATCH_COUNT for index in range(_BATCH_COUNT + 1)]
+    medians = [get_percentile(seconds[start:end], 50) for start, end in pairwise(bounds)]
+    return {**summarize_seconds(seconds), "batch_medians": medians}
 
 
 def summarize_outcomes(outcomes: Sequence[Outcome]) -> Report:

@@ -2,12 +2,13 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from pathlib import Path
 
-from bench import driver
+from bench import cpu, driver
 from bench.baselines import open_baselines
 from bench.clients import Outcome
-from bench.report import Report, get_percentile, summarize_seconds
+from bench.report import Report, get_percentile, summarize_runs
 from bench.testbed import Settings, Testbed, open_testbed
 from bench.workload import (
     Analysis,
@@ -103,7 +104,7 @@ async def _summarize_runs(testbed: Testbed, outcomes: list[Outcome], since: floa
     driver.check_results(testbed, outcomes)
     released_bytes = await testbed.count_released_bytes(driver.get_contract_ids(outcomes), since)
     return {
-        **summarize_seconds([outcome.seconds for outcome in outcomes]),
+        **summarize_runs([outcome.seconds for outcome in outcomes]),
         "released_bytes": released_bytes // len(outcomes),
     }
 
@@ -116,20 +117,29 @@ async def compare_alternately(
     trino_home: Path | None,
 ) -> Report:
     """Time `analysis` on each system in turn, `repeat_count` times after `warm_up_count`."""
-    with open_baselines(testbed, [analysis.table_set], trino_home) as baselines:
-        outcomes = []
-        seconds: dict[str, list[float]] = {"consentry": [], **{b.name: [] for b in baselines}}
-        for _ in range(warm_up_count + repeat_count):
+    outcomes: list[Outcome] = []
+    seconds: dict[str, list[float]] = defaultdict(list)
+
+    async def run_systems(count: int) -> None:
+        for _ in range(count):
             outcomes.append(await driver.run_analysis(testbed, analysis))
             seconds["consentry"].append(outcomes[-1].seconds)
             for baseline in baselines:
                 batch = await asyncio.to_thread(baseline.run_batch, [analysis], 1)
                 batch.check_results(outcomes[-1:])
                 seconds[baseline.name] += batch.seconds
+
+    with open_baselines(testbed, [analysis.table_set], trino_home) as baselines:
+        await run_systems(warm_up_count)
+        before = await cpu.sample_settled_cpu(testbed.alliance)
+        await run_systems(repeat_count)
+        after = await cpu.sample_settled_cpu(testbed.alliance)
     driver.check_results(testbed, outcomes)
-    medians = {name: get_percentile(values[warm_up_count:], 50) for name, values in seconds.items()}
+    timed = {name: values[warm_up_count:] for name, values in seconds.items()}
+    medians = {name: get_percentile(values, 50) for name, values in timed.items()}
     return {
-        **{name: summarize_seconds(values[warm_up_count:]) for name, values in seconds.items()},
+        **{name: summarize_runs(values) for name, values in timed.items()},
         "first_seconds": {name: values[0] for name, values in seconds.items()},
+        "cpu_ms_per_analysis": cpu.compute_ms_per_analysis(before, after, repeat_count),
         **{f"time_over_{b.name}": medians["consentry"] / medians[b.name] for b in baselines},
     }
