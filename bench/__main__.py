@@ -108,7 +108,13 @@ def _describe_commit() -> str:
 
 
 _add_measurement(
-    "run", reference.measure_reference, _rate, _duration, _create_pause_option(0.0), _wave
+    "run",
+    reference.measure_reference,
+    _rate,
+    _duration,
+    _create_pause_option(0.0),
+    _wave,
+    _create_repeats_option(1),
 )
 _add_measurement(
     "t1",
@@ -116,7 +122,7 @@ _add_measurement(
     _rate,
     _duration,
     _create_pause_option(0.01),
-    _create_repeats_option(2),
+    _create_repeats_option(3),
 )
 _add_measurement("t2", single.measure_fixed_cost, _create_repeats_option(30), _trino)
 _add_measurement("t3", reference.measure_waves, _wave, _create_repeats_option(3), _trino)
@@ -161,12 +167,13 @@ _add_measurement(
     click.option("--larger-banks", "large_bank_count", default=200),
     click.option("--idle-seconds", default=128.0, help="Above the workers' timeout, or 0."),
 )
-_add_measurement("t9", single.measure_released_bytes)
+_add_measurement("t9", single.measure_released_bytes, _create_repeats_option(3))
 _add_measurement(
     "overload",
     overload.measure_overload,
     click.option("--factor", default=3.0, help="Arrival rate over capacity."),
     _duration,
+    _create_repeats_option(3),
 )
 
 

@@ -10,7 +10,7 @@ import psutil
 
 from bench.disturbances import Disturbances
 from bench.phases import measure_arrivals, measure_capacity, warm_up
-from bench.report import Report, compute_p99_ratios, summarize_outcomes
+from bench.report import Report, compute_p99_ratios, summarize_passes, transpose_reports
 from bench.testbed import Settings, Testbed, open_testbed
 from bench.workload import TableSet, Workload, create_dataset
 from consentry.devtools.processes import find_processes
@@ -18,6 +18,7 @@ from consentry.devtools.processes import find_processes
 # An idle worker or data connection lasts this long. So after this many seconds' worth of arrivals,
 # an alliance is as warm as the load will ever keep it.
 _IDLE_TIMEOUT_SECONDS = 120
+_IDLE_WINDOW_SECONDS = 10.0
 _SAMPLE_COUNT = 2000
 
 
@@ -47,7 +48,9 @@ async def measure_alliance_size(
                 testbed, workload, rate, duration_seconds, repeat_count
             )
             if name == "larger" and idle_seconds:
-                reports["idle_node"] = await _measure_idle_cost(testbed, idle_seconds)
+                await asyncio.sleep(idle_seconds)
+                windows = [await _measure_idle_cost(testbed) for _ in range(repeat_count)]
+                reports["idle_node"] = transpose_reports(windows)
     ratios = compute_p99_ratios(reports["larger"], reports["reference"])
     return {"analyses_per_second": rate, **reports, **ratios}
 
@@ -56,16 +59,14 @@ async def _measure_passes(
     testbed: Testbed, workload: Workload, rate: float, duration_seconds: float, repeat_count: int
 ) -> Report:
     """Return the latencies of all passes together, and each pass's p99 and CPU time."""
-    all_outcomes, p99_seconds, cpu_ms = [], [], []
+    passes, cpu_ms = [], []
     for _ in range(repeat_count):
         arrivals = workload.draw_arrivals(rate, duration_seconds)
         disturbances = Disturbances(testbed, workload, 0)
         outcomes, report = await measure_arrivals(testbed, arrivals, disturbances)
-        all_outcomes += outcomes
-        p99_seconds.append(report[testbed.settings.class_names[0]]["p99_seconds"])
-        cpu_ms.append(1000 * report["cost"]["cpu_seconds"] / len(outcomes))
-    passes = {"p99_seconds": p99_seconds, "cpu_ms_per_analysis": cpu_ms}
-    return {**summarize_outcomes(all_outcomes), "passes": passes}
+        passes.append(outcomes)
+        cpu_ms.append(report["cpu_ms_per_analysis"])
+    return {**summarize_passes(passes), "cpu_ms_per_analysis": transpose_reports(cpu_ms)}
 
 
 def _estimate_mean_input(bank_count: int) -> float:
@@ -75,19 +76,14 @@ def _estimate_mean_input(bank_count: int) -> float:
     return statistics.mean(item.input_bytes for item in workload.draw_analyses(_SAMPLE_COUNT))
 
 
-async def _measure_idle_cost(testbed: Testbed, idle_seconds: float) -> Report:
-    """Return the cost per node, workers and templates included, after `idle_seconds` of rest."""
-    await asyncio.sleep(idle_seconds)
+async def _measure_idle_cost(testbed: Testbed) -> Report:
+    """Return the cost per node in one window, workers and templates included."""
     cpu_seconds, started_at = testbed.get_cpu_seconds(), time.monotonic()
-    await asyncio.sleep(idle_seconds / 4)
+    await asyncio.sleep(_IDLE_WINDOW_SECONDS)
     core_share = (testbed.get_cpu_seconds() - cpu_seconds) / (time.monotonic() - started_at)
     pss_bytes = 0
     for process in find_processes(testbed.alliance.directory):
         with suppress(psutil.NoSuchProcess):
             pss_bytes += process.memory_full_info().pss
     node_count = len(testbed.alliance.nodes)
-    return {
-        "node_count": node_count,
-        "pss_mb": pss_bytes / node_count / 1e6,
-        "core_percent": 100 * core_share / node_count,
-    }
+    return {"pss_mb": pss_bytes / node_count / 1e6, "core_percent": 100 * core_share / node_count}

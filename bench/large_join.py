@@ -9,12 +9,13 @@ from pathlib import Path
 import pyarrow as pa
 
 from bench import driver
-from bench.report import Report
+from bench.report import Report, count_released_bytes, format_report, transpose_reports
 from bench.single import compare_alternately
 from bench.testbed import CORE_COUNT, Settings, Testbed, log_progress, open_testbed
 from bench.workload import Analysis, create_analysis, create_dataset, get_largest_banks
 from consentry.devtools.pooled import PooledDatabase, find_difference
 from consentry.devtools.synthetic.dataset import PERIOD_DAYS, PERIOD_END, PERIOD_START
+from consentry.model.views import AuditRecord
 
 # Excludes only the rows that an earlier run on the same alliance has appended.
 _PERIOD_FILTER = f"booked_at < TIMESTAMP '{PERIOD_END}'"
@@ -77,22 +78,34 @@ async def _measure_alone(
     testbed: Testbed, analysis: Analysis, window_count: int, repeat_count: int
 ) -> Report:
     """Time every run, the cold first one too, on a host that cannot hold the pooled join."""
-    outcomes, released_bytes = [], []
+    outcomes, runs = [], []
     for _ in range(repeat_count):
         since = time.time()
         outcome = await driver.run_analysis(testbed, analysis)
         if outcome.error:
             raise outcome.error
         outcomes.append(outcome)
-        released_bytes.append(await testbed.count_released_bytes({outcome.contract_id}, since))
-        log_progress(f"Delivered in {outcome.seconds:.1f} s; {released_bytes[-1]:,} bytes released")
+        releases = await testbed.list_releases({outcome.contract_id}, since)
+        runs.append({"seconds": outcome.seconds, **_summarize_releases(releases)})
+        log_progress(format_report({"delivered": runs[-1]}))
     expected = await asyncio.to_thread(_compute_in_windows, testbed, analysis, window_count)
     for outcome in outcomes:
         if difference := find_difference(outcome.result, expected):
             raise driver.CheckFailedError(f"wrong result: {difference}")
+    return transpose_reports(runs)
+
+
+def _summarize_releases(releases: list[AuditRecord]) -> Report:
+    """Attribute the released bytes, so that a repeated partition or a hedged stream shows."""
+    partitioned = [item for item in releases if "partition" in item.details]
+    incomplete = [item for item in partitioned if not item.details.get("is_complete")]
+    released_bytes = count_released_bytes(releases)
     return {
-        "seconds": [outcome.seconds for outcome in outcomes],
-        "released_gb": [byte_count / 1e9 for byte_count in released_bytes],
+        "released_gb": released_bytes / 1e9,
+        "unpartitioned_gb": (released_bytes - count_released_bytes(partitioned)) / 1e9,
+        "incomplete_gb": count_released_bytes(incomplete) / 1e9,
+        "partitions": len({item.details["partition"] for item in partitioned}),
+        "attempts": len({item.attempt_id for item in releases}),
     }
 
 

@@ -11,7 +11,8 @@ from bench.report import (
     compute_p99_ratios,
     count_delivered,
     summarize_cost,
-    summarize_outcomes,
+    summarize_passes,
+    transpose_reports,
 )
 from bench.testbed import CORE_COUNT, Settings, open_testbed
 from bench.workload import create_variant
@@ -23,16 +24,17 @@ async def measure_reference(
     duration_seconds: float,
     pause_fraction: float,
     wave_size: int,
+    repeat_count: int,
 ) -> Report:
-    """Run the reference workload: open-loop arrivals, and then one wave."""
+    """Run the reference workload: passes of open-loop arrivals, and then as many waves."""
     async with open_testbed(settings) as testbed:
         workload = await testbed.create_workload()
         await warm_up(testbed, workload)
         rate = rate or await measure_capacity(testbed, workload) / 2
-        phases = {
-            "steady": workload.draw_arrivals(rate, duration_seconds),
-            "wave": [(0.0, analysis) for analysis in workload.draw_analyses(wave_size)],
-        }
+        numbers = range(1, repeat_count + 1)
+        phases = {f"steady_{n}": workload.draw_arrivals(rate, duration_seconds) for n in numbers}
+        for number in numbers:
+            phases[f"wave_{number}"] = [(0.0, item) for item in workload.draw_analyses(wave_size)]
         report = {"analyses_per_second": rate, "pause_fraction": pause_fraction}
         for name, arrivals in phases.items():
             if arrivals:
@@ -57,8 +59,8 @@ async def measure_faults(
         workload = await testbed.create_workload(is_reuse_allowed=False)
         await warm_up(testbed, workload)
         rate = rate or await measure_capacity(testbed, workload) / 2
-        healthy: list[Outcome] = []
-        faulty: list[Outcome] = []
+        healthy: list[list[Outcome]] = []
+        faulty: list[list[Outcome]] = []
         passes = [
             (faulty, Disturbances(testbed, workload, pause_fraction)),
             (healthy, Disturbances(testbed, workload, 0)),
@@ -66,15 +68,15 @@ async def measure_faults(
         for _ in range(repeat_count):
             arrivals = workload.draw_arrivals(rate, duration_seconds)
             for outcomes, disturbances in passes:
-                outcomes += (await measure_arrivals(testbed, arrivals, disturbances))[0]
+                outcomes.append((await measure_arrivals(testbed, arrivals, disturbances))[0])
                 arrivals = [(offset, create_variant(analysis)) for offset, analysis in arrivals]
             passes.reverse()
-        without_faults, with_faults = summarize_outcomes(healthy), summarize_outcomes(faulty)
+        without_faults, with_faults = summarize_passes(healthy), summarize_passes(faulty)
         return {
             "analyses_per_second": rate,
             "without_faults": without_faults,
             "with_faults": with_faults,
-            "delivered_percent": 100 * count_delivered(faulty) / len(faulty),
+            "delivered_percent": 100 * sum(map(count_delivered, faulty)) / sum(map(len, faulty)),
             **compute_p99_ratios(with_faults, without_faults),
         }
 
@@ -101,15 +103,11 @@ async def measure_waves(
                     batch.check_results(outcomes)
                     cost = summarize_cost(wave_size, batch.cpu_seconds, batch.wall_seconds)
                     costs[baseline.name].append(cost)
-    report = {name: _transpose_reports(values) for name, values in costs.items()}
-    report["cpu_ms_per_analysis"] = _transpose_reports(waves)
+    report = {name: transpose_reports(values) for name, values in costs.items()}
+    report["cpu_ms_per_analysis"] = transpose_reports(waves)
     for baseline in baselines:
         report[f"efficiency_over_{baseline.name}"] = [
             own["analyses_per_core_hour"] / other["analyses_per_core_hour"]
             for own, other in zip(costs["consentry"], costs[baseline.name], strict=True)
         ]
     return report
-
-
-def _transpose_reports(reports: list[Report]) -> Report:
-    return {name: [report.get(name, 0) for report in reports] for name in reports[0]}

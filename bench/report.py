@@ -3,11 +3,12 @@
 import math
 import statistics
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Any
 
 from bench.clients import Outcome
 from bench.workload import SIZE_CLASSES
+from consentry.model.views import AuditRecord
 
 Report = dict[str, Any]
 
@@ -64,6 +65,27 @@ def summarize_cost(analysis_count: int, cpu_seconds: float, wall_seconds: float)
         "cpu_seconds": cpu_seconds,
         "busy_cores": cpu_seconds / wall_seconds,
         "analyses_per_core_hour": analysis_count * 3600 / cpu_seconds,
+    }
+
+
+def count_released_bytes(releases: Iterable[AuditRecord]) -> int:
+    return sum(release.byte_count or 0 for release in releases)
+
+
+def transpose_reports(reports: Sequence[Report]) -> Report:
+    """Return each figure of the first report as a list over all of `reports`."""
+    return {name: [report.get(name, 0) for report in reports] for name in reports[0]}
+
+
+def summarize_passes(passes: Sequence[Sequence[Outcome]]) -> Report:
+    """Return the latencies of all `passes` together, and the p99 of each."""
+    summaries = [summarize_outcomes(outcomes) for outcomes in passes]
+    return {
+        name: {
+            **pooled,
+            "pass_p99_seconds": [item[name]["p99_seconds"] for item in summaries if name in item],
+        }
+        for name, pooled in summarize_outcomes(list(chain.from_iterable(passes))).items()
     }
 
 

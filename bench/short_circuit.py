@@ -9,7 +9,7 @@ import click
 import uvloop
 
 from bench.large_join import LARGE_JOIN
-from bench.report import Report, format_report
+from bench.report import Report, count_released_bytes, format_report
 from bench.testbed import APPROVAL_RULE, Settings, Testbed, open_testbed
 from bench.workload import Contract, create_analysis, create_dataset
 from consentry.client.runs import AsyncRun
@@ -33,7 +33,7 @@ async def _measure_run(
     seconds = time.time() - since
     assert (status.reason or status.state) == expected, status
     # This also waits, so work that outlives the refusal is counted.
-    released_bytes = await testbed.count_released_bytes({run.contract_id}, since)
+    released_bytes = count_released_bytes(await testbed.list_releases({run.contract_id}, since))
     return seconds, testbed.get_cpu_seconds() - cpu_seconds, released_bytes
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from bench import cpu, driver
 from bench.baselines import open_baselines
 from bench.clients import Outcome
-from bench.report import Report, get_percentile, summarize_runs
+from bench.report import Report, count_released_bytes, get_percentile, summarize_runs
 from bench.testbed import Settings, Testbed, open_testbed
 from bench.workload import (
     Analysis,
@@ -79,33 +79,35 @@ async def measure_reuse(settings: Settings, repeat_count: int) -> Report:
         return {**report, "speedup": speedup}
 
 
-async def measure_released_bytes(settings: Settings) -> Report:
+async def measure_released_bytes(settings: Settings, repeat_count: int) -> Report:
     """T9: bytes that a selective analysis releases, over the Arrow size of what it needs."""
     async with open_testbed(settings) as testbed:
         table_set = await testbed.load_size_class("medium")
         owners = get_largest_banks(table_set)
         since = time.time()
-        outcome = await driver.run_analysis(
-            testbed, create_analysis(SELECTIVE_JOIN, table_set, owners)
-        )
-        run = await _summarize_runs(testbed, [outcome], since)
+        analysis = create_analysis(SELECTIVE_JOIN, table_set, owners)
+        outcomes = [await driver.run_analysis(testbed, analysis) for _ in range(repeat_count)]
+        runs = await _summarize_runs(testbed, outcomes, since)
         inputs = [create_analysis({"sql": sql}, table_set, owners) for sql in SELECTIVE_JOIN_INPUTS]
         with PooledDatabase(testbed.data_directory) as database:
             needed_bytes = sum(database.run_contract(item.contract).nbytes for item in inputs)
         return {
-            "run": run,
+            "runs": runs,
             "table_bytes": table_set.get_input_bytes(owners),
             "needed_bytes": needed_bytes,
-            "released_over_needed": run["released_bytes"] / needed_bytes,
+            "released_over_needed": [count / needed_bytes for count in runs["released_bytes"]],
         }
 
 
 async def _summarize_runs(testbed: Testbed, outcomes: list[Outcome], since: float) -> Report:
     driver.check_results(testbed, outcomes)
-    released_bytes = await testbed.count_released_bytes(driver.get_contract_ids(outcomes), since)
+    releases = await testbed.list_releases(driver.get_contract_ids(outcomes), since)
     return {
         **summarize_runs([outcome.seconds for outcome in outcomes]),
-        "released_bytes": released_bytes // len(outcomes),
+        "released_bytes": [
+            count_released_bytes(item for item in releases if item.run_id == outcome.run_id)
+            for outcome in outcomes
+        ],
     }
 
 

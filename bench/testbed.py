@@ -9,6 +9,7 @@ import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import astuple, dataclass
+from itertools import chain
 from pathlib import Path
 
 import consentry
@@ -21,6 +22,7 @@ from consentry.devtools.preparation import DEFAULT_POLICY
 from consentry.devtools.synthetic.dataset import Dataset
 from consentry.devtools.synthetic.generator import TABLE_NAMES, write_dataset
 from consentry.model.encoding import compute_digest
+from consentry.model.views import AuditRecord
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 # Revocation measurements use a purpose of their own each, so the rule admits a family of purposes.
@@ -106,16 +108,16 @@ class Testbed:
             return float("nan")
         return processes.get_cpu_seconds(self.alliance.directory)
 
-    async def count_released_bytes(self, contract_ids: Collection[str], since: float) -> int:
-        """Return the bytes that the owners' audit logs attribute to `contract_ids`."""
+    async def list_releases(self, contract_ids: Collection[str], since: float) -> list[AuditRecord]:
+        """Return the releases that the owners' audit logs attribute to `contract_ids`."""
 
-        async def count_bank(bank: str) -> int:
+        async def list_bank(bank: str) -> list[AuditRecord]:
             auditor = self.get_client(bank, "auditor")
             records = auditor.iter_audit_records(kind="release", since=since)
-            return sum([r.byte_count or 0 async for r in records if r.contract_id in contract_ids])
+            return [record async for record in records if record.contract_id in contract_ids]
 
         await asyncio.sleep(2)  # A release gets its byte count when it is closed, asynchronously.
-        return sum(await asyncio.gather(*map(count_bank, self.banks)))
+        return list(chain.from_iterable(await asyncio.gather(*map(list_bank, self.banks))))
 
     async def _load_tables(self, suffix: str) -> None:
         semaphore = asyncio.Semaphore(_LOAD_CONCURRENCY)
