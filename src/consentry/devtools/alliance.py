@@ -15,7 +15,12 @@ from consentry.client.blocking import Client, connect
 from consentry.devtools import layout, ports, processes
 from consentry.devtools.health import NodeState, get_node_states, wait_for_nodes
 from consentry.devtools.layout import NodeEntry
-from consentry.devtools.preparation import AllianceOptions, prepare_alliance, replace_lost_directory
+from consentry.devtools.preparation import (
+    AllianceOptions,
+    prepare_alliance,
+    replace_lost_directory,
+    write_missing_limits,
+)
 from consentry.devtools.synthetic.dataset import Dataset
 from consentry.model.errors import NotFoundError, UnavailableError
 
@@ -166,6 +171,7 @@ class LocalAlliance:
                 ports.reserve_ports(self.directory, [p for n in local_nodes for p in n.ports])
                 for node in stopped_nodes:
                     replace_lost_directory(self.directory, cluster, node)
+                    write_missing_limits(cluster, node)
                 _fork_nodes(self.directory, stopped_nodes)
         return nodes
 

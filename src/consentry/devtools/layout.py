@@ -11,7 +11,6 @@ import msgspec
 
 from consentry.devtools.processes import get_start_ticks
 from consentry.model.errors import InvalidRequestError, NotFoundError
-from consentry.node.config import NodeLimits
 
 CLUSTER_FORMAT_VERSION = 1
 CLUSTER_FILE_NAME = "cluster.json"
@@ -51,7 +50,7 @@ class ClusterFile(msgspec.Struct, kw_only=True):
     format_version: int = CLUSTER_FORMAT_VERSION
     nodes: list[NodeEntry]
     setup: Setup
-    node_limits: NodeLimits | None = None
+    node_limits: dict[str, int] | None = None  # Given fields of `NodeLimits`; hosts choose the rest
     initialized_members: list[str] = []  # Those that this machine has given `setup`
 
 

@@ -1,6 +1,7 @@
 """Creates the directory of an alliance: members, node directories, users and profiles."""
 
-from collections import Counter
+import os
+import tomllib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -72,6 +73,16 @@ class AllianceOptions:
     def node_count(self) -> int:
         return self.bank_count * self.nodes_per_bank
 
+    @property
+    def node_limits(self) -> dict[str, int]:
+        limits = {
+            "memory_bytes": self.node_memory_bytes,
+            "thread_count": self.node_thread_count,
+            "job_count": self.node_job_count,
+            "partition_bytes": self.node_partition_bytes,
+        }
+        return {name: value for name, value in limits.items() if value}
+
 
 def prepare_alliance(directory: Path, options: AllianceOptions) -> None:
     """Write everything that the nodes need into the absolute path `directory`. Starts nothing."""
@@ -86,13 +97,12 @@ def prepare_alliance(directory: Path, options: AllianceOptions) -> None:
         for position, bank in enumerate(options.banks)
     ]
     roster = [identity.info for identity in identities]
-    limits = _choose_limits(options, max(Counter(e.host for e in endpoints).values()))
     nodes = []
     for identity in identities:
         member = identity.info.name
         node_directories = [layout.get_node_directory(directory, member, i) for i in range(size)]
         for index, endpoint in enumerate(identity.endpoints):
-            write_node_directory(node_directories[index], identity, index, roster, limits=limits)
+            write_node_directory(node_directories[index], identity, index, roster)
             nodes.append(
                 layout.NodeEntry(
                     member=member,
@@ -115,7 +125,7 @@ def prepare_alliance(directory: Path, options: AllianceOptions) -> None:
         synthetic_row_count=DEFAULT_ROW_COUNT if row_count is None else row_count,
         seed=options.seed,
     )
-    cluster = layout.ClusterFile(nodes=nodes, setup=setup, node_limits=limits)
+    cluster = layout.ClusterFile(nodes=nodes, setup=setup, node_limits=options.node_limits)
     layout.write_cluster_file(directory, cluster)
 
 
@@ -129,10 +139,29 @@ def replace_lost_directory(
     identity = read_versioned_file(layout.get_identity_path(directory, node.member), MemberIdentity)
     members = dict.fromkeys(entry.member for entry in cluster.nodes)
     roster = [read_member_file(layout.get_member_path(directory, member)) for member in members]
-    limits = cluster.node_limits
-    write_node_directory(
-        node_directory, identity, node.index, roster, limits=limits, is_first_start=False
-    )
+    write_node_directory(node_directory, identity, node.index, roster, is_first_start=False)
+
+
+def write_missing_limits(cluster: layout.ClusterFile, node: layout.NodeEntry) -> None:
+    """Give a node without limits its share of this machine, which may not be the preparing one.
+
+    Few of the nodes on a machine compute at the same time, so each gets more than an even share.
+    """
+    path = Path(node.data_directory, CONFIG_FILE_NAME)
+    if "limits" in tomllib.loads(path.read_text(encoding="utf-8")):
+        return
+    machine = NodeLimits()
+    share_count = min(sum(other.host == node.host for other in cluster.nodes), _BUSY_NODE_COUNT)
+    limits = {
+        "memory_bytes": machine.memory_bytes // share_count,
+        "thread_count": machine.thread_count,
+        "job_count": max(machine.job_count // share_count, 2),
+        **(cluster.node_limits or {}),
+    }
+    with open(path, "a", encoding="utf-8") as file:
+        file.write("\n[limits]\n" + "".join(f"{key} = {value}\n" for key, value in limits.items()))
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def _check_options(directory: Path, options: AllianceOptions) -> None:
@@ -178,29 +207,6 @@ def _spread_endpoints(options: AllianceOptions) -> list[Endpoint]:
             f"choose a lower one, since ports from {AUTOMATIC_PORTS.stop} are ephemeral"
         )
     return endpoints
-
-
-def _choose_limits(options: AllianceOptions, nodes_per_host: int) -> NodeLimits | None:
-    """Return limits for hosts like this machine, or None to let a node size itself to its host.
-
-    Few of the nodes on a machine compute at the same time, so each gets more than an even share.
-    """
-    given_limits = (
-        options.node_memory_bytes,
-        options.node_thread_count,
-        options.node_job_count,
-        options.node_partition_bytes,
-    )
-    if nodes_per_host == 1 and not any(given_limits):
-        return None
-    machine = NodeLimits()
-    share_count = min(nodes_per_host, _BUSY_NODE_COUNT)
-    return NodeLimits(
-        memory_bytes=options.node_memory_bytes or machine.memory_bytes // share_count,
-        thread_count=options.node_thread_count or machine.thread_count,
-        job_count=options.node_job_count or max(machine.job_count // share_count, 2),
-        partition_bytes=options.node_partition_bytes or machine.partition_bytes,
-    )
 
 
 def _write_profiles(

@@ -13,7 +13,9 @@ import pytest
 from consentry.devtools import layout
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.ports import allocate_ports
+from consentry.devtools.preparation import AllianceOptions, prepare_alliance
 from consentry.devtools.processes import find_processes, wait_until
+from consentry.node.config import load_config
 
 COMMAND = Path(sysconfig.get_path("scripts"), "consentry")
 CONTRACT = {
@@ -123,6 +125,18 @@ def test_prepared_alliance_starts_from_a_copy_at_another_path(tmp_path):
         run_command("cluster", "start-host", alliance.directory, "localhost")
         assert alliance.nodes[1].peer_address == f"localhost:{base_port + 3}"
         assert run_contract(alliance)["_owner"].to_pylist() == ["bank_01", "bank_02"]
+
+
+def test_default_limits_suit_the_machine_that_starts_the_node(tmp_path):
+    options = AllianceOptions(
+        bank_count=2, nodes_per_bank=1, synthetic_row_count=0, node_memory_bytes=2**30
+    )
+    prepare_alliance(tmp_path, options)
+    core = min(os.sched_getaffinity(0))
+    with LocalAlliance(tmp_path) as alliance:
+        run_command("cluster", "up", tmp_path, preexec_fn=lambda: os.sched_setaffinity(0, [core]))
+        limits = load_config(Path(alliance.nodes[0].data_directory)).limits
+    assert (limits.thread_count, limits.job_count, limits.memory_bytes) == (1, 2, 2**30)
 
 
 @pytest.mark.parametrize(
