@@ -149,13 +149,14 @@ _add_measurement(
     "t5",
     consent.measure_revocation,
     click.option("--flows", "flow_count", default=200),
-    _create_repeats_option(5),
+    _create_repeats_option(30),
 )
 _add_measurement(
     "t6",
     consent.measure_hot_owner,
     click.option("--proposals", "proposal_count", default=2000),
     click.option("--stored-contracts", "stored_count", default=100_000),
+    _create_repeats_option(3),
 )
 _add_measurement("t7", single.measure_reuse, _create_repeats_option(5))
 _add_measurement(

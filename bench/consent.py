@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import chain, cycle, islice, repeat
+from statistics import median
 
 import psutil
 
@@ -13,7 +14,7 @@ from bench import driver
 from bench.disturbances import REVOCATION_TIMEOUT_SECONDS, check_fetch_refused, run_in_background
 from bench.proposers import send_proposals
 from bench.reference import warm_up
-from bench.report import Report, summarize_seconds
+from bench.report import Report, summarize_seconds, transpose_reports
 from bench.testbed import APPROVAL_RULE, Settings, Testbed, log_progress, open_testbed
 from bench.workload import Analysis, TableSet, Workload, create_analysis
 from consentry.client.runs import AsyncRun
@@ -28,6 +29,8 @@ _SCREENING_RULE = {
 }
 _PROPOSAL_CONCURRENCY = 64
 _FLOOD_CONCURRENCY = 128
+_FLOOD_DRAIN_SECONDS = 2.0
+_PAUSED_REPEAT_COUNT = 5
 
 
 async def measure_revocation(settings: Settings, flow_count: int, repeat_count: int) -> Report:
@@ -35,25 +38,23 @@ async def measure_revocation(settings: Settings, flow_count: int, repeat_count: 
     async with open_testbed(settings) as testbed:
         workload = await testbed.create_workload(is_reuse_allowed=False)
         await warm_up(testbed, workload)
-        idle = [await _time_revocation(testbed, workload, 1) for _ in range(4 * repeat_count)]
-        report = {"idle": summarize_seconds(idle)}
-        variants = {"loaded": False}
+        # Equal counts, because the p99 of under 100 samples is a maximum, which grows with them.
+        variants = {"idle": (repeat_count, 1, False), "loaded": (repeat_count, flow_count, False)}
         if testbed.is_local:  # Nodes on other hosts cannot be paused from here.
-            variants["escrow_paused"] = True
-        for name, is_escrow_paused in variants.items():
-            log_progress(f"Revoking {flow_count} runs, {repeat_count} times ({name})")
-            report[name] = summarize_seconds(
-                [
-                    await _time_revocation(testbed, workload, flow_count, is_escrow_paused)
-                    for _ in range(repeat_count)
-                ]
-            )
-        ratio = report["loaded"]["p99_seconds"] / report["idle"]["p99_seconds"]
-        return {**report, "p99_loaded_over_idle": ratio}
+            variants["escrow_paused"] = (_PAUSED_REPEAT_COUNT, flow_count, True)
+        report = {}
+        for name, (count, *arguments) in variants.items():
+            log_progress(f"Timing {count} revocations ({name})")
+            seconds = [await _time_revocation(testbed, workload, *arguments) for _ in range(count)]
+            report[name] = {**summarize_seconds(seconds), "runs": seconds}
+        for name in ("p50", "p99"):
+            loaded, idle = (report[variant][f"{name}_seconds"] for variant in ("loaded", "idle"))
+            report[f"{name}_loaded_over_idle"] = loaded / idle
+        return report
 
 
 async def _time_revocation(
-    testbed: Testbed, workload: Workload, flow_count: int, is_escrow_paused: bool = False
+    testbed: Testbed, workload: Workload, flow_count: int, is_escrow_paused: bool
 ) -> float:
     """Start `flow_count` runs, and revoke their purpose once the first tenth of them is ready."""
     purpose = f"fraud_revocation_{time.time_ns()}"
@@ -90,7 +91,9 @@ async def _time_revocation(
     return seconds
 
 
-async def measure_hot_owner(settings: Settings, proposal_count: int, stored_count: int) -> Report:
+async def measure_hot_owner(
+    settings: Settings, proposal_count: int, stored_count: int, repeat_count: int
+) -> Report:
     """T6: one owner's decision rate, with few and many stored contracts, and during a flood."""
     async with open_testbed(settings) as testbed:
         table_set = await testbed.load_dataset("tiny", Dataset(len(testbed.banks), 100))
@@ -115,21 +118,29 @@ async def measure_hot_owner(settings: Settings, proposal_count: int, stored_coun
                 "fraud_screening", proposal_count, _PROPOSAL_CONCURRENCY
             ),
             "whole_runs": await measure_proposals("fraud_investigation", proposal_count // 4, 16),
-            "without_flood": await measure_proposals("fraud_investigation", 200, 2),
         }
-        async with run_in_background(flood()):
-            report["with_flood"] = await measure_proposals("fraud_investigation", 200, 2)
-        report["p99_flood_over_quiet"] = (
-            report["with_flood"]["p99_seconds"] / report["without_flood"]["p99_seconds"]
-        )
+        quiet, flooded = [], []
+        for _ in range(repeat_count):
+            quiet.append(await measure_proposals("fraud_investigation", 200, 2))
+            async with run_in_background(flood()):
+                flooded.append(await measure_proposals("fraud_investigation", 200, 2))
+            await asyncio.sleep(_FLOOD_DRAIN_SECONDS)
+        report["without_flood"] = transpose_reports(quiet)
+        report["with_flood"] = transpose_reports(flooded)
+        report["p99_flood_over_quiet"] = [
+            during["p99_seconds"] / before["p99_seconds"]
+            for before, during in zip(quiet, flooded, strict=True)
+        ]
         if testbed.is_local:  # It needs the other members' keys.
             proposal = _create_proposal(table_set, flooder, "fraud_investigation")
-            report |= await _measure_approvals(testbed, proposal, 5 * proposal_count, stored_count)
+            report |= await _measure_approvals(
+                testbed, proposal, 5 * proposal_count, stored_count, repeat_count
+            )
         return report
 
 
 async def _measure_approvals(
-    testbed: Testbed, proposal: Analysis, count: int, stored_count: int
+    testbed: Testbed, proposal: Analysis, count: int, stored_count: int, repeat_count: int
 ) -> Report:
     """Time the owner alone, on one core for each of its nodes, before and after `stored_count`."""
     outcome = await driver.run_analysis(testbed, proposal)
@@ -154,17 +165,17 @@ async def _measure_approvals(
         alliance.kill_node(node.member, node.index)
     set_owner_cores(cores[-len(processes) :])
     try:
-        empty = await measure_rate(count)
+        empty = transpose_reports([await measure_rate(count) for _ in range(repeat_count)])
         log_progress(f"Storing {stored_count} contracts")
         await measure_rate(stored_count)
-        stored = await measure_rate(count)
+        stored = transpose_reports([await measure_rate(count) for _ in range(repeat_count)])
     finally:
         set_owner_cores(cores)
         alliance.start_nodes([(node.member, node.index) for node in nodes])
     return {
         "owner_approvals": empty,
         f"owner_approvals_after_{stored_count}_contracts": stored,
-        "time_stored_over_empty": empty["per_second"] / stored["per_second"],
+        "time_stored_over_empty": median(empty["per_second"]) / median(stored["per_second"]),
     }
 
 

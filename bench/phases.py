@@ -12,6 +12,7 @@ from bench.disturbances import Disturbances, Pause
 from bench.report import Report, count_delivered, format_report, summarize_cost, summarize_outcomes
 from bench.testbed import Testbed, log_progress
 from bench.workload import Analysis, Arrivals, Workload
+from consentry.model.errors import InvalidRequestError
 
 _WARM_UP_CONCURRENCY = 32
 _CAPACITY_CONCURRENCY = 64
@@ -58,6 +59,8 @@ async def measure_arrivals(
     submit_timeout_seconds: float | None = None,
 ) -> tuple[list[Outcome], Report]:
     """Run `arrivals`, and return their outcomes and figures. Checks follow the timed window."""
+    if not arrivals:
+        raise InvalidRequestError("no analysis arrives in the window; raise --rate or --seconds")
     log_progress(f"Running {len(arrivals)} analyses")
     before, client_seconds = cpu.sample_cpu(testbed.alliance), testbed.client_pool.get_cpu_seconds()
     disk_before = psutil.disk_io_counters()
