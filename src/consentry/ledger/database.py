@@ -124,7 +124,10 @@ class FileDatabase:
             self._sync_thread.submit(write, callback)
 
     def write_checkpoint(self, checkpoint: Checkpoint, callback: StorageCallback) -> None:
-        write = partial(apply_changes, self._writer, checkpoint.changed_rows, checkpoint.frame_id)
+        def write() -> None:
+            apply_changes(self._writer, checkpoint.changed_rows, checkpoint.frame_id)
+            self._writer.execute("PRAGMA shrink_memory")
+
         self._checkpoint_thread.submit(write, callback)
 
     def apply_log(self) -> None:

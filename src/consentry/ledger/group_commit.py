@@ -15,6 +15,8 @@ from consentry.model.errors import UnavailableError
 # Writes that no reply depends on are synced after this delay, or once they are this many.
 IDLE_COMMIT_SECONDS = 5.0
 _IDLE_CHANGE_COUNT_MAX = 256
+# After this much longer without a write, the log moves into SQLite and all caches are freed.
+RELEASE_MEMORY_SECONDS = 20.0
 _RETRY_SECONDS = 0.5
 # Within this time of a sync, the next one waits for the other writes of its loop iteration.
 _BUSY_SECONDS = 0.002
@@ -36,8 +38,9 @@ class GroupCommit:
     succeeds. A failed sync is permanent for this boot.
     """
 
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, release_memory: Callable[[], None]) -> None:
         self._database = database
+        self._release_memory = release_memory
         self._connection = database.connection
         self._loop = asyncio.get_running_loop()
         self._log = database.read_log()
@@ -50,6 +53,7 @@ class GroupCommit:
         self._is_checkpoint_running = False
         self._checkpoint_waiter: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
+        self._release_timer: asyncio.TimerHandle | None = None
         self._is_broken = False
         self._read_error: str | None = None  # Until a later sync succeeds
         self._log_error: str | None = None
@@ -130,16 +134,29 @@ class GroupCommit:
             _logger.warning("closing the ledger without its last unacknowledged writes")
         self._break("the ledger is closed")
         await self._wait_for_checkpoint()
-        if self._log.checkpoint is None and not self._changes and self._syncing_callbacks is None:
-            self._log.switch_file()
-            self._start_checkpoint()
-            await self._wait_for_checkpoint()
+        self._checkpoint_synced_log()
+        await self._wait_for_checkpoint()
         self._database.close()
 
     def _handle_timer(self) -> None:
         self._timer = None
         self._start_checkpoint()
         self._schedule_commit()
+        if self._release_timer is not None:
+            self._release_timer.cancel()
+        self._release_timer = self._loop.call_later(RELEASE_MEMORY_SECONDS, self._release_if_idle)
+
+    def _release_if_idle(self) -> None:
+        if self._timer is None and not self._is_broken:
+            self._checkpoint_synced_log()
+            self._release_memory()
+            self._connection.execute("PRAGMA shrink_memory")
+
+    def _checkpoint_synced_log(self) -> None:
+        """Move the log into SQLite, unless a frame or a checkpoint is unfinished."""
+        if self._log.checkpoint is None and not self._changes and self._syncing_callbacks is None:
+            self._log.switch_file()
+            self._start_checkpoint()
 
     def _schedule_commit(self) -> None:
         if not self._is_sync_requested:

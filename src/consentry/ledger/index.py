@@ -14,10 +14,10 @@ from consentry.ledger.messages import ListTopic
 from consentry.ledger.schema import Row, Table
 from consentry.model.cache import LruCache
 
-CACHE_SIZE_MAX = 4096
+CACHE_SIZE_MAX = 1024
 _CACHED_ROW_COUNT_MAX = 64
 _CACHED_VALUE_BYTES_MAX = 32 << 10
-_LOOKUP_SIZE_MAX = 64
+_LOOKUP_SIZE_MAX = 32
 _RARE_KEY_COUNT_MAX = 2000
 _ENTRY_COLUMNS = "sequence, key, checksum, time, records.group_name"  # The start of a row
 _LAST_CHARACTER = "\U0010ffff"
@@ -57,6 +57,11 @@ class RecordIndex:
         sequences = [row[0] for row in self._pending_rows.values()]
         sequences.append(self._read("SELECT max(sequence) FROM records")[0][0] or 0)
         commits.last_sequence = commits.synced_sequence = max(sequences)
+
+    def clear_caches(self) -> None:
+        self.cached_entries.clear()
+        self._last_entries.clear()
+        self._loaded_rows = LruCache(_CACHED_ROW_COUNT_MAX)
 
     def insert_record(self, record: Record, checksum: int) -> int:
         """Insert or replace `record`, and return its sequence."""

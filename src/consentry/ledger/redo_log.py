@@ -75,6 +75,8 @@ class RedoLog:
             for key, row in committed.items():
                 if rows[key] is row:
                     del rows[key]
+            if not rows:
+                rows.clear()  # Frees the hash table
         self.checkpoint = None
 
     def _read_frame(self, data: bytes, offset: int) -> tuple[bytes, int] | None:

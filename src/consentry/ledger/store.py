@@ -48,7 +48,7 @@ class Store:
     """Every method is synchronous, and raises `UnavailableError` if the storage fails."""
 
     def __init__(self, database: Database) -> None:
-        self.commits = commits = GroupCommit(database)
+        self.commits = commits = GroupCommit(database, self._release_memory)
         self.index = RecordIndex(commits)
         self._write = commits.write
         self._entries = self.index.cached_entries
@@ -61,6 +61,10 @@ class Store:
         ((_, self._node_count, is_initialized, boot_hash),) = commits.read_table(Table.REPLICA)
         self.is_initialized = bool(is_initialized)
         self.boot_hash: int = boot_hash
+
+    def _release_memory(self) -> None:
+        self.index.clear_caches()
+        self.fingerprints = RecentFingerprints(self.commits.last_sequence)
 
     def get_records(self, keys: Sequence[str]) -> list[Record]:
         return list(map(self.index.load_record, self.index.find_entries(keys)))

@@ -36,6 +36,7 @@ from consentry.node.config import (
 from consentry.node.context import NodeContext
 from consentry.node.locking import lock_directory
 from consentry.node.logs import configure_logging
+from consentry.node.memory import limit_malloc_arenas, trim_heap_periodically
 from consentry.node.roster_store import RosterStore, read_bootstrap_roster
 from consentry.node.services import Services
 from consentry.tables.blobs import ReplicatedBlobStore
@@ -63,6 +64,7 @@ def run_node(directory: Path, template: Template | None = None) -> None:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would hold keys and rows
         gc.freeze()  # Collections then neither traverse the modules nor unshare their pages
         gc.set_threshold(_GC_THRESHOLD)
+        limit_malloc_arenas()
         uvloop.run(_serve(config, template))
 
 
@@ -113,6 +115,7 @@ async def _start_node(
     for component in (context.blobs, context.tables, context.services):
         component.start()
         components.push_async_callback(component.stop)
+    trim_heap_periodically()
     _logger.info("serving", extra={"api_url": config.api_urls[config.index]})
 
 

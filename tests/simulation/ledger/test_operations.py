@@ -282,3 +282,21 @@ async def test_operator_ends_recovery_wait_only_with_a_majority(scenario):
     assert not machines[2].ledger.is_active
     with pytest.raises(UnavailableError):
         await call(machines[0], "read", [void.key])
+
+
+@simulate
+async def test_idle_replicas_free_their_memory_and_survive_a_power_loss(scenario):
+    records = create_records(3)
+    for record in records:
+        await call(scenario.machines[0], "append", [record])
+        await asyncio.sleep(60)
+        for machine in scenario.machines:
+            store = machine.ledger._store
+            assert not any(store.commits.pending_rows)
+            assert not store.index.cached_entries
+            assert not store.fingerprints.merged
+    records.append(Record("key/last", b"", 0.0))
+    await call(scenario.machines[0], "append", records[-1:])
+    for machine in scenario.machines[:3]:
+        machine.crash(is_power_loss=True)
+        assert machine.disk.image.list_keys("key/") == [record.key for record in records]
