@@ -147,8 +147,7 @@ class TlsIdentity:
         if context is not None:
             return context
         # Loading the node's key costs four times as much as adding a root.
-        subject = x509.load_pem_x509_certificate(root.encode()).subject
-        shared_key = _SHARED_ROOTS if subject == create_authority_name(member.name) else root
+        shared_key = _SHARED_ROOTS if self._can_share_context(member) else root
         context = self._contexts.get((shared_key, is_server))
         if context is None:
             context = _create_context(is_server=is_server)
@@ -156,6 +155,14 @@ class TlsIdentity:
         context.load_verify_locations(cadata=root)
         self._contexts[root, is_server] = self._contexts[shared_key, is_server] = context
         return context
+
+    def _can_share_context(self, member: MemberInfo) -> bool:
+        # In every handshake of a context that trusts the node's own root, OpenSSL verifies the
+        # node's certificate and appends that root, which the peer then has to parse.
+        if member.name == self._member:
+            return False
+        subject = x509.load_pem_x509_certificate(member.ca_certificate.encode()).subject
+        return subject == create_authority_name(member.name)
 
     def _select_context(
         self, connection: TlsConnection, server_name: str | None, _context: object
