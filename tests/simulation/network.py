@@ -202,6 +202,9 @@ class SimulatedTransport:
         self._network.add_silence_waiter(self.node, node, future)
         await future
 
+    def preconnect(self, node, lane):
+        """A simulated connection opens without delay."""
+
     def reset_deliveries(self, node):
         self._network.reset_deliveries(self, node)
 

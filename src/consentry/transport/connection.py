@@ -8,6 +8,8 @@ import asyncio
 import socket
 import ssl
 from abc import ABC, abstractmethod
+from collections.abc import Callable
+from concurrent.futures import Executor
 from contextlib import suppress
 
 from consentry.model.errors import AuthenticationError
@@ -61,6 +63,7 @@ class Connection(ABC):
         self._plaintext = _EMPTY
         self._ciphertext = _EMPTY
         self._is_authenticated = False
+        self._is_on_thread = False  # Whether a thread is using `_tls` and its buffers
         self._has_hello = False
         self._is_flush_pending = True  # The handshake ends with a flush
         self._is_write_blocked = False
@@ -81,7 +84,7 @@ class Connection(ABC):
 
     def flush(self) -> None:
         """Write as much of the queue as the socket accepts."""
-        if self.is_closed or self._descriptor < 0:
+        if self.is_closed or self._descriptor < 0 or self._is_on_thread:
             return
         self._is_flush_pending = False
         try:
@@ -128,6 +131,10 @@ class Connection(ABC):
     @abstractmethod
     def _handle_close(self, reason: str) -> None: ...
 
+    def _get_handshake_executor(self) -> Executor | None:
+        """Return where to process the handshake bytes just received. None is the event loop."""
+        return None
+
     def _start_handshake(
         self, tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None
     ) -> None:
@@ -139,11 +146,29 @@ class Connection(ABC):
         )
         self._loop.add_reader(self._descriptor, self._read)
         if server_name is not None:
-            self._continue_handshake()
+            self._continue_handshake(self._tls.do_handshake)
 
-    def _continue_handshake(self) -> None:
+    def _start_thread_step(self, executor: Executor) -> None:
+        self._is_on_thread = True
+        self._loop.remove_reader(self._descriptor)
+        step = self._loop.run_in_executor(executor, self._tls.do_handshake)
+        step.add_done_callback(self._finish_thread_step)
+
+    def _finish_thread_step(self, step: asyncio.Future[None]) -> None:
+        self._is_on_thread = False
+        step.exception()  # An aborted connection ignores it without a warning in the log
+        if self.is_closed:
+            return
+        self._loop.add_reader(self._descriptor, self._read)
+        self._continue_handshake(step.result)
         try:
-            self._tls.do_handshake()
+            self._process_input()
+        except (OSError, ProtocolError) as error:
+            self.abort(str(error))
+
+    def _continue_handshake(self, run_step: Callable[[], None]) -> None:
+        try:
+            run_step()
             self._authenticate_peer(self._tls)
         except ssl.SSLWantReadError:
             self.flush()
@@ -176,7 +201,7 @@ class Connection(ABC):
         uvloop calls a reader only once after a reset, so a short read must not end the loop: the
         error that follows the last bytes would never be seen.
         """
-        if self.is_closed:
+        if self.is_closed or self._is_on_thread:
             return
         try:
             for _ in range(_CHUNKS_PER_READ_MAX):
@@ -184,7 +209,7 @@ class Connection(ABC):
                 if not data:
                     raise ProtocolError("closed by the peer")
                 self._receive(data)
-                if self.is_closed:
+                if self.is_closed or self._is_on_thread:
                     return
             self._loop.call_soon(self._read)
         except BlockingIOError:
@@ -195,9 +220,15 @@ class Connection(ABC):
     def _receive(self, data: bytes) -> None:
         self._incoming.write(data)
         if not self._is_authenticated:
-            self._continue_handshake()
-            if self.is_closed:
+            if (executor := self._get_handshake_executor()) is not None:
+                self._start_thread_step(executor)
                 return
+            self._continue_handshake(self._tls.do_handshake)
+        self._process_input()
+
+    def _process_input(self) -> None:
+        if self.is_closed:
+            return
         frames = self._decoder.feed(self._decrypt()) if self._is_authenticated else []
         if frames and not self._has_hello:
             self._check_hello(frames.pop(0))

@@ -63,6 +63,9 @@ class Transport(Protocol):
     ) -> Awaitable[ResponseT]:
         """Call `node`, which may be the local node. A timeout raises `UnavailableError`."""
 
+    def preconnect(self, node: NodeId, lane: Lane) -> None:
+        """Start opening the connection that a later call on `lane` needs, unless it is open."""
+
     def rank_nodes(self, member: str, affinity: str | None = None) -> list[NodeId]:
         """Return the nodes of `member` in order of preference, with suspected nodes last.
 

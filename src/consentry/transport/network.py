@@ -2,12 +2,14 @@
 
 import asyncio
 import zlib
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import MemberInfo, NodeId, Roster
 from consentry.transport.dispatch import Dispatcher, Handler
+from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.inbound import Server
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Lane, Peer, Request, ResponseT
 from consentry.transport.liveness import LoadEstimate
@@ -33,6 +35,7 @@ class TlsTransport:
         self._links: dict[NodeId, Link] = {}
         self._node_ids: dict[str, list[NodeId]] = {}
         self._load = LoadEstimate()
+        self._handshakes = HandshakeThreads()
         self._members = self._get_members()
         self._is_closed = False
         roster.add_listener(self._apply_roster)
@@ -70,6 +73,11 @@ class TlsTransport:
             # Deferred, so that a caller's retry loop always yields to the event loop.
             self._loop.call_soon(complete_future, future, error)
         return future
+
+    def preconnect(self, node: NodeId, lane: Lane) -> None:
+        if node != self._node:
+            with suppress(UnavailableError):  # The next call reports the cause
+                self._get_link(node).get_connection(lane)
 
     def rank_nodes(self, member: str, affinity: str | None = None) -> list[NodeId]:
         nodes = self._node_ids.get(member)
@@ -116,7 +124,8 @@ class TlsTransport:
             address = self._find_address(node)
             if address is None:
                 raise UnavailableError(f"node {node} is not in the roster")
-            link = self._links[node] = Link(node, address, self._identity, self._load)
+            link = Link(node, address, self._identity, self._load, self._handshakes)
+            self._links[node] = link
         return link
 
     def _find_address(self, node: NodeId) -> str | None:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import ssl
+from concurrent.futures import Executor
 from functools import cache
 from time import monotonic
 from typing import Any
@@ -22,6 +23,7 @@ from consentry.transport.addresses import split_address
 from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, create_socket
 from consentry.transport.dispatch import DECODE_ERRORS, decode_response, encode_message
 from consentry.transport.framing import Frame, ProtocolError
+from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.interface import Lane, Request
 from consentry.transport.liveness import FailureDetector, LoadEstimate
 from consentry.transport.pending import PendingCalls
@@ -40,11 +42,17 @@ class Link:
     """The state that this node keeps about one peer."""
 
     def __init__(
-        self, node: NodeId, address: str, identity: TlsIdentity, load: LoadEstimate
+        self,
+        node: NodeId,
+        address: str,
+        identity: TlsIdentity,
+        load: LoadEstimate,
+        handshakes: HandshakeThreads,
     ) -> None:
         self.node = node
         self.address = address
         self.identity = identity
+        self.handshakes = handshakes
         self.detector = FailureDetector(self._send_ping, load)
         self._connections: dict[Lane, OutboundConnection] = {}
 
@@ -59,7 +67,7 @@ class Link:
                 f"the {request_type.__name__} request has {len(payload)} bytes; "
                 f"the limit is {framing.PAYLOAD_BYTES_MAX}"
             )
-        connection = self._get_connection(Lane.NORMAL if is_urgent else request.lane)
+        connection = self.get_connection(request.lane)
         if connection.backlog_bytes > BACKLOG_BYTES_MAX and not is_urgent:
             raise OverloadedError(f"over {BACKLOG_BYTES_MAX} bytes are queued for {self.node}")
         call_id = connection.calls.add(future, request_type, timeout_seconds)
@@ -72,7 +80,10 @@ class Link:
             if lane in (None, connection_lane):
                 connection.abort(reason)
 
-    def _get_connection(self, lane: Lane) -> "OutboundConnection":
+    def get_connection(self, lane: Lane) -> "OutboundConnection":
+        """Return the connection that carries `lane`, and start opening it if necessary."""
+        if lane is Lane.URGENT:
+            lane = Lane.NORMAL
         connection = self._connections.get(lane)
         if connection is None or connection.is_closed:
             connect_time = 0.0 if connection is None else connection.reconnect_time
@@ -80,7 +91,7 @@ class Link:
         return connection
 
     def _send_ping(self) -> None:
-        connection = self._get_connection(Lane.NORMAL)
+        connection = self.get_connection(Lane.NORMAL)
         connection.send(_PING_FRAME, is_urgent=True)
         connection.flush()
 
@@ -108,6 +119,7 @@ class OutboundConnection(Connection):
         except (OSError, UnicodeError, ConsentryError) as error:
             self.abort(str(error))
         else:
+            self._link.handshakes.add_connection(self)
             self._start_handshake(tcp_socket, context, identity.server_name)
 
     async def _open_socket(self) -> socket.socket:
@@ -128,7 +140,12 @@ class OutboundConnection(Connection):
                     self._detector.record_connect(monotonic() - start_time)
                 return tcp_socket
 
+    def _get_handshake_executor(self) -> Executor | None:
+        self._detector.record_receive()  # The wait for a thread is not the peer's silence
+        return self._link.handshakes.get_executor()
+
     def _authenticate_peer(self, tls: ssl.SSLObject) -> None:
+        self._link.handshakes.remove_connection(self)
         self._link.identity.authenticate(tls, expected=self._link.node)
         if self._carries_pings:
             self._detector.record_handshake()
@@ -156,6 +173,7 @@ class OutboundConnection(Connection):
 
     def _handle_close(self, reason: str) -> None:
         self._connect_task.cancel()
+        self._link.handshakes.remove_connection(self)
         self.calls.fail_all(reason)
         if self._carries_pings:
             self._detector.record_failure()

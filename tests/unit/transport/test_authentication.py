@@ -49,14 +49,31 @@ async def test_authorities_with_equal_subjects_identify_their_own_members(tmp_pa
 @run_async
 async def test_copied_subject_does_not_shadow_a_root_in_the_shared_context(tmp_path):
     with Network(tmp_path) as network:
-        subjects = {"copy": "b", "a": "a", "b": "b"}
+        subjects = {"copy": "b", "a": "a", "b": "b", "c": "c"}
         nodes = [network.add_member(name, subject=subjects[name])[0] for name in subjects]
         transports = {node: network.start_node(node) for node in nodes}
         for caller, transport in transports.items():
             for callee in nodes:
                 assert await transport.call(callee, Identify()) == caller
         get_context = network.create_identity(nodes[1]).get_client_context
-        assert get_context("a") is get_context("b") is not get_context("copy")
+        assert get_context("c") is get_context("b") is not get_context("copy")
+
+
+@run_async
+async def test_node_sends_another_member_no_root_certificate(tmp_path):
+    with Network(tmp_path) as network:
+        (node, sibling), (other,) = network.add_member("bank", 2), network.add_member("other")
+        network.start_node(node)
+        await network.start_node(sibling).call(node, Echo())
+        identity = network.create_identity(other)
+        _, writer = await asyncio.open_connection(
+            "127.0.0.1",
+            network.get_port(node),
+            ssl=identity.get_client_context("bank"),
+            server_hostname=identity.server_name,
+        )
+        assert len(writer.get_extra_info("ssl_object")._sslobj.get_unverified_chain()) == 1
+        writer.transport.abort()
 
 
 @pytest.mark.parametrize("is_impostor_the_server", [False, True])
