@@ -4,7 +4,7 @@ A stale copy cannot cause a release: each approver checks a contract against its
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from consentry.consent.messages import CATALOG_LIFETIME_SECONDS, GetCatalog, InvalidateCatalog
 from consentry.consent.resources import Resources
@@ -31,6 +31,21 @@ class Catalogs:
         for member in members:
             self._requests.pop(member, None)
 
+    def prefetch_catalogs(self, members: Iterable[str]) -> None:
+        """Start the requests that `get_catalogs` would wait for."""
+        for member in members:
+            self._start_request(member)
+
+    def has_catalog(self, member: str) -> bool:
+        return member in self._catalogs
+
+    async def get_first_catalogs(self, members: Sequence[str]) -> dict[str, Catalog]:
+        """Return the known catalogs, which may be stale. If there is none, wait for one reply."""
+        if not any(map(self.has_catalog, members)):
+            requests = map(self._start_request, members)
+            await asyncio.wait(list(requests), return_when=asyncio.FIRST_COMPLETED)
+        return self._get_known_catalogs(members)
+
     async def get_catalogs(self, members: Iterable[str]) -> dict[str, Catalog]:
         """Return the current catalogs, or the last known one of a member that does not answer.
 
@@ -41,7 +56,10 @@ class Catalogs:
             await asyncio.wait(pending, timeout=_STALE_CATALOG_DELAY_SECONDS)
         if unknown := [task for member, task in requests.items() if member not in self._catalogs]:
             await asyncio.wait(unknown)
-        return {member: self._catalogs[member] for member in requests if member in self._catalogs}
+        return self._get_known_catalogs(requests)
+
+    def _get_known_catalogs(self, members: Iterable[str]) -> dict[str, Catalog]:
+        return {member: self._catalogs[member] for member in members if member in self._catalogs}
 
     def _start_request(self, member: str) -> asyncio.Task[None]:
         now = asyncio.get_running_loop().time()

@@ -16,6 +16,8 @@ from consentry.model.plan import PLANNER_VERSION, RESULT_QUERY, PlanRequest, Tab
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
+from consentry.runs.routing import ESCROW_AFFINITY
+from consentry.transport.interface import Lane
 
 _DEFAULT_ESCROW_COUNT = 2
 # Default escrows come from this many members first, whose workers and connections then stay warm.
@@ -40,21 +42,33 @@ class Drafter:
         resources, member = self._resources, self._resources.member
         self._check_members(draft)
         queries = (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
-        table_names = await resources.engine.find_tables(queries)
         recipients = draft.recipients or (f"{member}/{user.name}",)
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
-        catalogs = await self._catalogs.get_catalogs(
-            dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
-        )
+        members = dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
+        self._catalogs.prefetch_catalogs(members)
+        self._preconnect_escrow((draft.escrows or candidates)[0])
+        table_names = await resources.engine.find_tables(queries)
         parameters = create_parameters(draft.parameters)
-        computation = PlanRequest(
-            queries,
-            tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
-            tuple((parameter.name, parameter.type) for parameter in parameters),
-            draft.reuse.save if draft.reuse else (),
-            draft.share_join_keys,
-            PLANNER_VERSION,
-        )
+
+        def create_request(catalogs: dict[str, Catalog]) -> PlanRequest:
+            return PlanRequest(
+                queries,
+                tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
+                tuple((parameter.name, parameter.type) for parameter in parameters),
+                draft.reuse.save if draft.reuse else (),
+                draft.share_join_keys,
+                PLANNER_VERSION,
+            )
+
+        async def prefetch_plan() -> None:
+            """Fill the plan cache. The owners' schemas are usually equal, so it is then a hit."""
+            first_catalogs = await self._catalogs.get_first_catalogs(draft.owners)
+            await resources.engine.create_plan(create_request(first_catalogs))
+
+        if not all(map(self._catalogs.has_catalog, draft.owners)):
+            resources.tasks.start(prefetch_plan())
+        catalogs = await self._catalogs.get_catalogs(members)
+        computation = create_request(catalogs)
         plan = await resources.engine.create_plan(computation)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
         now = resources.environment.get_time()
@@ -83,6 +97,13 @@ class Drafter:
         )
         await check_conditions(resources, contract, draft.conditions)
         return self._contracts.verify_contract(resources.signer.sign(contract), member)
+
+    def _preconnect_escrow(self, escrow: str) -> None:
+        """Open the connections for the run and its delivery, at two round trips each."""
+        transport = self._resources.transport
+        node = transport.rank_nodes(escrow, ESCROW_AFFINITY)[0]
+        for lane in (Lane.NORMAL, Lane.DELIVERY):
+            transport.preconnect(node, lane)
 
     def _check_members(self, draft: ContractDraft) -> None:
         roster = self._resources.environment.roster
