@@ -57,6 +57,10 @@ class HeldAttempt:
     def permit_set(self) -> PermitSet:
         return PermitSet(self.attempt, tuple(self.grants[name].permit for name in self.approvers))
 
+    def list_variants(self) -> tuple[tuple[NodeId, str], ...]:
+        """Return the issuer and variant of each permit obtained so far."""
+        return tuple((self.approvers[name], item.variant) for name, item in self.permits.items())
+
     def get_snapshots(self, owners: Sequence[str]) -> Snapshots:
         return {
             owner: get_permitted_snapshots(self.attempt, owner, self.permits[owner])
@@ -188,13 +192,11 @@ class Attempts:
         """Call this only once the attempt can move no more bytes."""
         self._attempts.pop(held.attempt_id, None)
 
-    def return_permits(self, held: HeldAttempt, fence_receipt: Signed | None = None) -> None:
-        """Tell the issuers that a removed attempt has ended. They sweep what this misses."""
-        assert held.attempt_id not in self._attempts
-        for member, permit in held.permits.items():
-            self._unreturned.setdefault(held.approvers[member], []).append(
-                FinishedAttempt(held.attempt_id, permit.variant, fence_receipt)
-            )
+    def return_permits(self, attempt_id: str, permits: Iterable[tuple[NodeId, str]]) -> None:
+        """Tell each issuer that an attempt has ended for good. They sweep what this misses."""
+        assert attempt_id not in self._attempts
+        for issuer, variant in permits:
+            self._unreturned.setdefault(issuer, []).append(FinishedAttempt(attempt_id, variant))
         if not self._is_return_scheduled:
             self._is_return_scheduled = True
             self._resources.tasks.start(self._send_returns())

@@ -8,12 +8,12 @@ from typing import TypeVar
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import CheckReceipt, FenceAttempt, StopAttempt
-from consentry.consent.permits import PERMIT_GROUP, verify_fence_receipt
+from consentry.consent.permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import FenceReceipt
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError
+from consentry.model.errors import ConsentryError, PermissionDeniedError
 from consentry.model.records import (
     ROSTER_PREFIX,
     ClosureRoute,
@@ -94,7 +94,10 @@ class PermitCloser:
             FenceAttempt(self._attempt_id),
             timeout_seconds=_CALL_TIMEOUT_SECONDS,
         )
-        return verify_fence_receipt(self._resources, signed, member, self._attempt_id)
+        receipt = self._resources.signer.verify(signed, FenceReceipt)
+        if (signed.member, receipt.attempt_id) != (member, self._attempt_id):
+            raise PermissionDeniedError(f"expected a receipt of {member} for {self._attempt_id}")
+        return receipt
 
     async def _fence_member(self, member: str) -> FenceReceipt:
         """Return once `member` has fenced the attempt and each of its senders has stopped."""

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from consentry.engine.interface import JoinKeys
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Attempt
+from consentry.model.identity import NodeId
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
 from consentry.model.storage import Catalog
@@ -78,7 +79,6 @@ class PermitGrant(Struct, frozen=True):
 class FinishedAttempt(Struct, frozen=True):
     attempt_id: str
     variant: str
-    fence_receipt: Signed | None = None  # Delivery only: the escrow's `FenceReceipt`
 
 
 class RequestPermit(Request[PermitGrant], frozen=True):
@@ -131,9 +131,16 @@ class ReleaseRequest(Struct, frozen=True):
 
 
 class ReturnPermits(Request[None], frozen=True):
-    """Holder to issuer: these attempts have ended for good."""
+    """Escrow to issuer: these attempts have ended for good."""
 
     attempts: tuple[FinishedAttempt, ...]
+
+
+class EndDelivery(Request[None], frozen=True):
+    """Gateway to escrow, which fences the attempt and returns its permits together with its own."""
+
+    attempt: Attempt
+    permits: tuple[tuple[NodeId, Annotated[str, Meta(max_length=64)]], ...]  # Issuer and variant
 
 
 class StopAttempt(Request[bool], frozen=True):
@@ -149,7 +156,6 @@ class FenceAttempt(Request[Signed], frozen=True):
 
     lane: ClassVar[Lane] = Lane.URGENT
     attempt_id: str
-    is_received: bool = False  # The caller has every byte that the callee sent to it
 
 
 class StopRelease(Request[None], frozen=True):

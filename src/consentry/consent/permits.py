@@ -18,7 +18,7 @@ from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.refusals import check_expiry, create_revoked_error
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError
-from consentry.model.consent import Attempt, FenceReceipt, Permit
+from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
@@ -41,7 +41,7 @@ from consentry.model.records import (
     get_slot_key,
 )
 from consentry.model.runs import Outcome, get_outcome_key
-from consentry.model.signing import Signed, Signer
+from consentry.model.signing import Signer
 from consentry.transport.interface import Peer
 
 PERMIT_GROUP = "permit"
@@ -84,15 +84,6 @@ def verify_permit_set(
     return permits
 
 
-def verify_fence_receipt(
-    resources: Resources, signed: Signed, member: str, attempt_id: str
-) -> FenceReceipt:
-    receipt = resources.signer.verify(signed, FenceReceipt)
-    if (signed.member, receipt.attempt_id) != (member, attempt_id):
-        raise PermissionDeniedError(f"expected a fence receipt of {member} for {attempt_id}")
-    return receipt
-
-
 @dataclass(frozen=True, slots=True)
 class _Origin:
     origin_id: str
@@ -132,13 +123,10 @@ class Permits:
             if record is None:
                 continue
             attempt = decode(record.value, PermitRecord).attempt
-            check_holder(peer.node, attempt)
-            if attempt.kind == "delivery":
-                if finished.fence_receipt is None:
-                    raise PermissionDeniedError("closing a delivery permit needs a fence receipt")
-                verify_fence_receipt(
-                    resources, finished.fence_receipt, attempt.escrow, finished.attempt_id
-                )
+            if attempt.kind == "execution":
+                check_holder(peer.node, attempt)
+            elif peer.member != attempt.escrow:  # A gateway is not trusted to have stopped.
+                raise PermissionDeniedError(f"only {attempt.escrow} returns this delivery permit")
             closures.append(resources.create_closure(key, PermitClosure("holder")))
         # A lost closure only makes the sweep or a revocation ask the holder again.
         resources.ledger.publish(closures)

@@ -111,8 +111,16 @@ class ReleaseLog:
         await self.close_release(request.release_key)
 
     async def _handle_fence(self, peer: Peer, request: FenceAttempt) -> Signed:
-        """Fence an attempt. Only its participants know its id, and a fence only forces a retry."""
-        resources, attempt_id = self._resources, request.attempt_id
+        return self._resources.signer.sign(await self.fence_attempt(peer, request.attempt_id))
+
+    async def fence_attempt(
+        self, peer: Peer, attempt_id: str, *, is_received: bool = False
+    ) -> FenceReceipt:
+        """Only an attempt's participants know its id, and a fence only forces a retry.
+
+        `is_received` says that `peer` has every byte that was sent to it.
+        """
+        resources = self._resources
         if len(attempt_id) != _ATTEMPT_ID_LENGTH:
             raise InvalidRequestError(f"attempt_id must have {_ATTEMPT_ID_LENGTH} characters")
         fence = resources.create_record(get_fence_key(attempt_id), None)
@@ -122,12 +130,12 @@ class ReleaseLog:
         # Either a release's append sees the fence, or the fence sees that release.
         records = await resources.ledger.revoke(fence, _get_release_group(attempt_id))
         senders = await gather_or_cancel(
-            self._stop_sender(record, peer, request) for record in records
+            self._stop_sender(record, peer.node if is_received else None) for record in records
         )
         # A release that is already closed is no longer in the group, but its permit set remains.
         is_released = bool(records or await resources.find_record(_get_permit_set_key(attempt_id)))
         open_senders = tuple(dict.fromkeys(sender for sender in senders if sender is not None))
-        return resources.signer.sign(FenceReceipt(attempt_id, is_released, open_senders))
+        return FenceReceipt(attempt_id, is_released, open_senders)
 
     def _has_record_of(self, attempt_id: str) -> bool:
         """Return whether the local replica holds a permit, release or fence of the attempt."""
@@ -138,15 +146,12 @@ class ReleaseLog:
             or ledger.get_last_local(get_permit_key(attempt_id, ""))
         )
 
-    async def _stop_sender(
-        self, record: Record, peer: Peer, request: FenceAttempt
-    ) -> NodeId | None:
+    async def _stop_sender(self, record: Record, receiver: NodeId | None) -> NodeId | None:
         """Return the sender if it does not confirm that it has stopped."""
         resources = self._resources
         release = decode(record.value, ReleaseRecord)
         if release.sender == resources.environment.node:
-            is_received = request.is_received and peer.node == release.destination
-            await self.close_release(record.key, is_received=is_received)
+            await self.close_release(record.key, is_received=receiver == release.destination)
         elif resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
             try:
                 await resources.transport.call(

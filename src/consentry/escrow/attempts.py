@@ -80,7 +80,7 @@ class AttemptRunner:
         async def end_attempt() -> None:
             await stop_attempt()
             self._attempts.remove_attempt(held)
-            self._attempts.return_permits(held)
+            self._attempts.return_permits(held.attempt_id, held.list_variants())
 
         held = self._attempts.register_attempt(
             [request.get_first_node(name) for name in entry.contract.approvers],

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from consentry.consent.attempts import Attempts
+from consentry.consent.messages import EndDelivery
 from consentry.consent.permits import check_holder, verify_permit_set
 from consentry.consent.refusals import check_expiry, create_expired_error, create_revoked_error
 from consentry.consent.releases import OpenRelease, ReleaseLog, get_fence_key
@@ -13,7 +15,7 @@ from consentry.escrow.intermediates import are_origins_permitted
 from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
 from consentry.escrow.objects import StoredResult, get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX
-from consentry.model.consent import Permit
+from consentry.model.consent import Attempt, Permit
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
@@ -40,14 +42,16 @@ class _Stream:
 
 
 class ResultSender:
-    def __init__(self, resources: Resources, releases: ReleaseLog) -> None:
+    def __init__(self, resources: Resources, attempts: Attempts, releases: ReleaseLog) -> None:
         self._resources = resources
+        self._attempts = attempts
         self._releases = releases
         self._streams: dict[str, _Stream] = {}
 
     def start(self) -> None:
         self._resources.transport.register(OpenDelivery, self._handle_open)
         self._resources.transport.register(ReadDelivery, self._handle_read)
+        self._resources.transport.register(EndDelivery, self._handle_end)
 
     async def _handle_open(self, peer: Peer, request: OpenDelivery) -> ResultChunk:
         resources, attempt = self._resources, request.permit_set.attempt
@@ -94,6 +98,25 @@ class ResultSender:
             await self._releases.close_release(stream.key)
         return self._send_chunk(stream, chunk)
 
+    async def _handle_end(self, peer: Peer, request: EndDelivery) -> None:
+        """An issuer needs the gateway's word and this member's fence, and trusts it for both."""
+        attempt, roster = request.attempt, self._resources.environment.roster
+        check_holder(peer.node, attempt)
+        self._check_attempt(attempt)
+        attempt_id = attempt.attempt_id
+        # For a sender that does not answer, the gateway's reset of their connection stands in.
+        await self._releases.fence_attempt(peer, attempt_id, is_received=True)
+        # One return per member, so that a gateway cannot make this node flood an issuer.
+        permits = {node.member: (node, variant) for node, variant in request.permits}
+        self._attempts.return_permits(
+            attempt_id, [item for member, item in permits.items() if member in roster]
+        )
+
+    def _check_attempt(self, attempt: Attempt) -> None:
+        member = self._resources.member
+        if attempt.kind != "delivery" or attempt.escrow != member:
+            raise PermissionDeniedError(f"the attempt is not a delivery from {member}")
+
     def _send_chunk(self, stream: _Stream, chunk: tuple[bytes, bool]) -> ResultChunk:
         if stream.key not in self._streams:
             raise UnavailableError("the delivery was stopped")
@@ -126,8 +149,7 @@ class ResultSender:
 
     async def _verify_delivery(self, permit_set: PermitSet) -> StoredResult:
         resources, attempt = self._resources, permit_set.attempt
-        if attempt.kind != "delivery" or attempt.escrow != resources.member:
-            raise PermissionDeniedError(f"the attempt is not a delivery from {resources.member}")
+        self._check_attempt(attempt)
         key = get_result_key(attempt.result_id or "")
         record = await resources.find_record(key)
         result = decode(record.value, StoredResult) if record else None

@@ -36,5 +36,5 @@ def start_escrow(
     )
     Executions(resources, contracts, policies, jobs, intermediates).start()
     partitions.start()
-    ResultSender(resources, releases).start()
+    ResultSender(resources, attempts, releases).start()
     retention.start()

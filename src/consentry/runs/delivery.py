@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from consentry.consent.attempts import Attempts, HeldAttempt
-from consentry.consent.messages import CheckReceipt, FenceAttempt
+from consentry.consent.messages import CheckReceipt, EndDelivery
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
 from consentry.ledger.interface import Record
@@ -223,11 +223,10 @@ class Fetch:
             self._resources.tasks.start(self._return_permits(delivery))
 
     async def _return_permits(self, delivery: _Delivery) -> None:
-        """Obtain the escrow's `FenceReceipt`, without which no issuer closes the permit."""
+        """Return them through the escrow, without whose fence no issuer closes a permit."""
         sender = delivery.sender or NodeId(self._result.escrow, self._result.node_index)
-        request = FenceAttempt(delivery.held.attempt_id, is_received=True)
-        receipt = await call_from_node(self._resources.transport, sender, request)
-        self._attempts.return_permits(delivery.held, receipt)
+        request = EndDelivery(delivery.held.attempt, delivery.held.list_variants())
+        await call_from_node(self._resources.transport, sender, request)
 
 
 class Deliveries:

@@ -9,6 +9,7 @@ from unittest import mock
 
 from nacl.exceptions import BadSignatureError
 
+from consentry.consent.messages import FenceAttempt
 from consentry.escrow.admission import EscrowLimits
 from consentry.model import signing
 from consentry.node.services import Services
@@ -93,6 +94,18 @@ class AllianceMachine(Machine):
             world.limits,
         )
         self.services.start()
+        self._observe_fences()
+
+    def _observe_fences(self):
+        releases = self.transport.dispatcher._handlers[FenceAttempt].__self__
+        fence_attempt = releases.fence_attempt
+
+        async def fence_observed(*arguments, **options):
+            receipt = await fence_attempt(*arguments, **options)
+            self.world.checker.observe_fence(receipt)
+            return receipt
+
+        releases.fence_attempt = fence_observed
 
     def handle_crash(self):
         self.services = None

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from consentry.consent.messages import RequestApproval, RequestPermit
 from consentry.escrow.messages import ExecuteRun, ResultChunk
-from consentry.model.consent import Approval, FenceReceipt, Permit
+from consentry.model.consent import Approval, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.records import ScopeRecord
@@ -56,8 +56,9 @@ class Checker:
                 self._observe_pin(attempt, signed.member, document.snapshots)
             if document.conditions.min_group_size:
                 self._aggregate_attempt_ids.add(document.attempt_id)
-        elif isinstance(document, FenceReceipt):
-            self._unconfirmed_senders[document.attempt_id].update(document.open_senders)
+
+    def observe_fence(self, receipt):
+        self._unconfirmed_senders[receipt.attempt_id].update(receipt.open_senders)
 
     def _observe_pin(self, run, member, snapshots):
         """`run` is an approval or an attempt."""

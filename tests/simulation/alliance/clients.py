@@ -33,14 +33,14 @@ async def call_any_node(world, member, operation, timeout_seconds=2.0):
 class ClientConnection:
     """Written chunks wait in the gateway's kernel until the client reads or someone resets."""
 
-    def __init__(self, world, user, member, run_id):
+    def __init__(self, world, user, member, run_id, read_seconds=None):
         self._world = world
         self._user = user
         self._member = member
         self._run_id = run_id
         self._fetch_id = world.random.randbytes(16).hex()
         self._start_step = world.loop.step_count
-        self._read_seconds = world.random.choice([0.002, 0.002, 0.2, 1.0])
+        self._read_seconds = read_seconds or world.random.choice([0.002, 0.002, 0.2, 1.0])
         self._process = self._fetch = None
         self._is_open = True
         self._last_read_time = 0.0

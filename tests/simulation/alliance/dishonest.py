@@ -10,7 +10,7 @@ import contextlib
 from msgspec.structs import replace
 
 from consentry.consent.messages import (
-    FenceAttempt,
+    EndDelivery,
     FinishedAttempt,
     PermitGrant,
     ReleaseRequest,
@@ -178,16 +178,19 @@ class DishonestRequester:
             await transport.call(node, ReadDelivery(chunk.stream_key, index))
 
     async def _return_permits(self, machine, permit_set):
-        """Return permits without a fence receipt, or with that of another attempt."""
-        attempt = permit_set.attempt
-        other = await call_member(machine.transport, attempt.escrow, FenceAttempt("0" * 64))
-        for signed in permit_set.permits:
-            variant = decode(signed.payload, Permit).variant
-            finished = FinishedAttempt(
-                attempt.attempt_id, variant, self._random.choice([None, other])
-            )
+        """Return permits directly to their issuers, or through the escrow."""
+        attempt, transport = permit_set.attempt, machine.transport
+        permits = [
+            (transport.rank_nodes(signed.member)[0], decode(signed.payload, Permit).variant)
+            for signed in permit_set.permits
+        ]
+        if self._random.random() < 0.5:
+            await call_member(transport, attempt.escrow, EndDelivery(attempt, tuple(permits)))
+            return
+        for issuer, variant in permits:
+            finished = FinishedAttempt(attempt.attempt_id, variant)
             with contextlib.suppress(ConsentryError):
-                await call_member(machine.transport, signed.member, ReturnPermits((finished,)))
+                await call_member(transport, issuer.member, ReturnPermits((finished,)))
 
     async def request_execution(self, machine, request, callee):
         """Repeat a finished run, or run one that the approvers did not approve in that form."""

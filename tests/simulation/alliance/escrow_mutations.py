@@ -30,7 +30,7 @@ MUTATIONS = {
         ],
         fence_reads_local_releases=[
             Edit(
-                f"{_RELEASES}._handle_fence",
+                f"{_RELEASES}.fence_attempt",
                 "for record in records",
                 "for record in resources.ledger.list_open_local(_get_release_group(attempt_id))",
             )

@@ -3,7 +3,7 @@
 Where two checks enforce the same rule, the entry removes both.
 """
 
-from tests.simulation.alliance import delegation, escrow_mutations, scenarios
+from tests.simulation.alliance import delegation, escrow_mutations, returns, scenarios
 from tests.simulation.alliance.escrow_mutations import group_mutations
 from tests.simulation.mutation import Edit
 
@@ -11,6 +11,7 @@ _PERMITS = "consent.permits:Permits"
 _ISSUE = f"{_PERMITS}._issue_permit"
 _WRITE = f"{_PERMITS}.start_write"
 _ORIGINS = f"{_PERMITS}._resolve_origins"
+_END_DELIVERY = "escrow.results:ResultSender._handle_end"
 _CLOSER = "consent.closing:PermitCloser"
 
 MUTATIONS = {
@@ -223,11 +224,19 @@ MUTATIONS = {
             )
         ],
         permit_returned_without_fence=[
-            Edit(
-                f"{_PERMITS}._accept_returns",
-                'attempt.kind == "delivery"',
-                "False",
-            )
+            Edit(f"{_PERMITS}._accept_returns", "peer.member != attempt.escrow", "False")
+        ],
+    ),
+    **group_mutations(
+        returns.read_after_ending_delivery,
+        delivery_ended_without_fence=[
+            Edit(_END_DELIVERY, "await self._releases.fence_attempt(peer, attempt_id,", "dict(")
+        ],
+    ),
+    **group_mutations(
+        returns.end_delivery_of_another_gateway,
+        delivery_ended_by_another_node=[
+            Edit(_END_DELIVERY, "check_holder(peer.node, attempt)", "pass")
         ],
     ),
 }

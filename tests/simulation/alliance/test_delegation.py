@@ -7,11 +7,13 @@ from dataclasses import replace
 import pytest
 
 from consentry.consent.messages import ReportApprovals
+from consentry.consent.permits import PERMIT_GROUP
 from consentry.model.encoding import decode
 from consentry.model.runs import Outcome, get_outcome_key
+from tests.simulation.alliance.clients import ClientConnection
 from tests.simulation.alliance.delegation import SCENARIOS
 from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.users import ANALYST, Analyst
 from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
@@ -88,5 +90,22 @@ def test_refusal_does_not_wait_for_a_paused_escrow():
             await analyst.refresh_status(0.0)
             escrow.resume()
             assert (analyst.status.state, analyst.status.member) == ("refused", OWNERS[0])
+
+    run_simulation(run_scenario())
+
+
+def test_one_call_of_the_escrow_returns_the_permits_of_execution_and_delivery():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world = workload.world
+            world.slow_work_probability = 0.0
+            counts = count_requests(world, OWNERS[0])
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            connection = ClientConnection(world, ANALYST, REQUESTER, analyst.status.run_id, 0.002)
+            assert await connection.fetch_result(world.list_machines(REQUESTER)[0])
+            await asyncio.sleep(2)
+            [owner] = world.list_machines(OWNERS[0])
+            assert owner.ledger.list_open_local(PERMIT_GROUP) == []
+            assert counts["ReturnPermits"] == 1
 
     run_simulation(run_scenario())
