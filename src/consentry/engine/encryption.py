@@ -32,10 +32,10 @@ def derive_object_key(storage_key: bytes, object_name: str) -> bytes:
 
 
 class ObjectWriter:
-    def __init__(self, target: ObjectFile) -> None:
+    def __init__(self, target: ObjectFile, *, has_checksum: bool = True) -> None:
         self._file = target.file
         self._cipher = AESGCM(target.key)
-        self._hasher = blake3()
+        self._hasher = blake3() if has_checksum else None
         self._buffer = bytearray()
         self.offset = 0
         self._write(HEADER)
@@ -50,10 +50,12 @@ class ObjectWriter:
         self._write(ciphertext)
 
     def get_summary(self, row_count: int) -> ObjectSummary:
-        return ObjectSummary(self.offset, self._hasher.hexdigest(), row_count)
+        checksum = "" if self._hasher is None else self._hasher.hexdigest()
+        return ObjectSummary(self.offset, checksum, row_count)
 
     def _write(self, data: Bytes) -> None:
-        self._hasher.update(data)
+        if self._hasher is not None:
+            self._hasher.update(data)
         write_fully(self._file, data)
         self.offset += len(data)
 

@@ -9,7 +9,6 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
-from blake3 import blake3
 from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig
@@ -223,5 +222,5 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
 
 
 def _describe_step(blob_id: str, stripes: list[ObjectSummary]) -> Blob:
-    checksum = blake3("".join(stripe.checksum for stripe in stripes).encode()).hexdigest()
-    return Blob(blob_id, sum(stripe.byte_count for stripe in stripes), checksum)
+    """A step has no checksum: it is never replicated, and its records are authenticated."""
+    return Blob(blob_id, sum(stripe.byte_count for stripe in stripes), "")

@@ -7,9 +7,10 @@ import pyarrow
 import pytest
 
 from consentry.engine.messages import ObjectFile
-from consentry.engine.worker import relations
+from consentry.engine.worker import intermediates, relations
 from consentry.engine.worker.intermediates import open_intermediate, write_intermediate
 from consentry.engine.worker.packing import DICTIONARY_TYPE, pack_column, unpack_column
+from consentry.engine.worker.session import open_session
 from consentry.model.errors import UnavailableError
 
 
@@ -24,6 +25,8 @@ from consentry.model.errors import UnavailableError
         ([-(2**63), 0], pyarrow.int64(), pyarrow.int64()),
         ([None], pyarrow.date32(), pyarrow.int8()),
         ([Decimal("-1.29")], pyarrow.decimal64(12, 2), pyarrow.int16()),
+        ([Decimal("-9999999.99")], pyarrow.decimal64(12, 2), pyarrow.int32()),
+        ([Decimal("-10000000")], pyarrow.decimal64(12, 2), pyarrow.decimal64(12, 2)),
         ([Decimal(1)], pyarrow.decimal128(38, 0), pyarrow.decimal128(38, 0)),
         ([1], pyarrow.uint64(), pyarrow.uint64()),
         (list(map(str, range(128))), pyarrow.string(), DICTIONARY_TYPE),
@@ -54,13 +57,15 @@ def create_table(batch_count):
     return pyarrow.Table.from_batches(batches[:batch_count], batches[0].schema)
 
 
-def write_stripes(directory, table, stripe_count):
+def write_stripes(directory, table, stripe_count, is_replicated=False):
     stripes = [
         ObjectFile(io.FileIO(directory / str(index), "x+"), os.urandom(32))
         for index in range(stripe_count)
     ]
     with ThreadPoolExecutor(2) as executor:
-        summaries = write_intermediate(table.to_reader(), stripes, executor, 0)
+        summaries = write_intermediate(
+            table.to_reader(), stripes, executor, 0, is_replicated=is_replicated
+        )
     assert sum(summary.row_count for summary in summaries) == table.num_rows
     return stripes
 
@@ -68,12 +73,13 @@ def write_stripes(directory, table, stripe_count):
 @pytest.mark.parametrize("batch_count", [0, 1, 7])
 @pytest.mark.parametrize("stripe_count", [1, 3])
 @pytest.mark.parametrize("group_bytes", [1, 10_000])
+@pytest.mark.parametrize("is_replicated", [False, True])
 def test_stripes_preserve_the_rows_and_their_order(
-    tmp_path, monkeypatch, batch_count, stripe_count, group_bytes
+    tmp_path, monkeypatch, batch_count, stripe_count, group_bytes, is_replicated
 ):
     monkeypatch.setattr(relations, "_GROUP_BYTES_MIN", group_bytes)
     table = create_table(batch_count)
-    stripes = write_stripes(tmp_path, table, stripe_count)
+    stripes = write_stripes(tmp_path, table, stripe_count, is_replicated)
     actual = pyarrow.table(open_intermediate([stripes], None))
     assert actual.cast(table.schema).equals(table)
     for stripe in stripes:
@@ -85,5 +91,48 @@ def test_missing_stripe_is_detected(tmp_path):
     for stripe_count in (0, 2):
         with pytest.raises(UnavailableError, match="incomplete"):
             open_intermediate([stripes[:stripe_count]], None)
+    for stripe in stripes:
+        stripe.file.close()
+
+
+@pytest.mark.parametrize(
+    ("first_values", "second_values", "column_type"),
+    [
+        ([-128, None, 127], [None, None, -129], pyarrow.int64()),
+        ([1, 2, 3], [2**31, None, 0], pyarrow.int64()),
+        ([1, None, 3], [4, 5, 6], pyarrow.int16()),
+        ([1, 2, 3], [2**64 - 1, None, 0], pyarrow.uint64()),
+        ([0.5, None, 1e300], [0.0, 1.0, 2.0], pyarrow.float64()),
+        ([1, None, -1], [0, Decimal("9999999.99"), None], pyarrow.decimal64(12, 2)),
+        ([1, None, -1], [0, Decimal("10000000"), None], pyarrow.decimal64(12, 2)),
+        ([0, None, 0], [0, Decimal("1e-12"), None], pyarrow.decimal64(18, 12)),
+        ([1, None, -1], [0, 1, 2], pyarrow.decimal32(4, 1)),
+        ([1, None, -1], [0, 10**30, 2], pyarrow.decimal128(38, 2)),
+        ([1, None, 2], [0, 20_000, 1], pyarrow.date32()),
+        ([1, None, 2], [0, 2**50, 1], pyarrow.timestamp("us", "UTC")),
+        ([(1, 2, 3000), None, None], [None] * 3, pyarrow.month_day_nano_interval()),
+        ([True, None, False], [None] * 3, pyarrow.bool_()),
+        (["a", None, ""], ["", "", ""], pyarrow.string()),
+        (["a", "b", "a"], [None] * 3, pyarrow.string()),
+        (["a", "b", "a"], ["long" * 5000, None, "b"], pyarrow.string()),
+        ([[1], None, []], [[2, None], [3], None], pyarrow.list_(pyarrow.int64())),
+    ],
+)
+def test_step_has_the_same_type_and_values_in_sql(
+    tmp_path, monkeypatch, first_values, second_values, column_type
+):
+    """Each group has a sliced batch and a whole one, and the groups are packed differently."""
+    monkeypatch.setattr(intermediates, "group_by_size", lambda items, *_: zip(items, items))  # noqa: B905
+    arrays = [pyarrow.array(values * 5, column_type) for values in (first_values, second_values)]
+    table = pyarrow.table({"value": pyarrow.chunked_array(c for a in arrays for c in (a[4:], a))})
+    stripes = write_stripes(tmp_path, table, 2)
+    with open_session({}, 1, 1 << 30) as session:
+        session.add_source("actual", open_intermediate([stripes], None))
+        session.add_source("expected", relations.create_table_source(table))
+        actual, expected = (
+            session.open_reader(f"SELECT value, typeof(value) FROM {name}").read_all()
+            for name in ("actual", "expected")
+        )
+    assert actual.equals(expected)
     for stripe in stripes:
         stripe.file.close()

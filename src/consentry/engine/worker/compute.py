@@ -73,7 +73,7 @@ def compute_partial(
     """Store the output of one partition. The job that merges them checks the conditions."""
     with _open_job(request) as (session, steps):
         reader = session.open_reader(_get_result_query(request).sql, is_lossless=True)
-        (summary,) = write_intermediate(reader, [target], session.executor, 0)
+        (summary,) = write_intermediate(reader, [target], session.executor, 0, is_replicated=True)
         return summary, steps
 
 

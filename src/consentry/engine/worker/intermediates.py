@@ -1,8 +1,8 @@
 """The contents of saved steps and partial outputs.
 
 Groups of batches are assigned round-robin to one or more stripes, because the kernel serializes
-writes to one file. A stripe is an encrypted object with a record for each column of each group, so
-that a reader decrypts only the columns that it uses. Then come an index and the size of the index.
+writes to one file. A stripe is an encrypted object with separate records for each column of each
+group, so that a reader decrypts only the columns that it uses. Then come an index and its size.
 """
 
 import struct
@@ -18,28 +18,27 @@ from msgspec import Struct
 
 from consentry.engine.encryption import TAG_BYTES, ObjectReader, ObjectWriter
 from consentry.engine.messages import ObjectFile, ObjectSummary
-from consentry.engine.worker.packing import DICTIONARY_TYPE, pack_column, unpack_column
+from consentry.engine.worker.column_records import (
+    ColumnEntry,
+    get_integer_type,
+    read_column,
+    write_flat_column,
+    write_stream_column,
+)
+from consentry.engine.worker.packing import DECIMAL32_DIGIT_COUNT, DICTIONARY_TYPE, ArrowColumn
 from consentry.engine.worker.relations import BatchSource, GroupLoader, group_by_size
 from consentry.engine.worker.segments import split_batch
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
+from consentry.model.plan import Column
 
 _INDEX_SIZE = struct.Struct("<Q")
-_WRITE_OPTIONS = pyarrow.ipc.IpcWriteOptions(use_threads=False)
-_READ_OPTIONS = pyarrow.ipc.IpcReadOptions(use_threads=False)
-
-
-class _ColumnEntry(Struct, frozen=True, array_like=True):
-    """A record that holds an Arrow IPC stream with one packed column."""
-
-    offset: int
-    byte_count: int
-    is_dictionary: bool
+_INTEGER_SQL_TYPES = {16: "SMALLINT", 32: "INTEGER", 64: "BIGINT"}
 
 
 class _GroupEntry(Struct, frozen=True, array_like=True):
     row_count: int
-    columns: list[_ColumnEntry]
+    columns: list[ColumnEntry]
 
 
 class _StripeIndex(Struct, frozen=True, array_like=True):
@@ -49,13 +48,14 @@ class _StripeIndex(Struct, frozen=True, array_like=True):
 
 
 class _StripeWriter:
-    def __init__(self, target: ObjectFile) -> None:
-        self._writer = ObjectWriter(target)
+    def __init__(self, target: ObjectFile, is_replicated: bool) -> None:
+        self._writer = ObjectWriter(target, has_checksum=is_replicated)
+        self._write_column = write_stream_column if is_replicated else write_flat_column
         self._groups: list[_GroupEntry] = []
 
     def write_group(self, batches: list[pyarrow.RecordBatch]) -> None:
         table = pyarrow.Table.from_batches(batches)
-        columns = [self._write_column(pack_column(column)) for column in table.columns]
+        columns = [self._write_column(self._writer, column) for column in table.columns]
         self._groups.append(_GroupEntry(table.num_rows, columns))
 
     def finish(self, schema: pyarrow.Schema, stripe_count: int) -> ObjectSummary:
@@ -64,24 +64,17 @@ class _StripeWriter:
         self._writer.write_record(_INDEX_SIZE.pack(len(index)), is_last=True)
         return self._writer.get_summary(sum(group.row_count for group in self._groups))
 
-    def _write_column(self, column: pyarrow.ChunkedArray) -> _ColumnEntry:
-        table = pyarrow.Table.from_arrays([column], [""])
-        sink = pyarrow.BufferOutputStream()
-        with pyarrow.ipc.new_stream(sink, table.schema, options=_WRITE_OPTIONS) as writer:
-            writer.write_table(table)
-        data = memoryview(sink.getvalue()).cast("B")
-        entry = _ColumnEntry(self._writer.offset, len(data), column.type == DICTIONARY_TYPE)
-        self._writer.write_record(data)
-        return entry
-
 
 def write_intermediate(
     reader: pyarrow.RecordBatchReader,
     stripes: Sequence[ObjectFile],
     executor: Executor,
     expected_bytes: int,
+    *,
+    is_replicated: bool = False,
 ) -> list[ObjectSummary]:
-    writers = [_StripeWriter(stripe) for stripe in stripes]
+    """A replicated object has a checksum, and only IPC records, which every release can read."""
+    writers = [_StripeWriter(stripe, is_replicated) for stripe in stripes]
     batches = (piece for batch in reader for piece in split_batch(batch))
     groups = group_by_size(batches, pyarrow.RecordBatch.get_total_buffer_size, expected_bytes)
     pending: deque[Future[None]] = deque()
@@ -104,20 +97,41 @@ def open_intermediate(
         indexes = [_read_index(reader) for reader in readers]
         if {index.stripe_count for index in indexes} != {len(stripes)}:
             raise UnavailableError(f"the stored object is incomplete: stripe_count={len(stripes)}")
-        for entries in zip_longest(*(index.groups for index in indexes)):
-            groups += [item for item in zip(readers, entries, strict=True) if item[1]]
-    # DuckDB reads a dictionary faster than the strings that it stands for.
-    schema = pyarrow.schema(
-        field.with_type(DICTIONARY_TYPE)
-        if groups and all(group.columns[column_index].is_dictionary for _, group in groups)
-        else field
-        for column_index, field in enumerate(
-            pyarrow.ipc.read_schema(pyarrow.py_buffer(indexes[0].schema))
-        )
+        for stripe_groups in zip_longest(*(index.groups for index in indexes)):
+            groups += [item for item in zip(readers, stripe_groups, strict=True) if item[1]]
+    fields, casts = [], []
+    for index, field in enumerate(pyarrow.ipc.read_schema(pyarrow.py_buffer(indexes[0].schema))):
+        entries = [group.columns[index] for _, group in groups]
+        output_type, sql_type = _choose_output_type(field.type, entries)
+        fields.append(field.with_type(output_type))
+        if sql_type is not None:
+            casts.append(Column(field.name, sql_type))
+    schema = pyarrow.schema(fields)
+    loaders: list[GroupLoader] = [partial(_load_columns, schema.types, *item) for item in groups]
+    return BatchSource(
+        schema, sum(group.row_count for _, group in groups), loaders, executor, casts
     )
-    types = schema.types
-    loaders: list[GroupLoader] = [partial(_load_columns, types, *item) for item in groups]
-    return BatchSource(schema, sum(group.row_count for _, group in groups), loaders, executor)
+
+
+def _choose_output_type(
+    column_type: pyarrow.DataType, entries: list[ColumnEntry]
+) -> tuple[pyarrow.DataType, str | None]:
+    """Return the type in which DuckDB reads a column, and the SQL type to cast it to, if any."""
+    # DuckDB reads a dictionary faster than the strings that it stands for.
+    if entries and all(entry.is_dictionary for entry in entries):
+        return DICTIONARY_TYPE, None
+    # It also widens numbers faster than a loader, but the cast does not pay for a single group.
+    bit_widths = [entry.layout.bit_width for entry in entries if entry.layout is not None]
+    if len(entries) > 1 and len(bit_widths) == len(entries):
+        if pyarrow.types.is_signed_integer(column_type):
+            if max(bit_widths) < column_type.bit_width:
+                return get_integer_type(max(bit_widths)), _INTEGER_SQL_TYPES[column_type.bit_width]
+        elif pyarrow.types.is_decimal64(column_type):
+            precision, scale = column_type.precision, column_type.scale
+            if max(bit_widths) <= 32 and scale <= DECIMAL32_DIGIT_COUNT < precision:
+                sql_type = f"DECIMAL({precision},{scale})"
+                return pyarrow.decimal32(DECIMAL32_DIGIT_COUNT, scale), sql_type
+    return column_type, None
 
 
 def _read_index(reader: ObjectReader) -> _StripeIndex:
@@ -129,13 +143,8 @@ def _read_index(reader: ObjectReader) -> _StripeIndex:
 
 def _load_columns(
     types: list[pyarrow.DataType], reader: ObjectReader, group: _GroupEntry, indexes: Sequence[int]
-) -> list[pyarrow.ChunkedArray]:
-    columns = []
-    for index in indexes:
-        entry = group.columns[index]
-        # Unlike `bytes`, this buffer is not cleared while the GIL is held.
-        data = pyarrow.allocate_buffer(entry.byte_count)
-        reader.read_record_into(entry.offset, memoryview(data).cast("B"))
-        column = pyarrow.ipc.open_stream(data, options=_READ_OPTIONS).read_all().column(0)
-        columns.append(unpack_column(column, types[index]))
-    return columns
+) -> list[ArrowColumn]:
+    return [
+        read_column(reader, group.columns[index], group.row_count, types[index])
+        for index in indexes
+    ]

@@ -8,6 +8,7 @@ import pyarrow.compute
 DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int8(), pyarrow.string())
 # Holds any string column. DuckDB scans a dictionary several times faster than its decoded strings.
 WIDE_DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int32(), pyarrow.string())
+DECIMAL32_DIGIT_COUNT = 9
 
 _DICTIONARY_SIZE_MAX = 128
 _SAMPLE_ROW_COUNT = 1024
@@ -77,6 +78,11 @@ def _pack_integers(column: ArrowColumn) -> ArrowColumn:
     integers = _reinterpret(column, _INTEGER_TYPES[bit_width])
     bounds = pyarrow.compute.min_max(integers).as_py()
     minimum, maximum = bounds["min"] or 0, bounds["max"] or 0
+    if (
+        pyarrow.types.is_decimal(column.type)
+        and max(-minimum, maximum) >= 10**DECIMAL32_DIGIT_COUNT
+    ):
+        return column  # So a packed decimal is always a valid `decimal32`
     required_bit_width = max(~minimum, maximum).bit_length() + 1
     packed_bit_width = next(width for width in _INTEGER_TYPES if width >= required_bit_width)
     if packed_bit_width == bit_width:

@@ -15,7 +15,10 @@ import pyarrow
 # also reports the row count and accepts a projection.
 from duckdb._sources import ArrowScanSource
 
+from consentry.engine.database import BATCH_ROW_COUNT
+from consentry.engine.worker.packing import ArrowColumn
 from consentry.model.errors import ConsentryError
+from consentry.model.plan import Column
 
 ItemT = TypeVar("ItemT")
 
@@ -24,7 +27,7 @@ _GROUP_COUNT_TARGET = 16
 _GROUP_BYTES_MIN, _GROUP_BYTES_MAX = 4 << 20, 64 << 20
 
 # Returns the columns of one group that have the given indexes.
-GroupLoader = Callable[[Sequence[int]], list[pyarrow.ChunkedArray]]
+GroupLoader = Callable[[Sequence[int]], list[ArrowColumn]]
 
 
 class BatchSource(ArrowScanSource):
@@ -41,8 +44,10 @@ class BatchSource(ArrowScanSource):
         row_count: int,
         loaders: list[GroupLoader],
         executor: Executor | None,
+        casts: Sequence[Column] = (),
     ) -> None:
         super().__init__(None)
+        self.casts = casts  # The true types of the columns that `schema` has in a packed form
         self.error: ConsentryError | None = None  # DuckDB passes on only the text of an error
         self._schema = schema
         self._row_count = row_count
@@ -75,7 +80,8 @@ class BatchSource(ArrowScanSource):
     ) -> Iterator[pyarrow.RecordBatch]:
         def load_group(loader: GroupLoader) -> list[pyarrow.RecordBatch]:
             try:
-                return list(pyarrow.Table.from_arrays(loader(indexes), schema=schema).to_batches())
+                table = pyarrow.Table.from_arrays(loader(indexes), schema=schema)
+                return list(table.to_batches(BATCH_ROW_COUNT))
             except ConsentryError as error:
                 self.error = error
                 raise

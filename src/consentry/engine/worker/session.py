@@ -38,6 +38,7 @@ class Session:
         self.sources.append(source)
         # Arrow has no enumeration or tuple type.
         casts = [column for column in columns if re.search(r"(ENUM|TUPLE)\(", column.type)]
+        casts += source.casts
         source_name = f"{name}_arrow" if casts else name
         self._register(source_name, source)
         if casts:
