@@ -13,12 +13,13 @@ from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import NodeEntry
 from consentry.ledger.database import open_database
 from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.locators import compute_locator
 from consentry.ledger.store import compute_checksum
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Contract
@@ -133,16 +134,15 @@ def _write_replica(
         count = history.contract_count if node.member == history.member else history.unexpired_count
         records = _iter_copies(history, count, templates, signers, now)
         connection.executemany(
-            f"INSERT OR IGNORE INTO records ({_RECORD_COLUMNS}, checksum)"
-            " VALUES (?, ?, ?, ?, ?, ?, ?)",
-            (
-                (r.key, r.value, r.time, r.group, r.topic, r.subject, compute_checksum(r))
-                for r in records
-            ),
+            f"INSERT OR IGNORE INTO records ({_RECORD_COLUMNS}, checksum, locator)"
+            " VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+            ((*astuple(r), compute_checksum(r), compute_locator(r.key)) for r in records),
         )
+        connection.create_function("compute_locator", 1, compute_locator)
         connection.execute(
             "INSERT OR IGNORE INTO open_records SELECT group_name, sequence FROM records r"
-            " WHERE group_name != '' AND NOT EXISTS (SELECT 1 FROM records WHERE key = ? || r.key)",
+            " WHERE group_name != '' AND NOT EXISTS"
+            " (SELECT 1 FROM records WHERE locator = compute_locator(? || r.key))",
             (CLOSED_PREFIX,),
         )
         return connection.execute(

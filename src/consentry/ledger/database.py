@@ -20,7 +20,8 @@ from consentry.model.errors import ConflictError, UnavailableError
 _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
 # Files grow in steps of zeros, because a sync that changes a file's size also writes metadata.
 _GROWTH_BYTES = 256 << 10
-_PAGE_CACHE_KIB = 400
+_READER_CACHE_KIB = 400  # Random keys rarely hit it, and the kernel holds the pages anyway
+_WRITER_CACHE_KIB = 4000  # Holds the dirty pages of a checkpoint, and is freed after it
 
 StorageCallback = Callable[[Exception | None], None]
 
@@ -86,15 +87,16 @@ class FileDatabase:
     def __init__(self, path: Path, node_count: int) -> None:
         with ExitStack() as stack:
             # Its statements differ in their row counts, so they are not cached.
-            self._writer = stack.enter_context(closing(_connect(path, cached_statements=0)))
+            self._writer = stack.enter_context(closing(_connect(path, _WRITER_CACHE_KIB, 0)))
             path.chmod(0o600)
             self._writer.executescript(
-                # A checkpoint changes a few bytes of many index pages, and writes each one whole.
-                "PRAGMA page_size = 2048; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                "PRAGMA page_size = 4096; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
                 "PRAGMA wal_autocheckpoint = 2000; PRAGMA temp_store = MEMORY;"
+                # Overwriting the freed pages would double the writes of a migration.
+                "PRAGMA secure_delete = OFF;"
             )
             prepare_schema(self._writer, node_count, secrets.randbelow(FRAME_ID_LIMIT))
-            self.connection = stack.enter_context(closing(_connect(path, cached_statements=128)))
+            self.connection = stack.enter_context(closing(_connect(path, _READER_CACHE_KIB, 128)))
             self._log_paths = [Path(f"{path}-redo{index}") for index in range(FILE_COUNT)]
             self._descriptors = []
             for log_path in self._log_paths:
@@ -159,7 +161,7 @@ class FileDatabase:
         self._sync_seconds += (time.monotonic() - started_at - self._sync_seconds) / 4
 
 
-def _connect(path: Path, cached_statements: int) -> sqlite3.Connection:
+def _connect(path: Path, cache_kib: int, cached_statements: int) -> sqlite3.Connection:
     # `unix-excl` locks out other processes, and lets this one's connections share the file.
     connection = sqlite3.connect(
         f"{path.absolute().as_uri()}?vfs=unix-excl",
@@ -169,8 +171,7 @@ def _connect(path: Path, cached_statements: int) -> sqlite3.Connection:
         check_same_thread=False,
         cached_statements=cached_statements,
     )
-    # Random keys rarely hit a page cache, and the kernel holds the pages anyway.
-    connection.execute(f"PRAGMA cache_size = -{_PAGE_CACHE_KIB}")
+    connection.execute(f"PRAGMA cache_size = -{cache_kib}")
     return connection
 
 

@@ -10,16 +10,20 @@ from msgspec import Struct
 
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.interface import Record
+from consentry.ledger.locators import compute_locator, compute_locator_range
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.schema import Row, Table
+from consentry.ledger.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION, Row, Table
 from consentry.model.cache import LruCache
 
 CACHE_SIZE_MAX = 1024
 _CACHED_ROW_COUNT_MAX = 64
 _CACHED_VALUE_BYTES_MAX = 32 << 10
 _LOOKUP_SIZE_MAX = 32
-_RARE_KEY_COUNT_MAX = 2000
 _ENTRY_COLUMNS = "sequence, key, checksum, time, records.group_name"  # The start of a row
+_LAST_ENTRY_STATEMENT = (
+    f"SELECT {_ENTRY_COLUMNS} FROM records WHERE locator >= ? AND locator < ?"
+    " ORDER BY locator DESC LIMIT 1"
+)
 _LAST_CHARACTER = "\U0010ffff"
 
 
@@ -37,7 +41,7 @@ class Entry(Struct, frozen=True, gc=False):
 def _get_lookup_statement(key_count: int) -> str:
     # A join needs no temporary index, unlike `IN`.
     values = ",".join(["(?)"] * key_count)
-    return f"SELECT {_ENTRY_COLUMNS} FROM (VALUES {values}) CROSS JOIN records ON key = column1"
+    return f"SELECT {_ENTRY_COLUMNS} FROM (VALUES {values}) CROSS JOIN records ON locator = column1"
 
 
 class RecordIndex:
@@ -93,7 +97,7 @@ class RecordIndex:
                     entries[key] = Entry(*row[:5])
         for start in range(0, len(unknown), _LOOKUP_SIZE_MAX):
             chunk = unknown[start : start + _LOOKUP_SIZE_MAX]
-            rows = self._read(_get_lookup_statement(len(chunk)), chunk)
+            rows = self._read(_get_lookup_statement(len(chunk)), list(map(compute_locator, chunk)))
             entries.update(dict.fromkeys(chunk))
             for row in rows:
                 entries[row[1]] = Entry(*row)
@@ -112,15 +116,15 @@ class RecordIndex:
         return [entry for entry in entries if entry is not None]
 
     def _find_last(self, prefix: str) -> Entry | None:
-        rows = self._read(
-            f"SELECT {_ENTRY_COLUMNS} FROM records WHERE key >= ? AND key < ?"
-            " ORDER BY key DESC LIMIT 1",
-            (prefix, prefix + _LAST_CHARACTER),
-        )
+        locator_range = compute_locator_range(prefix)
+        rows = self._read(_LAST_ENTRY_STATEMENT, locator_range)
         entry = Entry(*rows[0]) if rows else None
-        end = bisect_left(self._recent_keys, prefix + _LAST_CHARACTER)
-        if end and (key := self._recent_keys[end - 1]) >= (entry.key if entry else prefix):
-            (entry,) = self.find_entries((key,))
+        keys = self._recent_keys
+        start = bisect_left(keys, entry.key if entry else prefix)
+        for key in reversed(keys[start : bisect_left(keys, prefix + _LAST_CHARACTER, start)]):
+            if compute_locator(key).startswith(locator_range[0]):
+                (entry,) = self.find_entries((key,))
+                break
         if prefix.endswith("/"):  # `insert_record` invalidates only these
             self._last_entries[prefix] = entry
         return entry
@@ -137,7 +141,7 @@ class RecordIndex:
         return entries + [Entry(*row[:5]) for row in sorted(opened)]
 
     def find_topic_entries(self, query: ListTopic) -> list[Entry]:
-        statement, parameters = self._create_topic_statement(query)
+        statement, parameters = _create_topic_statement(query)
         pending_rows = self._pending_rows
         limit = query.limit
         while True:  # Pending rows replace stored ones, which must not shorten the page.
@@ -171,35 +175,34 @@ class RecordIndex:
                 self._loaded_rows.put(entry.sequence, row)
         return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
 
-    def _create_topic_statement(self, query: ListTopic) -> tuple[str, list[object]]:
-        # The inequalities let SQLite use the partial indexes.
-        condition = "topic = ? AND topic != ''"
-        parameters: list[object] = [query.topic]
-        if query.subject is not None:
-            condition = "topic = ? AND subject = ? AND subject != ''"
-            parameters.append(query.subject)
-        elif query.key_prefix and self._is_rare(query.key_prefix):
-            # The unary plus makes SQLite search the key index instead of the whole topic.
-            condition = "+topic = ? AND key >= ? AND key < ?"
-            parameters += [query.key_prefix, query.key_prefix + _LAST_CHARACTER]
-        if query.key_prefix:
-            condition += " AND instr(key, ?) = 1"
-            parameters.append(query.key_prefix)
-        comparison, direction = ("<", "DESC") if query.is_descending else (">", "ASC")
-        if query.cursor is not None:
-            condition += f" AND (time, key) {comparison} (?, ?)"
-            parameters += query.cursor
-        return (
-            f"SELECT {_ENTRY_COLUMNS} FROM records WHERE {condition}"
-            f" ORDER BY time {direction}, key {direction} LIMIT ?",
-            parameters,
-        )
 
-    def _is_rare(self, key_prefix: str) -> bool:
-        return not self._read(
-            "SELECT 1 FROM records WHERE key >= ? AND key < ? LIMIT 1 OFFSET ?",
-            (key_prefix, key_prefix + _LAST_CHARACTER, _RARE_KEY_COUNT_MAX),
-        )
+def _create_topic_statement(query: ListTopic) -> tuple[str, list[object]]:
+    # The inequalities let SQLite use the partial indexes.
+    index, condition = "records_by_topic", "topic != ''"
+    parameters: list[object] = [query.topic, query.key_prefix]
+    if query.subject is not None:
+        index = "records_by_subject"
+        condition = _format_equality(SHORT_SUBJECT_EXPRESSION, "subject", "?3")
+        # Without the plus, SQLite substitutes the parameter into the index's expression.
+        condition += " AND subject != '' AND +subject = ?3"
+        parameters.append(query.subject)
+    elif "/" in query.key_prefix:
+        index = "records_by_kind"
+        condition += f" AND {_format_equality(KIND_EXPRESSION, 'key', '?2')}"
+    comparison, direction = ("<", "DESC") if query.is_descending else (">", "ASC")
+    if query.cursor is not None:
+        condition += f" AND (time, key) {comparison} (?, ?)"
+        parameters += query.cursor
+    return (
+        f"SELECT {_ENTRY_COLUMNS} FROM records INDEXED BY {index}"
+        f" WHERE topic = ?1 AND instr(key, ?2) = 1 AND {condition}"
+        f" ORDER BY time {direction}, key {direction} LIMIT ?",
+        parameters,
+    )
+
+
+def _format_equality(expression: str, column: str, parameter: str) -> str:
+    return f"{expression.format(column)} = {expression.format(parameter)}"
 
 
 def _is_match(query: ListTopic, row: Row) -> bool:

@@ -85,7 +85,11 @@ class Ledger(Protocol):
         """Return the records that exist. Each is on a majority when this returns."""
 
     async def read_last(self, prefixes: Sequence[str]) -> dict[str, Record]:
-        """Like `read`, for the greatest key under each prefix. The result is keyed by prefix."""
+        """Like `read`, for the greatest key under each prefix. The result is keyed by prefix.
+
+        A key with a 64-digit hexadecimal component is found only by a prefix that includes the
+        first such component: `decision/<contract>/`, but not `decision/`.
+        """
 
     async def decide(
         self, records: Sequence[Record], appends: Sequence[Record] = ()

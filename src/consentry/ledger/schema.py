@@ -6,9 +6,10 @@ from enum import IntEnum
 from itertools import chain
 from typing import Any
 
+from consentry.ledger.locators import compute_locator
 from consentry.model.errors import ConflictError, InvalidRequestError
 
-SCHEMA_VERSION = 2
+SCHEMA_VERSION = 3
 NODE_COUNTS = (1, 3, 5)
 
 # The checkpoint thread competes for the GIL after each statement, so one covers many rows.
@@ -33,6 +34,29 @@ CREATE TABLE cursors (node_index INTEGER PRIMARY KEY, boot_id TEXT, sequence INT
 """
 # The id of the first frame of the redo log that the tables may lack.
 _VERSION_2_ADDITIONS = "CREATE TABLE redo_log (frame_id INTEGER);"
+# A query must repeat these expressions for SQLite to use their indexes.
+KIND_EXPRESSION = "substr({0}, 1, instr({0}, '/'))"  # The first component of a key
+SHORT_SUBJECT_EXPRESSION = "iif(length({0}) = 64, substr({0}, 1, 8), {0})"
+# Only `locator` and `records_by_subject` are written in random order.
+_VERSION_3_CHANGES = f"""
+ALTER TABLE records RENAME TO version_2_records;
+DROP INDEX records_by_topic;
+DROP INDEX records_by_subject;
+CREATE TABLE records (
+    sequence INTEGER PRIMARY KEY, key TEXT NOT NULL, checksum INTEGER, time REAL,
+    group_name TEXT, topic TEXT, subject TEXT, locator BLOB NOT NULL, value BLOB
+);
+INSERT INTO records
+SELECT sequence, key, checksum, time, group_name, topic, subject, compute_locator(key), value
+FROM version_2_records;
+DROP TABLE version_2_records;
+CREATE UNIQUE INDEX records_by_locator ON records (locator);
+CREATE INDEX records_by_topic ON records (topic, time) WHERE topic != '';
+CREATE INDEX records_by_kind ON records ({KIND_EXPRESSION.format("key")}, topic, time)
+WHERE topic != '';
+CREATE INDEX records_by_subject ON records
+({SHORT_SUBJECT_EXPRESSION.format("subject")}, topic, time) WHERE subject != '';
+"""
 
 
 class Table(IntEnum):
@@ -57,7 +81,7 @@ TABLE_LAYOUTS = {
     Table.RECORDS: (
         "records",
         "key",
-        "sequence, key, checksum, time, group_name, topic, subject, value",
+        "sequence, key, checksum, time, group_name, topic, subject, value, locator",
     ),
     Table.OPEN_RECORDS: ("open_records", "group_name, sequence", "group_name, sequence"),
     Table.REGISTERS: ("registers", "key", "key, register"),
@@ -80,10 +104,13 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
     migrations = [
         f"{_VERSION_1_SCHEMA} INSERT INTO replica VALUES ({node_count:d}, 0, 0);",
         f"{_VERSION_2_ADDITIONS} INSERT INTO redo_log VALUES ({first_frame_id:d});",
+        _VERSION_3_CHANGES,
     ][version:]
     if migrations:
+        connection.create_function("compute_locator", 1, compute_locator)
         connection.executescript(
             f"BEGIN; {''.join(migrations)} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
+            "PRAGMA wal_checkpoint(TRUNCATE);"  # The WAL holds a copy of every record.
         )
     (stored_count,) = connection.execute("SELECT node_count FROM replica").fetchone()
     if stored_count != node_count:
@@ -111,10 +138,11 @@ def apply_changes(connection: sqlite3.Connection, changed_rows: ChangedRows, fra
                 f" (SELECT {key_columns} FROM {name} JOIN deleted USING ({key_columns}))",
                 deleted_keys,
             )
+            rows = [row for row in changes.values() if row is not None]
+            if table is Table.RECORDS:  # The redo log omits the locator.
+                rows = [(*row, compute_locator(row[1])) for row in rows]
             _execute_for_rows(
-                connection,
-                f"INSERT OR REPLACE INTO {name} ({columns}) VALUES {{}}",
-                [row for row in changes.values() if row is not None],
+                connection, f"INSERT OR REPLACE INTO {name} ({columns}) VALUES {{}}", rows
             )
         connection.execute("UPDATE redo_log SET frame_id = ?", (frame_id,))
 

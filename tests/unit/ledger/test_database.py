@@ -73,9 +73,9 @@ def test_mismatched_database_is_refused(path):
     with pytest.raises(InvalidRequestError, match="node_count"):
         open_database(path, 2)
     connection = sqlite3.connect(path)
-    connection.execute("PRAGMA user_version = 3")
+    connection.execute("PRAGMA user_version = 4")
     connection.close()
-    with pytest.raises(ConflictError, match="schema version 3"):
+    with pytest.raises(ConflictError, match="schema version 4"):
         open_database(path, 3)
     path.write_bytes(b"not a database" * 100)
     with pytest.raises(UnavailableError, match="cannot open the ledger"):
@@ -235,10 +235,13 @@ def test_unsynced_writes_are_bounded(path):
 def test_queries_agree_with_a_model_across_checkpoints_and_restarts(path, monkeypatch, seed):
     generator = random.Random(seed)
     model = {}
+    subjects = ["y", "0" * 64, "0" * 63 + "1"]
+    prefixes = ["a/", "b/", *(f"{kind}/{digest}/" for kind in "de" for digest in subjects[1:])]
 
     def draw_record():
-        key = generator.choice(["", "", CLOSED_PREFIX]) + f"{generator.choice('ab')}/"
-        group, topic, subject = (generator.choice(["", "x", "y"]) for _ in range(3))
+        key = generator.choice(["", "", CLOSED_PREFIX]) + generator.choice(prefixes)
+        group, topic = (generator.choice(["", "x", "y"]) for _ in range(2))
+        subject = generator.choice(["", *subjects])
         time = float(generator.randrange(50))
         return Record(key + str(generator.randrange(80)), b"", time, group, topic, subject)
 
@@ -247,14 +250,16 @@ def test_queries_agree_with_a_model_across_checkpoints_and_restarts(path, monkey
             return list(map(store.index.load_record, entries))
 
         assert store.get_records(list(model)) == list(model.values())
-        for prefix in ("a/", "b/1", "c/"):
+        for prefix in (*prefixes, "b/1", "c/"):
             last_key = max((key for key in model if key.startswith(prefix)), default=None)
             assert store.get_last_record(prefix) == model.get(last_key)
+        assert store.get_last_record("d/") is None  # Also while such keys are only in the log
         assert sorted(load(store.index.find_open_entries("x")), key=repr) == sorted(
             (r for r in model.values() if r.group == "x" and CLOSED_PREFIX + r.key not in model),
             key=repr,
         )
-        subject, prefix = generator.choice([None, "y"]), generator.choice(["", "a/"])
+        subject = generator.choice([None, None, *subjects])
+        prefix = generator.choice(["", "a", "closed/a/", *prefixes])
         cursor, is_descending = (25.0, "b"), generator.random() < 0.5
         expected = [
             record
@@ -298,15 +303,24 @@ def test_failed_sync_is_permanent_until_restart(path, monkeypatch):
     run_with_store(path, write_twice)
 
 
-@pytest.mark.parametrize("subject", [None, "subject"])
-def test_queries_use_indexes(path, subject):
+@pytest.mark.parametrize(
+    ("subject", "key_prefix", "expected_search"),
+    [
+        (None, "", "by_topic (topic=? AND time<?)"),
+        (None, "closed/scope/", "by_kind (<expr>=? AND topic=? AND time<?)"),
+        ("subject", "a/", "by_subject (<expr>=? AND topic=? AND time<?)"),
+    ],
+)
+def test_queries_use_indexes(path, subject, key_prefix, expected_search):
+    query = ListTopic({}, "topic", subject, key_prefix, (1.0, "a"), 10, True)
+
     async def collect_plans(store):
         statements = []
         store.commits._connection.set_trace_callback(statements.append)
         store.index.find_entries(["a", "b"])
         store.index.find_last_entries(["a/"])
         store.index.find_open_entries("group")
-        store.index.find_topic_entries(ListTopic({}, "topic", subject, "", (1.0, "a"), 10, True))
+        store.index.find_topic_entries(query)
         store.commits._connection.set_trace_callback(None)
         return [
             row[3] for sql in statements for row in store.commits.read(f"EXPLAIN QUERY PLAN {sql}")
@@ -314,7 +328,7 @@ def test_queries_use_indexes(path, subject):
 
     plans = run_with_store(path, collect_plans)
     assert all(plan.startswith("SEARCH") for plan in plans if "records" in plan), plans
-    assert ("by_subject" if subject else "by_topic") in plans[-1]
+    assert expected_search in plans[-2]
 
 
 def test_checkpoint_scans_no_large_table(path):

@@ -1,0 +1,29 @@
+"""Orders the key index by digest, so that the keys of one contract or attempt share a page.
+
+In key order, `contract/<id>`, `decision/<id>/0` and `slot/<id>/0` each dirty a random page of a
+large index. See journal/key-index.md. Locators are stored, so their format is part of the schema.
+"""
+
+import re
+
+_search_digest = re.compile(r"/([0-9a-f]{64})(?![^/])").search
+_SEPARATOR = b"\xfe"  # Neither this byte nor the next occurs in UTF-8.
+_LAST_BYTE = b"\xff"
+
+
+def compute_locator(key: str) -> bytes:
+    """Return a unique encoding of `key`, which starts with its first digest if it has one."""
+    match = _search_digest(key)
+    if match is None:
+        return key.encode()
+    head, tail = key[: match.start()].encode(), key[match.end() :].encode()
+    return b"".join((_SEPARATOR, bytes.fromhex(match[1]), head, _SEPARATOR, tail))
+
+
+def compute_locator_range(prefix: str) -> tuple[bytes, bytes]:
+    """Return the half-open range of the keys under `prefix` whose first digest is that of `prefix`.
+
+    Within the range, locators are in key order.
+    """
+    start = compute_locator(prefix)
+    return start, start + _LAST_BYTE
