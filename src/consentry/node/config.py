@@ -110,17 +110,13 @@ def load_config(directory: Path) -> NodeConfig:
     return config
 
 
-def format_config(
-    node: NodeId, api_urls: list[str], listen: ListenAddresses, limits: NodeLimits | None
-) -> str:
-    """Return the text of a configuration file. Without `limits`, the machine's defaults apply."""
+def format_config(node: NodeId, api_urls: list[str], listen: ListenAddresses) -> str:
+    """Return the text of a configuration file. It leaves the limits at their defaults."""
     identity = {"member": node.member, "index": node.index, "api_urls": api_urls}
     sections = [
         _format_fields({"format_version": _FORMAT_VERSION, **identity}),
         "[listen]\n" + _format_fields(msgspec.structs.asdict(listen)),
     ]
-    if limits is not None:
-        sections.append("[limits]\n" + _format_fields(msgspec.structs.asdict(limits)))
     return "\n".join(sections)
 
 

@@ -14,7 +14,7 @@ from consentry.model.files import write_file, write_versioned_file
 from consentry.model.identity import MemberInfo, NodeAddress, NodeId
 from consentry.node import config
 from consentry.node.certificates import KeyPair, create_authority, issue_node_certificate
-from consentry.node.config import ListenAddresses, MemberSecrets, NodeLimits
+from consentry.node.config import ListenAddresses, MemberSecrets
 from consentry.node.roster_store import check_member, write_bootstrap_roster
 from consentry.transport.addresses import join_address
 
@@ -110,7 +110,6 @@ def write_node_directory(
     index: int,
     roster: Sequence[MemberInfo],
     *,
-    limits: NodeLimits | None = None,
     is_first_start: bool = True,
 ) -> None:
     """Create the directory of node `index`. `roster` applies until the ledger records a change.
@@ -128,7 +127,7 @@ def write_node_directory(
     write_bootstrap_roster(directory, roster)
     if is_first_start:
         initialize_database(directory / config.LEDGER_FILE_NAME, len(identity.endpoints))
-    text = config.format_config(NodeId(identity.name, index), identity.api_urls, listen, limits)
+    text = config.format_config(NodeId(identity.name, index), identity.api_urls, listen)
     write_file(directory / config.CONFIG_FILE_NAME, text.encode())
 
 
