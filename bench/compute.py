@@ -75,8 +75,8 @@ class JobTimer:
         inputs = []
         for owner in self._owners:
             for fragment in plan.fragments:
-                paths = (_get_path(owner, fragment.table),)
-                scan = Scan(fragment, parameters, columns[fragment.table], paths)
+                parts = harness.create_part_files(_get_path(owner, fragment.table))
+                scan = Scan(fragment, parameters, columns[fragment.table], parts)
                 part = await workspace.pull(owner.node, encode(scan))
                 inputs.append(StagedInput(fragment.name, owner.name, part))
         return Job(

@@ -109,8 +109,8 @@ class Query:
     def create_scan(
         self, fragment: Fragment, owner: Member, parameters: tuple[Parameter, ...] = ()
     ) -> Scan:
-        path = owner.config.blob_directory / fragment.table
-        return Scan(fragment, parameters, self._columns[fragment.table], (str(path),))
+        parts = harness.create_part_files(owner.config.blob_directory / fragment.table)
+        return Scan(fragment, parameters, self._columns[fragment.table], parts)
 
     def run_pooled(self, data_directory: Path) -> pyarrow.Table:
         contract = {"sql": self._sql, "owners": [owner.name for owner in self._owners]}

@@ -17,14 +17,14 @@ async def create_scan(
     slice_index: int = 0,
     slice_count: int = 1,
 ) -> Scan:
-    paths, fingerprints = await resources.tables.get_parts(snapshot_id, slice_index, slice_count)
+    parts = await resources.tables.get_parts(snapshot_id, slice_index, slice_count)
     # The declared columns, since the approved flows say nothing about any other column.
     columns = next(
         schema.columns
         for schema in contract.computation.tables
         if (schema.owner, schema.table) == (fragment.owner, fragment.table)
     )
-    return Scan(fragment, contract.parameters, columns, paths, part_fingerprints=fingerprints)
+    return Scan(fragment, contract.parameters, columns, parts)
 
 
 async def enforce_preconditions(
@@ -39,7 +39,8 @@ async def enforce_preconditions(
 
     async def count_rows(fragment: Fragment) -> int:
         scan = await create_scan(resources, contract, fragment, snapshots[fragment.table])
-        return await resources.engine.count_rows(scan)
+        with resources.tables.repair_on_corruption(scan.parts):
+            return await resources.engine.count_rows(scan)
 
     row_counts: dict[str, list[int]] = {}
     counts = await gather_or_cancel(map(count_rows, fragments))

@@ -47,7 +47,7 @@ def apply_settings(**settings: object) -> None:
     """Set instance-wide options in order, skipping those that already have the value."""
     for name, value in settings.items():
         if _applied_settings.get(name) != value:
-            _get_database().execute(f"SET {name} = ?", [value])
+            _get_database().execute(f"SET GLOBAL {name} = ?", [value])
             _applied_settings[name] = value
 
 

@@ -6,8 +6,8 @@ from typing import Protocol, TypeVar
 from msgspec import Struct
 
 from consentry.model.contract import Conditions, Function
-from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import NodeId
+from consentry.model.part_files import PartFile
 from consentry.model.plan import (
     Column,
     Fragment,
@@ -52,11 +52,9 @@ class Scan(Struct, frozen=True):
     fragment: Fragment
     parameters: tuple[Parameter, ...]
     table_columns: tuple[Column, ...]
-    part_paths: tuple[str, ...]  # May be empty
+    parts: tuple[PartFile, ...]  # May be empty. A damaged one raises `CorruptPartError`
     partition: RowPartition | None = None
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
-    # Of `part_paths` as verified. The scan fails retryably if a file differs before or after it.
-    part_fingerprints: tuple[Fingerprint, ...] = ()
 
 
 class StagedPart(Struct, frozen=True):

@@ -170,7 +170,6 @@ class WorkerEngine:
         await worker.prepare(
             "sender:prepare",
             (
-                str(self._config.blob_directory.absolute()),
                 str(self._spawner.create_spill_directory(worker)),
                 self._config.thread_count,
                 max(self._config.memory_bytes // 4, _SENDER_MEMORY_BYTES_MIN),

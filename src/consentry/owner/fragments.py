@@ -89,7 +89,8 @@ class FragmentSender:
             OpenRelease(record, stop_stream), verified.permit_set, verified.guard
         )
         try:
-            await stream.send(scan)
+            with resources.tables.repair_on_corruption(scan.parts):
+                await stream.send(scan)
             is_complete = True
         finally:
             await self._releases.close_release(key)

@@ -1,19 +1,32 @@
 """Blocking file operations on one node's blob directory. The blob store runs them in threads."""
 
-import hashlib
 import os
 import re
 import secrets
 from pathlib import Path
-from typing import Any, cast
+from typing import NamedTuple
 
 from blake3 import blake3
 
 from consentry.model.errors import InvalidRequestError
-from consentry.model.fingerprints import Fingerprint, read_fingerprint
+from consentry.model.part_files import BLOCK_BYTES, compute_block_checksum
 from consentry.model.storage import Blob
 
 _BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
+
+
+class Fingerprint(NamedTuple):
+    """One version of a file. A write changes it, and a media error does not."""
+
+    inode: int
+    byte_count: int
+    modified_at_ns: int
+    changed_at_ns: int
+
+
+class VerifiedCopy(NamedTuple):
+    fingerprint: Fingerprint
+    block_checksums: bytes
 
 
 class BlobDirectory:
@@ -29,26 +42,27 @@ class BlobDirectory:
     def get_fingerprint(self, blob_id: str) -> Fingerprint | None:
         """Return None if the file is missing. This reads only the inode."""
         try:
-            return read_fingerprint(self.get_path(blob_id))
+            return _read_fingerprint(self.get_path(blob_id))
         except FileNotFoundError:
             return None
 
     def describe(self, blob_id: str) -> Blob:
         path = self.get_path(blob_id)
-        return Blob(blob_id, path.stat().st_size, _compute_checksum(path))
+        return Blob(blob_id, path.stat().st_size, compute_checksums(path)[0])
 
-    def verify(self, blob: Blob) -> Fingerprint | None:
-        """Sync the file and return its fingerprint, or None if it is missing or corrupt."""
+    def verify(self, blob: Blob) -> VerifiedCopy | None:
+        """Sync and hash the file. Return None if it is missing or corrupt."""
         path = self.get_path(blob.blob_id)
         try:
             _sync_file(path)
-            fingerprint = read_fingerprint(path)
-            if _compute_checksum(path) != blob.checksum:
-                return None
+            fingerprint = _read_fingerprint(path)
+            checksum, block_checksums = compute_checksums(path)
         except FileNotFoundError:
             return None
+        if checksum != blob.checksum:
+            return None
         self._sync_entries()
-        return fingerprint
+        return VerifiedCopy(fingerprint, block_checksums)
 
     def read_range(self, blob_id: str, offset: int, byte_count: int) -> bytes:
         with self.get_path(blob_id).open("rb") as file:
@@ -58,16 +72,17 @@ class BlobDirectory:
     def create_temporary_path(self) -> Path:
         return self.path / f"{secrets.token_hex(16)}.tmp"
 
-    def install(self, blob: Blob, temporary_path: Path) -> Fingerprint | None:
+    def install(self, blob: Blob, temporary_path: Path) -> VerifiedCopy | None:
         """Durably store `temporary_path` as the blob. Return None if its checksum is wrong."""
-        if _compute_checksum(temporary_path) != blob.checksum:
+        checksum, block_checksums = compute_checksums(temporary_path)
+        if checksum != blob.checksum:
             return None
         _sync_file(temporary_path)
         path = temporary_path.replace(self.get_path(blob.blob_id))
         self._sync_entries()
-        return read_fingerprint(path)
+        return VerifiedCopy(_read_fingerprint(path), block_checksums)
 
-    def write(self, blob: Blob, data: bytes) -> Fingerprint | None:
+    def write(self, blob: Blob, data: bytes) -> VerifiedCopy | None:
         """Durably store `data` as `blob`. Return None if its checksum is wrong."""
         temporary_path = self.create_temporary_path()
         try:
@@ -114,6 +129,16 @@ def _sync_file(path: Path) -> None:
         os.fsync(file.fileno())
 
 
-def _compute_checksum(path: Path) -> str:
-    with path.open("rb", buffering=0) as file:
-        return str(hashlib.file_digest(file, cast("Any", blake3)).hexdigest())
+def _read_fingerprint(path: Path) -> Fingerprint:
+    status = path.stat()
+    return Fingerprint(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
+def compute_checksums(path: Path) -> tuple[str, bytes]:
+    """Return the checksum of the file and those of its blocks, from the same buffers."""
+    hasher, block_checksums = blake3(), []
+    with path.open("rb") as file:
+        while block := file.read(BLOCK_BYTES):
+            hasher.update(block)
+            block_checksums.append(compute_block_checksum(block))
+    return hasher.hexdigest(), b"".join(block_checksums)

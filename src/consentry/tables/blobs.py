@@ -7,17 +7,17 @@ fetches what it lacks and removes everything else.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterable
+from collections.abc import AsyncIterable, Iterator, Sequence
 from pathlib import Path
 
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError, UnavailableError
-from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import NodeId
+from consentry.model.part_files import CorruptPartError, PartFile
 from consentry.model.storage import Blob
-from consentry.model.tasks import TaskSet
+from consentry.model.tasks import TaskSet, gather_or_cancel
 from consentry.tables.records import BLOB_GROUP, BLOB_PREFIX, LiveBlob, decode_value
 from consentry.tables.replica import CHUNK_BYTES, BlobReplica, StoreBlob
 from consentry.transport.interface import Transport
@@ -101,8 +101,25 @@ class ReplicatedBlobStore:
                 return self.get_path(blob.blob_id)
         raise NotFoundError(f"blob {blob.blob_id} was deleted")
 
-    def get_verified_fingerprint(self, blob: Blob) -> Fingerprint:
-        return self._replica.get_verified_fingerprint(blob)
+    async def get_part_files(self, blobs: Sequence[Blob]) -> tuple[PartFile, ...]:
+        """Like `ensure_local`, but without a look at files that were verified before."""
+        while True:
+            files = [file for blob in blobs if (file := self._replica.get_part_file(blob))]
+            if len(files) == len(blobs):
+                return tuple(files)
+            missing_blobs = [blob for blob in blobs if not self._replica.get_part_file(blob)]
+            await gather_or_cancel(map(self.ensure_local, missing_blobs))
+
+    @contextlib.contextmanager
+    def repair_on_corruption(self, files: Sequence[PartFile]) -> Iterator[None]:
+        """After a `CorruptPartError` in the body, `files` are hashed again and repaired."""
+        try:
+            yield
+        except CorruptPartError:
+            for file in files:
+                if blob := self._replica.discard_verification(file.blob_id):
+                    self._queue_check(blob)
+            raise
 
     async def delete(self, blob: Blob) -> None:
         key = _DELETION_PREFIX + blob.blob_id

@@ -1,9 +1,11 @@
 """Replicated blobs and table snapshots, as the protocol packages use them."""
 
+from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
 
-from consentry.model.fingerprints import Fingerprint
+from consentry.model.part_files import PartFile
 from consentry.model.storage import Blob, TableInfo
 
 
@@ -32,10 +34,13 @@ class Tables(Protocol):
 
     async def get_parts(
         self, snapshot_id: str, slice_index: int, slice_count: int
-    ) -> tuple[tuple[str, ...], tuple[Fingerprint, ...]]:
-        """Return the verified local paths and fingerprints of one slice of the snapshot's parts.
+    ) -> tuple[PartFile, ...]:
+        """Return the local files of one slice of the snapshot's parts.
 
         Slices are contiguous, disjoint, possibly empty, cover the snapshot and are the same on
         every node. Raises `RefusedError(input_unavailable)` if retention removed the snapshot, or
         if every node has answered that it has no good copy of a part.
         """
+
+    def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
+        """Enclose each scan of `parts`, so that its `CorruptPartError` starts their repair."""

@@ -3,12 +3,14 @@
 import duckdb
 
 from consentry.engine.database import open_cursor
+from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
 from consentry.model.tables import PART_FORMAT_SQL, check_column_names
 
-_READ_PARTS = "read_parquet($paths, hive_partitioning = false)"
+_READ_PART = "read_parquet($paths, hive_partitioning = false)"
 
 
 def describe_part(path: str) -> PartDescription:
@@ -21,9 +23,9 @@ def describe_part(path: str) -> PartDescription:
                 "SELECT name, coalesce(num_children, 0) FROM parquet_schema($paths)", parameters
             ).fetchall()
             check_column_names(_get_top_level_names(fields))
-            rows = cursor.execute(f"DESCRIBE FROM {_READ_PARTS}", parameters).fetchall()
+            rows = cursor.execute(f"DESCRIBE FROM {_READ_PART}", parameters).fetchall()
             [(row_count, *_)] = cursor.execute(
-                f"SELECT count(*), max(hash(COLUMNS(*))) FROM {_READ_PARTS}", parameters
+                f"SELECT count(*), max(hash(COLUMNS(*))) FROM {_READ_PART}", parameters
             ).fetchall()
         except duckdb.OutOfMemoryException as error:
             raise UnavailableError("not enough memory to validate the part") from error
@@ -35,12 +37,12 @@ def describe_part(path: str) -> PartDescription:
     )
 
 
-def merge_parts(paths: list[str], output_path: str) -> None:
-    """Write the rows of `paths`, in order, to one Parquet file. Columns are matched by name."""
-    with open_cursor() as cursor:
+def merge_parts(parts: tuple[PartFile, ...], output_path: str) -> None:
+    """Write the rows of `parts`, in order, to one Parquet file. Columns are matched by name."""
+    with mount_parts(parts), open_cursor() as cursor:
         cursor.execute(
-            f"COPY (FROM {_READ_PARTS}) TO $output_path ({PART_FORMAT_SQL})",
-            {"paths": paths, "output_path": output_path},
+            f"COPY (FROM {format_relation(parts)}) TO $output_path ({PART_FORMAT_SQL})",
+            {"output_path": output_path},
         )
 
 

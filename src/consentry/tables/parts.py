@@ -8,9 +8,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError, UnavailableError
-from consentry.model.fingerprints import Fingerprint, check_unchanged
 from consentry.model.storage import PartDescription
-from consentry.model.tasks import gather_or_cancel
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.records import PART_GROUP, PART_PREFIX, Part, Upload, decode_value
 
@@ -31,22 +29,14 @@ class PartStore:
         return await self._create(lambda blob_id: self._blobs.receive(blob_id, chunks))
 
     async def merge(self, parts: Sequence[Part]) -> Upload:
-        paths, fingerprints = await self.ensure_local(parts)
+        files = await self._blobs.get_part_files([part.blob for part in parts])
 
         async def write_file(blob_id: str) -> None:
-            arguments = (paths, str(self._blobs.get_path(blob_id)))
-            await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, type(None))
-            check_unchanged(paths, fingerprints)  # Otherwise the damage would get a valid checksum
+            arguments = (files, str(self._blobs.get_path(blob_id)))
+            with self._blobs.repair_on_corruption(files):
+                await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, type(None))
 
         return await self._create(write_file)
-
-    async def ensure_local(
-        self, parts: Sequence[Part]
-    ) -> tuple[tuple[str, ...], tuple[Fingerprint, ...]]:
-        """Return the paths and fingerprints of verified local copies of `parts`."""
-        paths = await gather_or_cancel(self._blobs.ensure_local(part.blob) for part in parts)
-        fingerprints = [self._blobs.get_verified_fingerprint(part.blob) for part in parts]
-        return tuple(map(str, paths)), tuple(fingerprints)
 
     async def read_uploads(self, part_ids: Sequence[str]) -> list[Upload]:
         keys = [PART_PREFIX + part_id for part_id in part_ids]

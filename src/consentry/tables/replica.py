@@ -11,15 +11,16 @@ from typing import Any, ClassVar, TypeVar
 
 from consentry.model.environment import Environment
 from consentry.model.errors import UnavailableError
-from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import NodeId
+from consentry.model.part_files import PartFile
 from consentry.model.storage import Blob
-from consentry.tables.blob_files import BlobDirectory, append_bytes
+from consentry.tables.blob_files import BlobDirectory, VerifiedCopy, append_bytes
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Lane, Peer, Request, Transport
 
 CHUNK_BYTES = 1 << 20
-# A fingerprint does not reveal a media error, so a verification also expires with time.
+# A fingerprint does not reveal a media error, so a verification also expires with time. That bounds
+# how long a damaged result fails to decrypt. The readers of a part report its damage themselves.
 VERIFICATION_LIFETIME_SECONDS = 15 * 60
 
 _CHUNKS_IN_FLIGHT_MAX = 4
@@ -67,7 +68,7 @@ class BlobReplica:
         self.files = BlobDirectory(directory)
         self._environment = environment
         self._transport = transport
-        self._verified: dict[str, tuple[Blob, Fingerprint, float]] = {}
+        self._verified: dict[str, tuple[Blob, VerifiedCopy, float]] = {}
         self._tasks: dict[tuple[str, str], asyncio.Task[Any]] = {}
         self._verification_slots = asyncio.Semaphore(_LARGE_OPERATIONS_MAX)
         self._download_slots = asyncio.Semaphore(_LARGE_OPERATIONS_MAX)
@@ -81,18 +82,24 @@ class BlobReplica:
         """Whether the file was verified within `lifetime_seconds` and is unchanged since."""
         if (entry := self._verified.get(blob.blob_id)) is None:
             return False
-        verified_blob, fingerprint, verified_at = entry
+        verified_blob, copy, verified_at = entry
         return (
             verified_blob == blob
             and asyncio.get_running_loop().time() - verified_at < lifetime_seconds
-            and self.files.get_fingerprint(blob.blob_id) == fingerprint
+            and self.files.get_fingerprint(blob.blob_id) == copy.fingerprint
         )
 
-    def get_verified_fingerprint(self, blob: Blob) -> Fingerprint:
-        """Return the fingerprint that the file had when its checksum was last found right."""
+    def get_part_file(self, blob: Blob) -> PartFile | None:
+        """Return None unless a verification, of any age, has provided the block checksums."""
         if (entry := self._verified.get(blob.blob_id)) is None:
-            raise MissingBlobError(f"blob {blob.blob_id} has no verified copy on this node")
-        return entry[1]
+            return None
+        path = f"{self.files.path}/{blob.blob_id}"
+        return PartFile(blob.blob_id, path, blob.byte_count, entry[1].block_checksums)
+
+    def discard_verification(self, blob_id: str) -> Blob | None:
+        """Return the blob, if it had a verified copy."""
+        entry = self._verified.pop(blob_id, None)
+        return entry and entry[0]
 
     async def verify(self, blob: Blob) -> None:
         """Raise `UnavailableError` unless this node has a synced copy with the right checksum."""
@@ -116,7 +123,7 @@ class BlobReplica:
             await self.run_io(append_bytes, path, chunk)
 
     async def remove(self, file_name: str) -> None:
-        self._verified.pop(file_name, None)
+        self.discard_verification(file_name)
         await self.run_io(self.files.remove, file_name)
 
     async def run_io(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
@@ -162,13 +169,13 @@ class BlobReplica:
         async with _limit_if_large(blob, self._verification_slots):
             self._record_verification(blob, await self.run_io(self.files.verify, blob))
 
-    def _record_verification(self, blob: Blob, fingerprint: Fingerprint | None) -> None:
-        if fingerprint is None:
-            self._verified.pop(blob.blob_id, None)
+    def _record_verification(self, blob: Blob, copy: VerifiedCopy | None) -> None:
+        if copy is None:
+            self.discard_verification(blob.blob_id)
             raise MissingBlobError(
                 f"blob {blob.blob_id} is missing or corrupt on node {self._environment.node}"
             )
-        self._verified[blob.blob_id] = (blob, fingerprint, asyncio.get_running_loop().time())
+        self._verified[blob.blob_id] = (blob, copy, asyncio.get_running_loop().time())
 
     async def _repair(self, blob: Blob, source: NodeId | None) -> None:
         local_node = self._environment.node
@@ -211,8 +218,8 @@ class BlobReplica:
                     reply = self._transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
                     replies.append(asyncio.ensure_future(reply))
                 await self.run_io(append_bytes, temporary_path, await replies.popleft())
-            fingerprint = await self.run_io(self.files.install, blob, temporary_path)
-            self._record_verification(blob, fingerprint)
+            copy = await self.run_io(self.files.install, blob, temporary_path)
+            self._record_verification(blob, copy)
         finally:
             await _cancel_all(*replies)
             await self.remove(temporary_path.name)

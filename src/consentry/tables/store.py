@@ -1,6 +1,7 @@
 """A member's tables: atomic loads, and reads of immutable snapshots."""
 
 from collections.abc import AsyncIterable, Sequence
+from contextlib import AbstractContextManager
 
 from msgspec.structs import replace
 
@@ -15,8 +16,8 @@ from consentry.model.errors import (
     RefusalReason,
     RefusedError,
 )
-from consentry.model.fingerprints import Fingerprint
 from consentry.model.identity import User
+from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.records import EventRecord
 from consentry.model.storage import TableInfo
@@ -44,6 +45,7 @@ class TableStore:
         self, environment: Environment, ledger: Ledger, blobs: ReplicatedBlobStore, engine: Engine
     ) -> None:
         self._environment = environment
+        self._blobs = blobs
         self._catalog = VersionedCatalog(environment, ledger)
         self._parts = PartStore(environment, ledger, blobs, engine)
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
@@ -66,13 +68,13 @@ class TableStore:
 
     async def get_parts(
         self, snapshot_id: str, slice_index: int, slice_count: int
-    ) -> tuple[tuple[str, ...], tuple[Fingerprint, ...]]:
+    ) -> tuple[PartFile, ...]:
         if not 0 <= slice_index < slice_count:
             raise InvalidRequestError(f"invalid {slice_index=} for {slice_count=}")
         try:
             snapshot = await self._catalog.read_snapshot(snapshot_id)
             parts = select_slice(snapshot.parts, slice_index, slice_count)
-            return await self._parts.ensure_local(parts)
+            return await self._blobs.get_part_files([part.blob for part in parts])
         except (NotFoundError, LostBlobError):
             member = self._environment.member
             raise RefusedError(
@@ -80,6 +82,9 @@ class TableStore:
                 member,
                 f"{member} no longer stores snapshot {snapshot_id}. Start a new run.",
             ) from None
+
+    def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
+        return self._blobs.repair_on_corruption(parts)
 
     async def upload_part(self, user: User, chunks: AsyncIterable[bytes]) -> UploadedPart:
         """Validate a Parquet file, and return once a majority of nodes has synced it."""

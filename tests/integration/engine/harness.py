@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import random
 import time
@@ -15,14 +16,19 @@ from msgspec.structs import replace
 from consentry.engine.config import EngineConfig
 from consentry.engine.interface import Job, Scan, StagedInput
 from consentry.engine.service import WorkerEngine
+from consentry.engine.worker.column_cache import ColumnCache
+from consentry.engine.worker.scans import ScanReader
+from consentry.engine.worker.segments import decode_segment
 from consentry.model.contract import Conditions
-from consentry.model.encoding import decode, encode
+from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.environment import Environment
 from consentry.model.identity import MemberInfo, NodeAddress, NodeId, Roster
 from consentry.model.parameters import create_parameters
+from consentry.model.part_files import PartFile
 from consentry.model.plan import PLANNER_VERSION, Column, Fragment, PlanRequest, TableSchema
 from consentry.model.tasks import gather_or_cancel
 from consentry.node.certificates import create_authority, issue_node_certificate
+from consentry.tables.blob_files import compute_checksums
 
 
 @dataclass
@@ -92,9 +98,37 @@ def create_scan(sql, columns=(("n", "BIGINT"),)):
     return Scan(Fragment("_fragment_0", None, "t", sql, columns, ()), (), columns, ())
 
 
+def create_part_files(*paths):
+    """Return the files as a node describes them. Each version of a file is hashed once."""
+    return tuple(_hash_part(str(path), os.stat(path).st_ctime_ns) for path in paths)
+
+
+@functools.cache
+def _hash_part(path, *version):
+    checksum, block_checksums = compute_checksums(Path(path))
+    return PartFile(compute_digest((path, checksum)), path, os.path.getsize(path), block_checksums)
+
+
 def describe_part(path):
     relation = duckdb.read_parquet(path)
     return tuple(map(Column, relation.columns, map(str, relation.types)))
+
+
+def create_part_scan(sql, *paths):
+    """Return a scan of `sql` over the Parquet files `paths`."""
+    return replace(
+        create_scan(sql),
+        table_columns=describe_part(str(paths[0])),
+        parts=create_part_files(*paths),
+    )
+
+
+def read_scan(scan, cache=None):
+    """Run `scan` in this process, and return its rows, or None if it has none."""
+    reader, batches = ScanReader(scan, "bank_01", cache or ColumnCache(0), False), []
+    while not reader.is_finished:
+        batches += [decode_segment(item, b"".join(data)) for item, data in reader.read_segments()]
+    return pyarrow.Table.from_batches(batches) if batches else None
 
 
 async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_steps=(), **options):
@@ -112,7 +146,7 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
     plan = await escrow.engine.create_plan(request)
 
     async def pull(fragment, owner):
-        scan = Scan(fragment, parameters, columns, owner.get_part_paths())
+        scan = Scan(fragment, parameters, columns, create_part_files(*owner.get_part_paths()))
         return StagedInput(
             fragment.name,
             owner.name,

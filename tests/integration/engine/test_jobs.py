@@ -19,6 +19,7 @@ from consentry.model.errors import (
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import STAGED_ROW_ID, Column, Plan, PlanRequest, Query, ReusedStep, Step
 from tests.integration.engine.harness import (
+    create_part_files,
     create_scan,
     describe_part,
     open_workspace,
@@ -334,6 +335,6 @@ def test_count_rows_applies_the_row_filter(run_scenario):
         path = owner.write_part(ROWS_SQL.format(100))
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, "FROM alliance.t WHERE key = 3")
-        scan = Scan(job.plan.fragments[0], (), describe_part(path), (path,))
+        scan = Scan(job.plan.fragments[0], (), describe_part(path), create_part_files(path))
         assert await owner.engine.count_rows(scan) == 10
-        assert await owner.engine.count_rows(replace(scan, part_paths=())) == 0
+        assert await owner.engine.count_rows(replace(scan, parts=())) == 0

@@ -10,7 +10,7 @@ from consentry.engine.worker.scans import ScanReader
 from consentry.engine.worker.segments import decode_segment
 from consentry.model.errors import InvalidRequestError
 from consentry.model.plan import JOIN_KEY_COUNT_MAX
-from tests.integration.engine.harness import create_scan
+from tests.integration.engine.harness import create_part_files, create_scan
 
 REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM join_keys)")
 
@@ -104,7 +104,9 @@ def test_null_slots_do_not_disclose_excluded_rows(tmp_path, expression):
         f"COPY (SELECT range AS id, {value} AS n FROM range(6000)) TO '{path}' (FORMAT parquet)"
     )
     sql = f"SELECT {expression} AS n FROM source WHERE id >= 1000"
-    scan = replace(create_scan(sql, (("id", "BIGINT"), ("n", "BIGINT"))), part_paths=(path,))
+    scan = replace(
+        create_scan(sql, (("id", "BIGINT"), ("n", "BIGINT"))), parts=create_part_files(path)
+    )
     [(_, buffers)] = ScanReader(
         scan, "bank_01", ColumnCache(0), is_compressed=False
     ).read_segments()

@@ -1,7 +1,6 @@
 """The scans that bypass DuckDB must return exactly what DuckDB returns."""
 
 import datetime
-import os
 import random
 from decimal import Decimal
 
@@ -16,9 +15,9 @@ from consentry.engine.worker.column_cache import ColumnCache
 from consentry.engine.worker.scans import ScanReader
 from consentry.engine.worker.segments import decode_segment
 from consentry.engine.worker.selections import create_selection
-from consentry.model.errors import RefusedError, UnavailableError
+from consentry.model.errors import RefusedError
 from consentry.model.parameters import create_parameters
-from tests.integration.engine.harness import create_scan, describe_part
+from tests.integration.engine.harness import create_part_files, create_scan, describe_part
 
 NUMBERS = ["-128", "-1", "0", "1", "2", "127"]
 TIMES = ["'-infinity'", "'1969-12-31'", "'2026-10-01'", "'2026-10-02'", "'infinity'"]
@@ -82,7 +81,7 @@ def table_scan(tmp_path_factory):
         create_scan(""),
         parameters=create_parameters(PARAMETERS),
         table_columns=describe_part(paths[0]),
-        part_paths=paths,
+        parts=create_part_files(*paths),
     )
 
 
@@ -119,7 +118,7 @@ def check_predicates(table_scan, predicates):
             # A contract has no statement that DuckDB cannot bind.
             with pytest.raises(duckdb.BinderException):
                 duckdb.sql(
-                    scan.fragment.sql.replace("source", f"read_parquet('{scan.part_paths[0]}')"),
+                    scan.fragment.sql.replace("source", f"read_parquet('{scan.parts[0].path}')"),
                     params=database.select_parameters(scan.fragment.sql, PARAMETERS),
                 ).fetchall()
             continue
@@ -174,7 +173,7 @@ def test_comparisons_of_decimals_with_doubles_equal_duckdb(tmp_path, scale):
         Decimal(generator.randrange(-(10**digit_count), 10**digit_count)).scaleb(-scale)
         for digit_count in list(range(1, 19)) * 3
     ]
-    scan = create_part_scan(
+    scan = write_id_scan(
         tmp_path / "part",
         f"SELECT row_number() OVER () AS id, "
         f"(value::DECIMAL(18,{scale}) + step)::DECIMAL(18,{scale}) AS exact, "
@@ -182,7 +181,7 @@ def test_comparisons_of_decimals_with_doubles_equal_duckdb(tmp_path, scale):
         f"unnest([0, {Decimal(1).scaleb(-scale):f}]) b(step)",
     )
     database.set_lossless_export(True)
-    scan = replace(scan, table_columns=describe_part(scan.part_paths[0]))
+    scan = replace(scan, table_columns=describe_part(scan.parts[0].path))
     count = 0
     for value in values:
         parameters = create_parameters({"exact": value, "real": float(value)})
@@ -194,7 +193,7 @@ def test_comparisons_of_decimals_with_doubles_equal_duckdb(tmp_path, scale):
 @pytest.mark.parametrize("is_mixed", [False, True])
 def test_output_has_the_types_and_values_of_duckdb(table_scan, monkeypatch, is_mixed):
     if is_mixed:  # DuckDB scans the first part, and Arrow the second
-        byte_count = os.path.getsize(table_scan.part_paths[1])
+        byte_count = table_scan.parts[1].byte_count
         monkeypatch.setattr(scans, "_SMALL_PART_BYTES_MAX", byte_count)
     names = ", ".join(column.name for column in table_scan.table_columns)
     scan = replace_sql(table_scan, f"SELECT {names} FROM source WHERE id > 2")
@@ -231,30 +230,26 @@ def test_other_statements_are_left_to_duckdb(table_scan, sql):
     assert not is_selection(replace_sql(table_scan, sql))
 
 
-def create_part_scan(path, sql):
+def write_id_scan(path, sql):
     duckdb.sql(f"COPY ({sql}) TO '{path}' (FORMAT parquet)")
     scan = create_scan("SELECT id FROM source WHERE id >= 1", (("id", "BIGINT"),))
-    return replace(scan, part_paths=(str(path),))
+    return replace(scan, parts=create_part_files(path))
 
 
-def test_cache_does_not_serve_a_replaced_or_deleted_part(tmp_path):
+def test_cached_columns_are_not_read_again(tmp_path):
     cache, path = ColumnCache(1 << 20), tmp_path / "part"
-    scan = create_part_scan(path, "FROM range(3) t(id)")
+    scan = write_id_scan(path, "FROM range(3) t(id)")
     assert not ScanReader(scan, "bank_01", cache, is_compressed=False).is_quick
     assert read_ids(scan, cache) == [1, 2]
     assert ScanReader(scan, "bank_01", cache, is_compressed=False).is_quick
-    create_part_scan(tmp_path / "new", "FROM range(5, 8) t(id)")
-    (tmp_path / "new").replace(path)
-    assert read_ids(scan, cache) == [5, 6, 7]
-    path.unlink()
-    with pytest.raises(UnavailableError):
-        read_ids(scan, cache)
+    assert read_ids(write_id_scan(path, "FROM range(5, 8) t(id)"), cache) == [5, 6, 7]
+    assert read_ids(scan, cache) == [1, 2]
 
 
 def test_cache_is_bounded_and_evicts_idle_columns(tmp_path):
     cache = ColumnCache(100_000)
     for index in range(10):
-        scan = create_part_scan(tmp_path / str(index), "FROM range(2000) t(id)")
+        scan = write_id_scan(tmp_path / str(index), "FROM range(2000) t(id)")
         assert len(read_ids(scan, cache)) == 1999
     cache.evict_idle(60)
     assert 80_000 < cache.byte_count <= 100_000
@@ -264,7 +259,7 @@ def test_cache_is_bounded_and_evicts_idle_columns(tmp_path):
 
 def test_part_that_decodes_to_more_than_the_limit_is_not_cached(tmp_path):
     cache = ColumnCache(100_000)
-    scan = create_part_scan(tmp_path / "part", "SELECT 1::BIGINT AS id FROM range(300000)")
+    scan = write_id_scan(tmp_path / "part", "SELECT 1::BIGINT AS id FROM range(300000)")
     assert len(read_ids(scan, cache)) == 300_000
     assert cache.byte_count == 0
 
@@ -272,7 +267,7 @@ def test_part_that_decodes_to_more_than_the_limit_is_not_cached(tmp_path):
 def test_large_part_is_cached_in_the_background_after_its_second_scan(tmp_path, monkeypatch):
     monkeypatch.setattr(scans, "_SMALL_PART_BYTES_MAX", 0)
     cache = ColumnCache(1 << 20)
-    scan = create_part_scan(tmp_path / "part", "FROM range(3) t(id)")
+    scan = write_id_scan(tmp_path / "part", "FROM range(3) t(id)")
     for is_cached in (False, True, True):
         assert read_ids(scan, cache) == [1, 2]
         cache._loader.submit(lambda: None).result()
@@ -293,7 +288,7 @@ def test_stream_holds_no_byte_of_an_excluded_row(tmp_path, cache_bytes, row_coun
         f"{text} || range",
     ]
     items = (f"if(range % 3 > 0, {value}, NULL) AS c{index}" for index, value in enumerate(values))
-    scan = create_part_scan(
+    scan = write_id_scan(
         path,
         f"SELECT is_excluded::INTEGER AS id, {', '.join(items)} "
         f"FROM (SELECT range, range % 5 = 1 AS is_excluded FROM range({row_count}))",
@@ -312,7 +307,7 @@ def test_stream_holds_no_byte_of_an_excluded_row(tmp_path, cache_bytes, row_coun
 
 
 def test_large_part_is_sent_in_bounded_batches(tmp_path):
-    scan = create_part_scan(tmp_path / "part", "FROM range(300001) t(id)")
+    scan = write_id_scan(tmp_path / "part", "FROM range(300001) t(id)")
     batches = read_batches(scan, ColumnCache(1 << 30))
     assert [len(batch) for batch in batches] == [122_880, 122_880, 54_240]
     assert read_ids(scan, ColumnCache(1 << 30)) == list(range(1, 300_001))

@@ -1,4 +1,5 @@
 import asyncio
+import os
 import socket
 import ssl
 import struct
@@ -20,7 +21,12 @@ from consentry.model.errors import (
 from consentry.model.identity import NodeAddress, NodeId
 from consentry.transport.addresses import split_address
 from consentry.transport.tls import TlsIdentity
-from tests.integration.engine.harness import create_scan, open_workspace, wait_until
+from tests.integration.engine.harness import (
+    create_part_files,
+    create_scan,
+    open_workspace,
+    wait_until,
+)
 
 SMALL_SCAN = create_scan("SELECT range AS n FROM range(1000)")
 ENDLESS_SCAN = create_scan("SELECT range AS n FROM range(1000000000000)")
@@ -152,8 +158,9 @@ def test_failed_fragment_is_refused_without_cell_values(run_scenario, failing_ro
 def test_missing_part_is_retryable(run_scenario):
     @run_scenario()
     async def _(escrow, owner):
-        paths = (str(owner.config.blob_directory / "missing"),)
-        scan = msgspec.structs.replace(create_scan("FROM source"), part_paths=paths)
+        parts = create_part_files(owner.write_part("SELECT 1 AS n"))
+        os.unlink(parts[0].path)
+        scan = msgspec.structs.replace(create_scan("FROM source"), parts=parts)
         async with open_workspace(escrow) as workspace:
             with pytest.raises(UnavailableError):
                 await workspace.pull(owner.node, encode(scan))

@@ -1,6 +1,9 @@
 """`BlobStore` and `Tables` fakes, which are available while the real ones would be."""
 
+from contextlib import nullcontext
+
 from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.part_files import PartFile
 from consentry.model.storage import TableInfo
 from tests.simulation.alliance.data import TABLES, Slice
 from tests.simulation.alliance.planner import COLUMNS
@@ -54,7 +57,10 @@ class FakeStorage:
     async def get_parts(self, snapshot_id, slice_index, slice_count):
         table = snapshot_id.partition(".")[0]
         path = Slice(self._node.member, table, snapshot_id, slice_index, slice_count).path
-        return (path,), ()
+        return (PartFile(path, path, 0, b""),)
+
+    def repair_on_corruption(self, parts):
+        return nullcontext()
 
     async def _reach_majority(self):
         await self._world.sleep_in_worker()

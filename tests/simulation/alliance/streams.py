@@ -46,7 +46,7 @@ class Stream:
         self.reset()
 
     async def send(self, scan):
-        self.slice, self.fragment = Slice.parse(scan.part_paths[0]), scan.fragment
+        self.slice, self.fragment = Slice.parse(scan.parts[0].path), scan.fragment
         if (partition := scan.partition) is not None:
             share = partition.hash_sql, partition.index, partition.count
             self.slice = replace(self.slice, hash_share=share)

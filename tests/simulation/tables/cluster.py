@@ -7,6 +7,8 @@ from importlib import import_module
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from consentry.engine.database import open_cursor
+from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.identity import User
 from consentry.model.tables import LoadRequest
 from consentry.tables.blobs import ReplicatedBlobStore
@@ -63,8 +65,10 @@ class StorageMachine(Machine):
 
     async def read_values(self, snapshot_id=None, column="id"):
         snapshot_id = snapshot_id or (await self.tables.list_tables())["transfers"].snapshot_id
-        paths, _ = await self.tables.get_parts(snapshot_id, 0, 1)
-        return [value for path in paths for value in pq.read_table(path)[column].to_pylist()]
+        parts = await self.tables.get_parts(snapshot_id, 0, 1)
+        with self.tables.repair_on_corruption(parts), mount_parts(parts), open_cursor() as cursor:
+            rows = cursor.execute(f"SELECT {column} FROM {format_relation(parts)}").fetchall()
+        return [value for (value,) in rows]
 
     async def restart(self):
         self.crash()

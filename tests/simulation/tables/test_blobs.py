@@ -104,9 +104,9 @@ def test_file_is_hashed_again_only_when_its_verification_expires(simulate, monke
     async def run_scenario(machines):
         blob = await machines[0].commit_blob(SMALL)
         await asyncio.sleep(30)
-        hashed_paths = []
+        hashed_paths, checksums = [], (blob.checksum, b"")
         monkeypatch.setattr(
-            blob_files, "_compute_checksum", lambda path: hashed_paths.append(path) or blob.checksum
+            blob_files, "compute_checksums", lambda path: hashed_paths.append(path) or checksums
         )
         await machines[1].blobs.ensure_local(blob)
         assert hashed_paths == []

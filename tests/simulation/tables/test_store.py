@@ -16,6 +16,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import User
+from consentry.model.part_files import CorruptPartError
 from consentry.model.records import AUDIT_TOPIC, EventRecord
 from consentry.model.tables import LoadRequest
 from consentry.tables import parquet_tasks
@@ -102,8 +103,7 @@ def test_small_appends_are_merged_in_order(simulate):
         for index in range(40):
             columns = [("id", [index]), ("negated", [-index])]
             table = await machines[index % 3].load(dict(columns[:: 1 if index % 2 else -1]))
-        paths, _ = await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
-        assert len(paths) < 10
+        assert len(await machines[0].tables.get_parts(table.snapshot_id, 0, 1)) < 10
         assert await machines[1].read_values() == list(range(40))
 
     simulate(run_scenario, node_count=3)
@@ -112,10 +112,10 @@ def test_small_appends_are_merged_in_order(simulate):
 def test_part_that_changes_during_a_merge_is_not_merged(simulate, monkeypatch):
     merge_parts = parquet_tasks.merge_parts
 
-    def merge_changed_parts(paths, output_path):
+    def merge_changed_parts(parts, output_path):
         monkeypatch.setattr(parquet_tasks, "merge_parts", merge_parts)
-        pq.write_table(pa.table({"id": [-1]}), paths[0])
-        merge_parts(paths, output_path)
+        pq.write_table(pa.table({"id": [-1]}), parts[0].path)
+        merge_parts(parts, output_path)
 
     async def run_scenario(machines):
         failure_count = 0
@@ -230,6 +230,8 @@ def test_part_is_reported_lost_only_once_every_node_has_answered(simulate):
             for name in machine.list_files():
                 (machine.directory / name).write_bytes(b"corrupt")
         machines[-1].crash()
+        with pytest.raises(CorruptPartError):
+            await machines[0].read_values(table.snapshot_id)
         with pytest.raises(UnavailableError):
             await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
         await machines[-1].restart()
@@ -249,6 +251,8 @@ def test_repair_waits_for_a_paused_node_that_has_the_only_good_copy(simulate):
             for name in machine.list_files():
                 (machine.directory / name).write_bytes(b"corrupt")
         machines[-1].pause()
+        with pytest.raises(CorruptPartError):
+            await machines[0].read_values(table.snapshot_id)
         read = asyncio.create_task(machines[0].read_values(table.snapshot_id))
         await asyncio.sleep(2)  # The other nodes are asked repeatedly meanwhile.
         machines[-1].resume()

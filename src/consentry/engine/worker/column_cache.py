@@ -6,30 +6,19 @@ from collections import OrderedDict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import pyarrow
 
 from consentry.engine import database
+from consentry.engine.part_file_system import mount_parts
 from consentry.engine.worker.segments import clear_null_slots
 from consentry.engine.worker.sources import format_source
 from consentry.model.cache import LruCache
-from consentry.model.fingerprints import Fingerprint, read_fingerprint
+from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 
 _ENTRY_OVERHEAD_BYTES = 1024
 _MISSED_PART_COUNT_MAX = 1024
-
-
-class PartFile(NamedTuple):
-    """One version of a file. A repaired or rewritten part matches no older entry."""
-
-    path: str
-    fingerprint: Fingerprint
-
-
-def identify_part(path: str) -> PartFile:
-    return PartFile(path, read_fingerprint(path))
 
 
 @dataclass(slots=True)
@@ -46,8 +35,8 @@ class ColumnCache:
         self.byte_count = 0
         self.scan_bytes_max = byte_count_max // 4  # So that no scan evicts everything else
         self._byte_count_max = byte_count_max
-        self._entries: OrderedDict[tuple[PartFile, Column], _Entry] = OrderedDict()
-        self._missed_parts: LruCache[PartFile, bool] = LruCache(_MISSED_PART_COUNT_MAX)
+        self._entries: OrderedDict[tuple[str, Column], _Entry] = OrderedDict()
+        self._missed_parts: LruCache[str, bool] = LruCache(_MISSED_PART_COUNT_MAX)
         self._loader = ThreadPoolExecutor(1)
         self._lock = threading.Lock()
 
@@ -56,7 +45,7 @@ class ColumnCache:
         arrays, now = {}, time.monotonic()
         with self._lock:
             for column in columns:
-                if (entry := self._entries.get(key := (part, column))) is not None:
+                if (entry := self._entries.get(key := (part.blob_id, column))) is not None:
                     self._entries.move_to_end(key)
                     entry.used_at = now
                     arrays[column] = entry.array
@@ -83,9 +72,9 @@ class ColumnCache:
                 self.load(part, columns)
 
         with self._lock:
-            if self._missed_parts.get(part):
+            if self._missed_parts.get(part.blob_id):
                 self._loader.submit(load_without_eviction)  # The next scan reports a failure
-            self._missed_parts.put(part, True)
+            self._missed_parts.put(part.blob_id, True)
 
     def evict_idle(self, idle_seconds: float) -> None:
         deadline = time.monotonic() - idle_seconds
@@ -98,8 +87,9 @@ class ColumnCache:
     ) -> pyarrow.RecordBatch | None:
         batches, byte_count = [], 0
         with (
+            mount_parts([part]),
             database.open_cursor() as cursor,
-            database.open_reader(cursor, format_source([part.path], columns), {}) as reader,
+            database.open_reader(cursor, format_source([part], columns), {}) as reader,
         ):
             for batch in reader:
                 batches.append(clear_null_slots(batch))
@@ -112,8 +102,8 @@ class ColumnCache:
     def _put(self, part: PartFile, column: Column, array: pyarrow.Array) -> None:
         byte_count = array.get_total_buffer_size() + _ENTRY_OVERHEAD_BYTES
         with self._lock:
-            if (part, column) not in self._entries:
-                self._entries[part, column] = _Entry(array, byte_count, time.monotonic())
+            if (key := (part.blob_id, column)) not in self._entries:
+                self._entries[key] = _Entry(array, byte_count, time.monotonic())
                 self.byte_count += byte_count
             while self.byte_count > self._byte_count_max:
                 self._evict_oldest()

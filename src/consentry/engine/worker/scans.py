@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import threading
 from collections.abc import Generator, Iterator
-from functools import partial
 from typing import Any
 
 import duckdb
@@ -14,7 +13,7 @@ from msgspec.structs import replace
 
 from consentry.engine import database
 from consentry.engine.interface import Scan
-from consentry.engine.worker.column_cache import ColumnCache, PartFile, identify_part
+from consentry.engine.worker.column_cache import ColumnCache
 from consentry.engine.worker.segments import (
     EncodedSegment,
     clear_null_slots,
@@ -25,7 +24,7 @@ from consentry.engine.worker.segments import (
 from consentry.engine.worker.selections import Arrays, Selection, create_selection
 from consentry.engine.worker.sources import format_query, open_source
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
-from consentry.model.fingerprints import check_unchanged
+from consentry.model.part_files import PartFile
 from consentry.model.tables import OWNER_COLUMN_NAME
 
 _READ_BYTES = 2 << 20
@@ -48,7 +47,7 @@ class ScanReader:
         self._cursor: database.Cursor | None = None
         self._lock = threading.Lock()
         self._interrupt_lock = threading.Lock()
-        with _guard_scan(scan, member):
+        with _hide_engine_errors(member):
             self._segments = self._iter_segments(self._choose_batches(), member, is_compressed)
 
     def read_segments(self) -> list[EncodedSegment]:
@@ -72,11 +71,10 @@ class ScanReader:
             self._segments.close()
 
     def _choose_batches(self) -> Iterator[pyarrow.RecordBatch]:
-        scan = self._scan
-        parts = list(map(identify_part, scan.part_paths))
+        scan, parts = self._scan, self._scan.parts
         if (
             scan.partition is None
-            and sum(part.fingerprint.byte_count for part in parts) <= self._cache.scan_bytes_max
+            and sum(part.byte_count for part in parts) <= self._cache.scan_bytes_max
             and (selection := create_selection(scan.fragment.sql, scan.table_columns, self._values))
         ):
             cached = {part: self._cache.get(part, selection.input_columns) for part in parts}
@@ -92,7 +90,7 @@ class ScanReader:
     def _iter_segments(
         self, batches: Iterator[pyarrow.RecordBatch], member: str, is_compressed: bool
     ) -> Generator[EncodedSegment, None, None]:
-        with _guard_scan(self._scan, member):
+        with _hide_engine_errors(member):
             for batch in batches:
                 for piece in split_batch(batch):
                     segment, buffers = encode_segment(piece, is_compressed)
@@ -113,17 +111,17 @@ class ScanReader:
         self, selection: Selection, part: PartFile, arrays: Arrays
     ) -> Iterator[pyarrow.RecordBatch]:
         columns = selection.input_columns
-        if len(arrays) < len(columns) and part.fingerprint.byte_count <= _SMALL_PART_BYTES_MAX:
+        if len(arrays) < len(columns) and part.byte_count <= _SMALL_PART_BYTES_MAX:
             arrays = self._cache.load(part, columns)
         if len(arrays) == len(columns):
             yield selection.apply(arrays)
         else:
-            yield from self._run_query(replace(self._scan, part_paths=(part.path,)))
+            yield from self._run_query(replace(self._scan, parts=(part,)))
             self._cache.record_miss(part, columns)
 
 
 def count_scan_rows(scan: Scan, member: str) -> int:
-    with _guard_scan(scan, member), open_source(scan) as cursor:
+    with _hide_engine_errors(member), open_source(scan) as cursor:
         values = _get_parameter_values(scan, member)
         table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
         return int(table[0][0].as_py())
@@ -134,19 +132,13 @@ def _get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def _guard_scan(scan: Scan, member: str) -> Iterator[None]:
-    """Hide the engine's error text, and accept no outcome that a changed part may have caused."""
-    check_parts = partial(check_unchanged, scan.part_paths, scan.part_fingerprints)
+def _hide_engine_errors(member: str) -> Iterator[None]:
+    """The text of an error of DuckDB or Arrow can quote cell values."""
     try:
-        check_parts()
         yield
-        check_parts()
     except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
-        check_parts()
         if database.is_storage_error(error) or database.is_memory_error(error):
-            raise UnavailableError(
-                "the owner's node ran out of memory or cannot read a part"
-            ) from None
+            raise UnavailableError("the owner's node ran out of memory or disk space") from None
         raise RefusedError(
             RefusalReason.EXECUTION_FAILED,
             member,

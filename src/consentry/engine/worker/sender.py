@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from consentry.engine import database
 from consentry.engine.interface import Scan
+from consentry.engine.part_file_system import URL_PREFIX
 from consentry.engine.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
 from consentry.engine.worker import sandbox, wire
 from consentry.engine.worker.column_cache import ColumnCache
@@ -17,6 +18,7 @@ from consentry.engine.worker.scans import ScanReader, count_scan_rows
 from consentry.engine.worker.segments import EncodedSegment
 from consentry.model.errors import ConsentryError, ErrorInfo, InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.part_files import CorruptPartError
 
 _CACHE_IDLE_SECONDS = 300.0  # So that the columns of a dropped or replaced table leave memory
 
@@ -26,7 +28,6 @@ _cache: ColumnCache
 
 
 def prepare(
-    blob_directory: str,
     spill_directory: str,
     thread_count: int,
     memory_bytes: int,
@@ -45,7 +46,7 @@ def prepare(
         parquet_metadata_cache=True,
         enable_external_file_cache=False,  # The page cache already holds the parts
     )
-    database.restrict_database(spill_directory, [blob_directory])
+    database.restrict_database(spill_directory, [URL_PREFIX])
     # More threads than cores, so that a small scan does not queue behind long aggregations.
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(4 * thread_count + 4))
 
@@ -96,7 +97,9 @@ async def send_scan(index: int, scan: Scan) -> None:
         reader = ScanReader(scan, wire.get_settings().member, _cache, _is_remote(connection))
         await _write_segments(connection, index, reader)
     except ConsentryError as error:
-        await _end_stream(connection, wire.Failure(error.to_info()))
+        # Only this node can act on a damaged part. The peer tries another replica.
+        reported = UnavailableError(str(error)) if isinstance(error, CorruptPartError) else error
+        await _end_stream(connection, wire.Failure(reported.to_info()))
         raise
     await _end_stream(connection, wire.Trailer(reader.row_count, reader.hasher.digest()))
 

@@ -8,9 +8,11 @@ import duckdb
 
 from consentry.engine import database
 from consentry.engine.interface import JOIN_KEY_BYTES_MAX, KeyFilter, Scan
+from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.errors import InvalidRequestError
+from consentry.model.part_files import PartFile
 from consentry.model.plan import JOIN_KEY_COUNT_MAX, JOIN_KEYS_RELATION, Column
-from consentry.model.sql import quote_identifier, quote_literal
+from consentry.model.sql import quote_identifier
 
 _IDLE_CURSOR_COUNT_MAX = 32
 
@@ -21,14 +23,15 @@ _idle_cursors_lock = threading.Lock()
 @contextlib.contextmanager
 def open_source(scan: Scan) -> Iterator[database.Cursor]:
     """Yield a connection with the relations of `scan`. It is reused unless the body fails."""
-    key = (scan.part_paths, scan.table_columns)
+    key = (tuple(part.blob_id for part in scan.parts), scan.table_columns)
     with _idle_cursors_lock:
         index = next((i for i, item in enumerate(_idle_cursors) if item[0] == key), None)
         cursor = None if index is None else _idle_cursors.pop(index)[1]
-    with contextlib.ExitStack() as on_failure:
+    with mount_parts(scan.parts), contextlib.ExitStack() as on_failure:
         if cursor is None:
             cursor = on_failure.enter_context(database.open_cursor())
-            cursor.execute(f"CREATE TEMP VIEW source AS {format_source(*key)}")
+            sql = format_source(scan.parts, scan.table_columns)
+            cursor.execute(f"CREATE TEMP VIEW source AS {sql}")
         else:
             on_failure.enter_context(cursor)
         with _bind_join_keys(cursor, scan.key_filter):
@@ -39,11 +42,10 @@ def open_source(scan: Scan) -> Iterator[database.Cursor]:
         del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
 
 
-def format_source(part_paths: Sequence[str], columns: Sequence[Column]) -> str:
-    """Return a query for `columns` of the parts, with their declared types."""
-    if part_paths:
-        paths = ", ".join(map(quote_literal, part_paths))
-        relation = f"read_parquet([{paths}], hive_partitioning = false)"
+def format_source(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
+    """Return a query for `columns` of the mounted `parts`, with their declared types."""
+    if parts:
+        relation = format_relation(parts)
     else:
         names = (quote_identifier(column.name) for column in columns)
         relation = f"(SELECT {', '.join(f'NULL AS {name}' for name in names)} LIMIT 0)"

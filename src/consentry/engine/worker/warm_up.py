@@ -5,6 +5,7 @@ import importlib
 import pyarrow
 
 from consentry.engine import database
+from consentry.engine.part_file_system import register_file_system
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.segments import decode_segment, encode_segment
@@ -24,6 +25,7 @@ def warm_up() -> None:
         importlib.import_module(f"consentry.engine.worker.{module_name}")
     sandbox.get_library_paths()
     api.warm_up()
+    register_file_system()
     with database.open_cursor() as cursor:
         (batch,) = database.open_reader(cursor, _SQL, {"minimum": 1})
     column = Column("id", "BIGINT")

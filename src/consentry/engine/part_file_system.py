@@ -1,0 +1,145 @@
+"""The file system through which DuckDB reads table parts. It returns only verified bytes."""
+
+import contextlib
+import datetime
+import io
+import os
+import threading
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cache
+
+from fsspec import AbstractFileSystem
+
+from consentry.engine import database
+from consentry.model.part_files import (
+    BLOCK_BYTES,
+    BLOCK_CHECKSUM_BYTES,
+    CorruptPartError,
+    PartFile,
+    compute_block_checksum,
+)
+from consentry.model.sql import quote_literal
+
+_PROTOCOL = "part"
+URL_PREFIX = f"{_PROTOCOL}://"
+# A part is immutable. DuckDB trusts a cached footer only if the file is not recent.
+_MODIFIED_AT = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
+
+
+@dataclass(slots=True)
+class _Mount:
+    part: PartFile
+    reference_count: int = 0
+    failure_count: int = 0
+
+
+_mounts: dict[str, _Mount] = {}  # By blob id
+_mounts_lock = threading.Lock()
+
+
+@contextlib.contextmanager
+def mount_parts(parts: Sequence[PartFile]) -> Iterator[None]:
+    """Let DuckDB read `parts`. If a read of one fails, the body's error is `CorruptPartError`."""
+    with _mounts_lock:
+        register_file_system()
+        mounts = [_mounts.setdefault(part.blob_id, _Mount(part)) for part in parts]
+        for mount in mounts:
+            mount.reference_count += 1
+    failure_count = sum(mount.failure_count for mount in mounts)
+    try:
+        yield
+    except Exception:
+        # DuckDB and Arrow keep only the text of an exception that passes through them.
+        if sum(mount.failure_count for mount in mounts) > failure_count:
+            raise CorruptPartError("a table part is unreadable or fails its checksum") from None
+        raise
+    finally:
+        with _mounts_lock:
+            for mount in mounts:
+                mount.reference_count -= 1
+                if not mount.reference_count:
+                    del _mounts[mount.part.blob_id]
+
+
+def format_relation(parts: Sequence[PartFile]) -> str:
+    """Return the SQL relation that reads `parts` while they are mounted."""
+    urls = ", ".join(quote_literal(URL_PREFIX + part.blob_id) for part in parts)
+    # Other writers leave NaN out of a column's bounds, from which DuckDB would decide a filter.
+    return f"read_parquet([{urls}], hive_partitioning = false, can_have_nan = true)"
+
+
+@cache
+def register_file_system() -> None:
+    with database.open_cursor() as cursor:
+        cursor.register_filesystem(_PartFileSystem())
+
+
+class _PartReader(io.RawIOBase):
+    def __init__(self, mount: _Mount) -> None:
+        self._mount = mount
+        self._position = 0
+        self._blocks_offset = 0
+        self._blocks = memoryview(
+            b""
+        )  # The last verified range, in which the next read often starts
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        assert whence == os.SEEK_SET
+        self._position = offset
+        return offset
+
+    def tell(self) -> int:
+        return self._position
+
+    def read(self, byte_count: int = -1, /) -> memoryview:  # type: ignore[override]
+        start = self._position
+        end = self._position = min(start + byte_count, self._mount.part.byte_count)
+        if not self._blocks_offset <= start <= end <= self._blocks_offset + len(self._blocks):
+            offset = start - start % BLOCK_BYTES
+            try:
+                self._blocks = _read_blocks(self._mount.part, offset, end + -end % BLOCK_BYTES)
+            except OSError:
+                self._mount.failure_count += 1
+                raise
+            self._blocks_offset = offset
+        return self._blocks[start - self._blocks_offset : end - self._blocks_offset]
+
+
+def _read_blocks(part: PartFile, start: int, end: int) -> memoryview:
+    """Raise `OSError` unless every block from `start` to `end` has its checksum."""
+    descriptor = os.open(part.path, os.O_RDONLY)
+    try:
+        data = os.pread(descriptor, min(end, part.byte_count) - start, start)
+    finally:
+        os.close(descriptor)
+    view = memoryview(data)
+    for offset in range(start, end, BLOCK_BYTES):
+        checksum = compute_block_checksum(view[offset - start : offset - start + BLOCK_BYTES])
+        if not part.block_checksums.startswith(
+            checksum, offset // BLOCK_BYTES * BLOCK_CHECKSUM_BYTES
+        ):
+            raise OSError(f"the block at offset={offset} of part {part.blob_id} is corrupt")
+    return view
+
+
+class _PartFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """Has the methods that DuckDB calls to read a Parquet file."""
+
+    protocol = _PROTOCOL
+
+    def glob(self, path: str) -> list[str]:
+        return [path]
+
+    def open(self, path: str, mode: str) -> _PartReader:
+        return _PartReader(_get_mount(path))
+
+    def size(self, path: str) -> int:
+        return _get_mount(path).part.byte_count
+
+    def modified(self, path: str) -> datetime.datetime:
+        return _MODIFIED_AT
+
+
+def _get_mount(url: str) -> _Mount:
+    return _mounts[url.removeprefix(URL_PREFIX)]

@@ -1,0 +1,27 @@
+"""A local table part, with the checksums that let a reader verify any range of it."""
+
+from blake3 import blake3
+from msgspec import Struct
+
+from consentry.model.errors import UnavailableError
+
+BLOCK_BYTES = 256 << 10
+BLOCK_CHECKSUM_BYTES = 16
+
+
+class CorruptPartError(UnavailableError):
+    """A block of a local part is unreadable, or differs from its checksum."""
+
+    code = "corrupt_part"
+
+
+class PartFile(Struct, frozen=True, array_like=True):
+    blob_id: str
+    path: str
+    byte_count: int
+    # Concatenated. The node computed them from the buffers that matched the blob's checksum.
+    block_checksums: bytes
+
+
+def compute_block_checksum(block: bytes | memoryview) -> bytes:
+    return blake3(block).digest(BLOCK_CHECKSUM_BYTES)
