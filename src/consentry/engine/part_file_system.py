@@ -92,7 +92,7 @@ class _PartReader(io.RawIOBase):
     def tell(self) -> int:
         return self._position
 
-    def read(self, byte_count: int = -1, /) -> memoryview:  # type: ignore[override]
+    def read(self, byte_count: int = -1, /) -> memoryview:
         start = self._position
         end = self._position = min(start + byte_count, self._mount.part.byte_count)
         if not self._blocks_offset <= start <= end <= self._blocks_offset + len(self._blocks):

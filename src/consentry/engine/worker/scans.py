@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from consentry.engine import database
 from consentry.engine.interface import Scan
 from consentry.engine.worker.column_cache import ColumnCache
+from consentry.engine.worker.pruning import PartFilter
 from consentry.engine.worker.segments import (
     EncodedSegment,
     clear_null_slots,
@@ -31,6 +32,7 @@ _READ_BYTES = 2 << 20
 _QUICK_SCAN_BYTES_MAX = 4 << 20
 # DuckDB filters a larger part faster than the cache can load it, so a scan does not wait for that.
 _SMALL_PART_BYTES_MAX = 8 << 20
+_PRUNED_SCAN_BYTES_MIN = 4 << 20  # Below this, finding the bounds costs more than they save
 
 
 class ScanReader:
@@ -71,12 +73,25 @@ class ScanReader:
             self._segments.close()
 
     def _choose_batches(self) -> Iterator[pyarrow.RecordBatch]:
-        scan, parts = self._scan, self._scan.parts
-        if (
-            scan.partition is None
-            and sum(part.byte_count for part in parts) <= self._cache.scan_bytes_max
-            and (selection := create_selection(scan.fragment.sql, scan.table_columns, self._values))
-        ):
+        scan = self._scan
+        selection = create_selection(scan.fragment.sql, scan.table_columns, self._values)
+        if selection is None or scan.partition is not None:
+            return self._run_query(scan.parts)  # DuckDB prunes by the footers, which it caches
+        if selection.predicate is None or _sum_bytes(scan.parts) < _PRUNED_SCAN_BYTES_MIN:
+            return self._select_from_parts(selection, scan.parts)
+        part_filter = PartFilter(selection.predicate, self._values)
+        if part_filter.has_bounds(scan.parts):
+            return self._select_from_parts(selection, part_filter.select_parts(scan.parts))
+
+        def select_on_reading_thread() -> Iterator[pyarrow.RecordBatch]:
+            yield from self._select_from_parts(selection, part_filter.select_parts(scan.parts))
+
+        return select_on_reading_thread()
+
+    def _select_from_parts(
+        self, selection: Selection, parts: tuple[PartFile, ...]
+    ) -> Iterator[pyarrow.RecordBatch]:
+        if _sum_bytes(parts) <= self._cache.scan_bytes_max:
             cached = {part: self._cache.get(part, selection.input_columns) for part in parts}
             arrays = [array for part in parts for array in cached[part].values()]
             self.is_quick = (
@@ -85,7 +100,7 @@ class ScanReader:
             )
             selected = (self._select_rows(selection, part, cached[part]) for part in parts)
             return merge_batches(itertools.chain.from_iterable(selected), database.BATCH_ROW_COUNT)
-        return self._run_query(scan)
+        return self._run_query(parts)
 
     def _iter_segments(
         self, batches: Iterator[pyarrow.RecordBatch], member: str, is_compressed: bool
@@ -100,7 +115,8 @@ class ScanReader:
                     yield segment, buffers
         self.is_finished = True
 
-    def _run_query(self, scan: Scan) -> Iterator[pyarrow.RecordBatch]:
+    def _run_query(self, parts: tuple[PartFile, ...]) -> Iterator[pyarrow.RecordBatch]:
+        scan = replace(self._scan, parts=parts)
         with open_source(scan) as self._cursor:
             with database.open_reader(self._cursor, format_query(scan), self._values) as reader:
                 yield from map(clear_null_slots, reader)
@@ -116,7 +132,7 @@ class ScanReader:
         if len(arrays) == len(columns):
             yield selection.apply(arrays)
         else:
-            yield from self._run_query(replace(self._scan, parts=(part,)))
+            yield from self._run_query((part,))
             self._cache.record_miss(part, columns)
 
 
@@ -125,6 +141,10 @@ def count_scan_rows(scan: Scan, member: str) -> int:
         values = _get_parameter_values(scan, member)
         table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
         return int(table[0][0].as_py())
+
+
+def _sum_bytes(parts: tuple[PartFile, ...]) -> int:
+    return sum(part.byte_count for part in parts)
 
 
 def _get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:
