@@ -5,6 +5,7 @@ The connection owns its socket instead of using an asyncio transport, because a 
 """
 
 import asyncio
+import os
 import socket
 import ssl
 from abc import ABC, abstractmethod
@@ -27,6 +28,9 @@ _CHUNK_BYTES = 64 * 1024  # Bounds the OpenSSL buffers, which never shrink
 _CHUNKS_PER_READ_MAX = 16
 _TLS_RECORD_BYTES = 16 * 1024
 _EMPTY = memoryview(b"")
+
+# One buffer serves all connections, since each read is consumed before the next.
+_read_buffer = memoryview(bytearray(_CHUNK_BYTES))
 
 
 def create_socket(family: int) -> socket.socket:
@@ -196,20 +200,21 @@ class Connection(ABC):
         return True
 
     def _read(self) -> None:
-        """Read until the socket would block.
-
-        uvloop calls a reader only once after a reset, so a short read must not end the loop: the
-        error that follows the last bytes would never be seen.
-        """
         if self.is_closed or self._is_on_thread:
             return
         try:
             for _ in range(_CHUNKS_PER_READ_MAX):
-                data = self._socket.recv(_CHUNK_BYTES)
-                if not data:
+                byte_count = self._socket.recv_into(_read_buffer)
+                if not byte_count:
                     raise ProtocolError("closed by the peer")
-                self._receive(data)
+                self._receive(_read_buffer[:byte_count])
                 if self.is_closed or self._is_on_thread:
+                    return
+                if byte_count < _CHUNK_BYTES:
+                    # uvloop calls a reader only once after a reset. This sees the error behind the
+                    # last bytes, and costs less than the exception of a read that would block.
+                    if code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                        raise OSError(code, os.strerror(code))
                     return
             self._loop.call_soon(self._read)
         except BlockingIOError:
@@ -217,7 +222,7 @@ class Connection(ABC):
         except (OSError, ProtocolError) as error:
             self.abort(str(error))
 
-    def _receive(self, data: bytes) -> None:
+    def _receive(self, data: memoryview) -> None:
         self._incoming.write(data)
         if not self._is_authenticated:
             if (executor := self._get_handshake_executor()) is not None:

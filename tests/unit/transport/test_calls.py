@@ -213,3 +213,17 @@ async def test_reset_at_the_caller_discards_a_queued_request(tmp_path):
             await call
         await client.call(node, Chunk(2))
     assert served == [0, 2]
+
+
+@run_async
+async def test_reset_that_arrives_together_with_bytes_fails_the_call(tmp_path):
+    with Network(tmp_path) as network:
+        client, server, node = network.start_pair()
+        call = client.call(node, Block(), timeout_seconds=120)
+        await wait_until(lambda: network.blocked_count == 1)
+        (connection,) = server._server._connections.values()
+        connection.send(framing.encode_frame(framing.HEARTBEAT))
+        connection.flush()
+        connection.abort("the test resets it")
+        with pytest.raises(UnavailableError, match="Connection reset"):
+            await call
