@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from functools import cache, partial
 from types import CoroutineType
@@ -30,6 +30,8 @@ Handler = Callable[[Peer, Any], Awaitable[object] | object]
 Responder = Callable[[object], None]
 
 encode_message = msgspec.msgpack.Encoder().encode
+
+_AWAITABLE_TYPES = (CoroutineType, asyncio.Future)
 
 _logger = logging.getLogger(__name__)
 
@@ -64,7 +66,7 @@ class Dispatcher:
         self._member = member
         self._request_types: dict[str, type[Request[Any]]] = {}
         self._handlers: dict[type, Handler] = {}
-        self._in_flight_counts: Counter[str] = Counter()
+        self._in_flight_counts: defaultdict[str, int] = defaultdict(int)
         # The loop references tasks weakly. A dict keeps cancellation order deterministic.
         self._tasks: dict[asyncio.Future[object], None] = {}
 
@@ -86,20 +88,21 @@ class Dispatcher:
             raise InvalidRequestError(f"malformed {method} request: {error}") from None
         return request
 
-    def dispatch(self, peer: Peer, request: Request[Any], respond: Responder) -> None:
-        """Run the handler of `request`. A synchronous handler responds before this returns."""
+    def dispatch(self, peer: Peer, request: Request[Any], respond: Responder) -> bool:
+        """Run the handler of `request`. Return False if it has already responded."""
         member = peer.node.member
         try:
             outcome = self._admit_request(member, request)(peer, request)
         except Exception as error:
             outcome = _convert_error(error, request)
-        if isinstance(outcome, CoroutineType | asyncio.Future):
-            future = asyncio.ensure_future(outcome)
-            self._tasks[future] = None
-            self._in_flight_counts[member] += 1
-            future.add_done_callback(partial(self._finish_request, member, request, respond))
-        else:
+        if not isinstance(outcome, _AWAITABLE_TYPES):
             respond(outcome)
+            return False
+        future = asyncio.ensure_future(outcome)
+        self._tasks[future] = None
+        self._in_flight_counts[member] += 1
+        future.add_done_callback(partial(self._finish_request, member, request, respond))
+        return True
 
     def cancel_handlers(self) -> None:
         """Cancel the running handlers, at shutdown."""

@@ -4,7 +4,7 @@ A bulk transfer into a node delays and drops the pings that reach it, but not wh
 """
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from consentry.transport import framing
 from consentry.transport.connection import Connection
@@ -19,7 +19,7 @@ _HEARTBEAT_FRAME = framing.encode_frame(framing.HEARTBEAT)
 class _BusyPeriod:
     start_time: float
     send_time: float  # Of the last response or heartbeat
-    request_count: int = 0
+    call_ids: set[int] = field(default_factory=set)
 
 
 class Heartbeats:
@@ -30,19 +30,21 @@ class Heartbeats:
         self._periods: dict[Connection, _BusyPeriod] = {}
         self._timer: asyncio.TimerHandle | None = None
 
-    def add_request(self, connection: Connection) -> None:
+    def add_request(self, connection: Connection, call_id: int) -> None:
         if (period := self._periods.get(connection)) is None:
             now = self._loop.time()
             period = self._periods[connection] = _BusyPeriod(now, now)
-        period.request_count += 1
+        period.call_ids.add(call_id)
         if self._timer is None:
             self._timer = self._loop.call_later(_TICK_SECONDS, self._send_heartbeats)
 
-    def remove_request(self, connection: Connection) -> None:
-        period = self._periods[connection]
-        period.request_count -= 1
+    def record_response(self, connection: Connection, call_id: int) -> None:
+        """`call_id` need not have been added."""
+        if (period := self._periods.get(connection)) is None:
+            return
+        period.call_ids.discard(call_id)
         period.send_time = self._loop.time()
-        if period.request_count == 0:
+        if not period.call_ids:
             del self._periods[connection]
         if not self._periods and self._timer is not None:
             self._timer.cancel()

@@ -150,12 +150,10 @@ class InboundConnection(Connection):
                 except ConsentryError as error:
                     self._respond(call_id, False, error)
                 else:
-                    if request.lane is Lane.NORMAL:
-                        self._server.heartbeats.add_request(self)
-                        respond = partial(self._finish_normal_request, call_id)
-                    else:
-                        respond = partial(self._respond, call_id, request.lane is Lane.URGENT)
-                    dispatcher.dispatch(peer, request, respond)
+                    respond = partial(self._respond, call_id, request.lane is Lane.URGENT)
+                    is_pending = dispatcher.dispatch(peer, request, respond)
+                    if is_pending and request.lane is Lane.NORMAL:
+                        self._server.heartbeats.add_request(self, call_id)
             elif kind == framing.PING:
                 self.send(_PONG_FRAME, is_urgent=True)
             else:
@@ -163,11 +161,8 @@ class InboundConnection(Connection):
         if self.backlog_bytes > 2 * BACKLOG_BYTES_MAX:
             raise ProtocolError("the peer does not read its responses")
 
-    def _finish_normal_request(self, call_id: int, outcome: object) -> None:
-        self._server.heartbeats.remove_request(self)
-        self._respond(call_id, False, outcome)
-
     def _respond(self, call_id: int, is_urgent: bool, outcome: object) -> None:
+        self._server.heartbeats.record_response(self, call_id)
         try:
             if isinstance(outcome, ConsentryError):
                 frame = _encode_error(call_id, outcome)
