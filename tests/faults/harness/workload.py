@@ -18,6 +18,10 @@ _RECENT_RUN_COUNT = 60
 _PROBE_COUNT = 3
 _FIRST_WAVE_SECONDS = 15
 _WAVE_INTERVAL_SECONDS = 150
+# Every fourth wave follows an interval without load, in which nodes free caches and workers.
+_IDLE_START_SECONDS = 250
+_IDLE_END_SECONDS = _FIRST_WAVE_SECONDS + 2 * _WAVE_INTERVAL_SECONDS
+_IDLE_PERIOD_SECONDS = 4 * _WAVE_INTERVAL_SECONDS
 _PREVIEW_BYTES = 100_000
 _DECISION_WEIGHTS = {("approve", None): 90, ("reject", None): 8, ("approve", "false_row_limit"): 2}
 _SCOPE_KINDS = ("table", "purpose", "counterparty", "escrow", "rule")
@@ -35,6 +39,7 @@ class Workload:
         self._stopped = threading.Event()
         self._ready_runs = deque(maxlen=_RECENT_RUN_COUNT)
         self._tasks = deque()
+        self._started_at = time.monotonic()
 
     def __enter__(self):
         users = self._users
@@ -71,10 +76,15 @@ class Workload:
             # The first action comes early, so that a short run has every kind.
             delay_seconds = generator.uniform(0, min(mean_interval_seconds, 10))
             while not self._stopped.wait(delay_seconds):
-                act(random.Random(generator.random()))
+                if not self._is_idle():
+                    act(random.Random(generator.random()))
                 delay_seconds = generator.expovariate(1 / mean_interval_seconds)
 
         self._start_task(run_actor)
+
+    def _is_idle(self):
+        seconds = (time.monotonic() - self._started_at) % _IDLE_PERIOD_SECONDS
+        return _IDLE_START_SECONDS <= seconds < _IDLE_END_SECONDS
 
     def _start_analysis(self, generator):
         self._start_task(self._run_analysis, generator, draw_proposal(generator, self._users))
