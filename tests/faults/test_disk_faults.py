@@ -11,6 +11,7 @@ from tests.faults.harness.injector import record_outage
 from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.users import repeat_call
 from tests.faults.scenarios import (
+    ESCROW,
     OWNERS,
     REQUESTER,
     STALL_SECONDS,
@@ -171,3 +172,20 @@ def test_function_whose_disk_fills_up_runs_on_another_node(testbed, users):
             full_disk.enter_context(testbed.fill_disk(NODE_A))
             users.wait_for_run(proposal, SLOW_FUNCTION_SECONDS)
         assert_delivered(users, proposal)
+
+
+@pytest.mark.parametrize("template", ["rows", "totals"])
+def test_silently_corrupted_part_is_not_used(testbed, users, template):
+    """Node A has verified its parts, and is the only sender that the escrow can reach."""
+    if NODE_A not in testbed.tmpfs_nodes:
+        pytest.skip("mounting a tmpfs is not permitted; run under `unshare -rm`")
+    peers = set(testbed.list_nodes(BANK)) - {NODE_A}
+    with testbed.stall_traffic(testbed.list_nodes(ESCROW), peers):
+        for step in range(1, 20):
+            users.append_batch(BANK)  # A part that is in no column cache
+            paths = testbed.list_parts(NODE_A)
+            change_times = [path.stat().st_ctime_ns for path in paths]
+            with testbed.corrupt_silently(paths, [step / 20]):
+                assert [path.stat().st_ctime_ns for path in paths] == change_times
+                users.append_batch(BANK)  # May merge the corrupt parts
+                assert_delivered(users, submit_analysis(users, template))

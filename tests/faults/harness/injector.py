@@ -10,6 +10,7 @@ from functools import partial
 
 _MINORITY_COUNT = 2
 _CORRUPT_RESULT_COUNT = 20
+_FIRST_HASH_SECONDS = 1  # A part that is still being loaded or merged has no checksum yet
 
 
 @contextmanager
@@ -57,6 +58,9 @@ class Injector:
             (disk_faults, self._inject_minority_fault, 0.1),
             (faults, self._inject_outage, 4),
         ]
+        if testbed.tmpfs_nodes:
+            silent_faults = {"corrupt_silently": testbed.corrupt_silently}
+            schedules.append((silent_faults, self._inject_silent_corruption, 0.5))
         for index, schedule in enumerate(schedules):
             generator = random.Random(f"{self._seed}/faults/{index}")
             self._executor.submit(self._run_schedule, generator, *schedule)
@@ -88,6 +92,19 @@ class Injector:
             with create_fault(nodes):
                 self._stopped.wait(seconds)
             testbed.wait_until_serving(nodes)
+
+    def _inject_silent_corruption(self, generator, bank, kind, create_fault, seconds):
+        """A copy that no node reads is not repaired, so the fault restores it on exit."""
+        testbed = self._testbed
+        (node,) = set(testbed.list_nodes(bank)).intersection(testbed.tmpfs_nodes)
+        paths = testbed.list_parts(node) + testbed.list_results(node)[-_CORRUPT_RESULT_COUNT:]
+        self._stopped.wait(_FIRST_HASH_SECONDS)
+        positions = [generator.random() for _ in range(generator.randint(1, 8))]
+        with (
+            self._recorder.record_interval("fault", kind=kind, nodes=[node]),
+            create_fault(paths, positions),
+        ):
+            self._stopped.wait(seconds)
 
     def _inject_outage(self, generator, bank, kind, create_fault, seconds):
         nodes = self._testbed.list_nodes(bank)

@@ -1,5 +1,6 @@
 """A local alliance behind the relay, and the faults that can be injected into it."""
 
+import mmap
 import multiprocessing
 import os
 import re
@@ -30,6 +31,11 @@ _STATE_PATTERNS = ("ledger.db*", "blobs", "engine")
 def split_node(node):
     bank, _, index = node.partition("/")
     return bank, int(index)
+
+
+def _invert_bytes(content, offsets):
+    for offset in offsets:
+        content[offset] ^= 0xFF
 
 
 class Testbed:
@@ -151,6 +157,21 @@ class Testbed:
         with path.open("r+b") as file:
             file.seek(int(path.stat().st_size * position))
             file.write(os.urandom(16))
+
+    @contextmanager
+    def corrupt_silently(self, paths, positions):
+        """Invert the byte at each relative position of files on a tmpfs.
+
+        A tmpfs changes no file time for a write to a mapped page that has been read before.
+        """
+        with ExitStack() as stack:
+            for path in paths:
+                with suppress(FileNotFoundError), path.open("r+b") as file:
+                    content = stack.enter_context(mmap.mmap(file.fileno(), 0))
+                    offsets = {int(len(content) * position) for position in positions}
+                    _invert_bytes(content, offsets)
+                    stack.callback(_invert_bytes, content, offsets)
+            yield
 
     @contextmanager
     def stop_nodes(self, nodes):
