@@ -13,11 +13,8 @@ from consentry.ledger.interface import Record
 from consentry.ledger.locators import compute_locator, compute_locator_range
 from consentry.ledger.messages import ListTopic
 from consentry.ledger.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION, Row, Table
-from consentry.model.cache import LruCache
 
 CACHE_SIZE_MAX = 1024
-_CACHED_ROW_COUNT_MAX = 64
-_CACHED_VALUE_BYTES_MAX = 32 << 10
 _LOOKUP_SIZE_MAX = 32
 _ENTRY_COLUMNS = "sequence, key, checksum, time, records.group_name"  # The start of a row
 _LAST_ENTRY_STATEMENT = (
@@ -56,8 +53,6 @@ class RecordIndex:
         # Guards and `read_last` mostly repeat lookups of absent keys, so absence is cached too.
         self.cached_entries: dict[str, Entry | None] = {}
         self._last_entries: dict[str, Entry | None] = {}
-        # Every analysis reads the same policy, table catalog and tokens.
-        self._loaded_rows: LruCache[int, Row] = LruCache(_CACHED_ROW_COUNT_MAX)
         sequences = [row[0] for row in self._pending_rows.values()]
         sequences.append(self._read("SELECT max(sequence) FROM records")[0][0] or 0)
         commits.last_sequence = commits.synced_sequence = max(sequences)
@@ -65,7 +60,6 @@ class RecordIndex:
     def clear_caches(self) -> None:
         self.cached_entries.clear()
         self._last_entries.clear()
-        self._loaded_rows = LruCache(_CACHED_ROW_COUNT_MAX)
 
     def insert_record(self, record: Record, checksum: int) -> int:
         """Insert or replace `record`, and return its sequence."""
@@ -167,12 +161,10 @@ class RecordIndex:
         return [Entry(*row[:5]) for row in rows[:limit]]
 
     def load_record(self, entry: Entry) -> Record:
-        row = self._pending_rows.get(entry.key) or self._loaded_rows.get(entry.sequence)
+        row = self._pending_rows.get(entry.key)
         if row is None:
             statement = "SELECT topic, subject, value FROM records WHERE sequence = ?"
             (row,) = self._read(statement, (entry.sequence,))
-            if len(row[-1]) <= _CACHED_VALUE_BYTES_MAX:
-                self._loaded_rows.put(entry.sequence, row)
         return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
 
 

@@ -59,7 +59,6 @@ class Quorum:
         round_ = self._create_round(operation)
         if self.is_fast_voter or not round_.is_fast:
             try:
-                self._replica.prefetch_keys((operation,), ())
                 outcome, needs_sync = self._replica.execute(operation)
             except UnavailableError:
                 round_.add_failure()

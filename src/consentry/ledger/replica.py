@@ -1,11 +1,8 @@
 """The atomic steps of a replica: guarded append, queries, and the Paxos acceptor."""
 
-from collections.abc import Sequence
-
 from msgspec.structs import replace
 
 from consentry.ledger.index import Entry
-from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
     FAST_ROUND_NUMBER,
     Accept,
@@ -22,7 +19,7 @@ from consentry.ledger.messages import (
     Register,
     Rejection,
 )
-from consentry.ledger.store import Store, list_related_keys
+from consentry.ledger.store import Store
 from consentry.model.errors import UnavailableError
 
 
@@ -47,17 +44,6 @@ class Replica:
             return self._accept(operation), True
         entries, needs_sync = self.select_entries(operation)
         return self._compare(entries, operation.known), needs_sync
-
-    def prefetch_keys(self, operations: Sequence[Operation], copies: Sequence[Record]) -> None:
-        """Look up the keys of a batch with one statement, which costs far more than a key."""
-        keys = list_related_keys(copies)
-        for operation in operations:
-            if isinstance(operation, Append):
-                keys += operation.guard
-                keys += list_related_keys(operation.records)
-            elif isinstance(operation, Accept):
-                keys += list_related_keys((operation.proposal,))
-        self.store.index.cache_entries(keys)
 
     def select_entries(self, query: Query) -> tuple[list[Entry], bool]:
         """Return the matches of `query`, and whether they depend on an unsynced write."""

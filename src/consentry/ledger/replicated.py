@@ -243,7 +243,6 @@ class ReplicatedLedger:
     def _execute_batch(self, peer: Peer, batch: LedgerBatch) -> BatchReply | Awaitable[BatchReply]:
         self._replica.verify_active()
         self._anti_entropy.compare_boot_hash(peer.node, batch.boot_hash)
-        self._replica.prefetch_keys(batch.operations, batch.copies)
         if batch.copies:
             self._store.store_records(batch.copies)
         results = [self._replica.execute(operation) for operation in batch.operations]

@@ -31,7 +31,7 @@ def get_precedence(record: Record) -> tuple[float, bytes]:
     return record.time, record.value
 
 
-def list_related_keys(records: Sequence[Record]) -> list[str]:
+def _list_related_keys(records: Sequence[Record]) -> list[str]:
     """Return the keys that storing `records` looks up."""
     keys = []
     for record in records:
@@ -79,7 +79,7 @@ class Store:
 
     def store_records(self, records: Sequence[Record]) -> None:
         """Store each record, unless its key holds the same or a preceding one."""
-        self.index.cache_entries(list_related_keys(records))
+        self.index.cache_entries(_list_related_keys(records))
         # All reads come first, so that a failed one leaves no partial write.
         accepted: dict[str, tuple[Record, int]] = {}
         superseded = []

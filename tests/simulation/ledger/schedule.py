@@ -16,7 +16,8 @@ QUIESCENCE_SECONDS = 60
 
 def _draw_operation(random, history, ledger, index):
     # Neighboring operations share their keys, so that they race.
-    group = str(max(0, index // 12 - random.choice([0, 0, 0, 1])))
+    group_number = max(0, index // 12 - random.choice([0, 0, 0, 1]))
+    group = str(group_number).zfill(group_number % 2 * 64)  # Keys with a digest are indexed by it.
     permit_number = random.randrange(4)
     decided_keys = [f"decision/{group}/{number}" for number in random.sample(range(3), 2)]
     keys = [get_revocation_key(group), f"permit/{group}/{permit_number}", *decided_keys]
