@@ -7,20 +7,22 @@ const FORMULA_PATTERN = /^([\t\r\n]| *[=+\-@])/; // The same rule as model/text.
 const BYTE_ORDER_MARK = "\ufeff"; // Without it, Excel reads the file in a legacy code page
 
 function quoteText(text) {
-  return `"${text.replace(FORMULA_PATTERN, "'$1").replaceAll('"', '""')}"`;
+  const prefix = FORMULA_PATTERN.test(text) ? "'" : "";
+  return `"${prefix}${text.includes('"') ? text.replaceAll('"', '""') : text}"`;
 }
 
 function encodeRows(table) {
   const columns = table.children.map((column) => {
     const isQuoted = !isFixedFormat(column.type);
-    return Array.from(column, (value) => {
-      const text = formatValue(value, column.type);
+    const values = column.toArray();
+    return (index) => {
+      const text = formatValue(values[index], column.type);
       return text !== null && isQuoted ? quoteText(text) : (text ?? "");
-    });
+    };
   });
   return Array.from(
     { length: table.numRows },
-    (_, index) => `${columns.map((column) => column[index]).join(",")}\r\n`,
+    (_, index) => `${columns.map((formatCell) => formatCell(index)).join(",")}\r\n`,
   ).join("");
 }
 

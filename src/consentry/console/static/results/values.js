@@ -14,6 +14,7 @@ const TEMPORAL_TYPES = new Set([Type.Date, Type.Time, Type.Timestamp, Type.Durat
 const TEXT_TYPES = new Set([Type.Utf8, Type.LargeUtf8, Type.Utf8View]);
 const MILLISECONDS_PER_DAY = 86_400_000;
 const SECONDS_PER_DAY = 86_400n;
+const TICKS_PER_SECOND = [1n, 1000n, 1_000_000n, 1_000_000_000n]; // By Arrow time unit
 const DAYS_PER_400_YEARS = 146_097; // The period of the Gregorian calendar
 // DuckDB stores `infinity` as the largest value of the type.
 const INFINITE_DAYS = 2 ** 31 - 1;
@@ -63,23 +64,29 @@ function formatDate(days) {
   const periodCount = Math.floor(days / DAYS_PER_400_YEARS);
   const date = new Date((days - periodCount * DAYS_PER_400_YEARS) * MILLISECONDS_PER_DAY);
   const year = date.getUTCFullYear() + 400 * periodCount;
-  return `${year < 0 ? "-" : ""}${String(Math.abs(year)).padStart(4, "0")}${date.toISOString().slice(4, 10)}`;
+  const monthAndDay = `${padDigits(date.getUTCMonth() + 1)}-${padDigits(date.getUTCDate())}`;
+  return `${year < 0 ? "-" : ""}${padDigits(Math.abs(year), 4)}-${monthAndDay}`;
+}
+
+function padDigits(integer, digitCount = 2) {
+  return String(integer).padStart(digitCount, "0");
 }
 
 /** `unit` is an Arrow time unit: a tick is 1000^-unit seconds. */
 function formatClock(ticks, unit) {
   if (ticks < 0n) return `-${formatClock(-ticks, unit)}`;
-  const [secondsText, fraction = ""] = formatDecimal(ticks, 3 * unit).split(".");
-  const seconds = BigInt(secondsText);
-  const parts = [seconds / 3600n, (seconds / 60n) % 60n, seconds % 60n];
-  const clock = parts.map((part) => String(part).padStart(2, "0")).join(":");
-  return /[1-9]/.test(fraction) ? `${clock}.${fraction}` : clock;
+  const seconds = ticks / TICKS_PER_SECOND[unit];
+  const fraction = Number(ticks % TICKS_PER_SECOND[unit]);
+  const secondOfHour = Number(seconds % 3600n);
+  const minutes = Math.floor(secondOfHour / 60);
+  const clock = `${padDigits(seconds / 3600n)}:${padDigits(minutes)}:${padDigits(secondOfHour % 60)}`;
+  return fraction ? `${clock}.${padDigits(fraction, 3 * unit)}` : clock;
 }
 
 function formatTimestamp(ticks, { unit, timezone }) {
   if (ticks === INFINITE_TICKS || ticks === -INFINITE_TICKS)
     return ticks < 0 ? "-infinity" : "infinity";
-  const ticksPerDay = SECONDS_PER_DAY * 1000n ** BigInt(unit);
+  const ticksPerDay = SECONDS_PER_DAY * TICKS_PER_SECOND[unit];
   const timeOfDay = ((ticks % ticksPerDay) + ticksPerDay) % ticksPerDay;
   const days = Number((ticks - timeOfDay) / ticksPerDay);
   return `${formatDate(days)} ${formatClock(timeOfDay, unit)}${timezone ? "Z" : ""}`;
