@@ -169,6 +169,8 @@ def _print_new_run(run_status: "RunStatus") -> None:
 
 
 def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:
+    # Arrow imports NumPy, whose BLAS would start one spinning thread per core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from consentry.cli import results  # Arrow loads while the run proceeds
 
     _wait_with_progress(pending_run, timeout_seconds)
