@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 from string import Formatter
 from urllib.parse import urlsplit
@@ -92,6 +93,11 @@ OPERATIONS = (
         )
     ),
     Operation("auditor", "audit export {directory}/export", "GET audit/export"),
+    Operation(
+        "auditor",
+        "audit export {directory}/period --since {last_minute}",
+        "GET audit/export?since={last_minute_seconds}",
+    ),
     Operation("auditor", "audit verify {directory}/export {member_files}"),
     Operation("admin", "table list", "GET tables", "tables"),
     Operation("admin", "table load copy {directory}/data/bank_01/accounts.parquet"),
@@ -118,6 +124,12 @@ class Placeholders:
 
     def get_directory(self) -> Path:
         return self._alliance.directory
+
+    def get_last_minute_seconds(self) -> int:
+        return int(time.time()) - 60
+
+    def get_last_minute(self) -> str:
+        return datetime.fromtimestamp(self.get_last_minute_seconds(), UTC).isoformat()
 
     def get_member_files(self) -> str:
         return " ".join(map(str, (self._alliance.directory / "members").iterdir()))
