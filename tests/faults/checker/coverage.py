@@ -20,6 +20,7 @@ def count_features(history):
             ),
             "partitioned": any("partition" in item["details"] for item in analysis.releases),
             "with join keys": analysis.key_releases,
+            "with prunable parts": terms["template"] == "archive",
             "functions": terms["function"],
             "with conditions": terms["condition"],
             "with a further approver": terms["approvers"],

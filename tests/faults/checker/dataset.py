@@ -11,6 +11,10 @@ import duckdb
 ACCOUNT_COUNT = 600
 APPENDED_ROW_COUNT = 200
 WIRE_COUNT = 30_000
+# Each batch of `archive` is a part with its own range of days. Together they exceed 4 MiB, from
+# which size an owner prunes parts.
+ARCHIVE_BATCH_COUNT = 4
+ARCHIVE_BATCH_ROW_COUNT = 40_000
 FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
 FUNCTION_PURPOSE = "fraud_2"
 SLOW_FUNCTION_SECONDS = 3
@@ -84,6 +88,17 @@ TEMPLATES = {
         WHERE p.amount >= 800 AND p.amount >= $min_amount GROUP BY ALL""",
         {"payments": ("batch", "amount", "note"), "wires": ("account_id", "note")},
         shared_join_key="payments.note",
+    ),
+    # Each `min_amount` is the first day of a batch, and 999 is the last day of the last one.
+    "archive": Template(
+        """SELECT p._owner AS owner, p.batch, count(*) AS pair_count,
+               sum(hash(a.note, p.payment_id) % 1000)::BIGINT AS checksum
+        FROM alliance.payments p JOIN alliance.archive a ON a.account_id = p.account_id
+        WHERE a.archive_day = $min_amount OR a.archive_day >= 999 GROUP BY ALL""",
+        {
+            "payments": ("batch", "account_id", "payment_id"),
+            "archive": ("account_id", "note", "archive_day"),
+        },
     ),
     "endless": Template(
         """SELECT _owner AS owner, batch, count(*) AS match_count
@@ -160,6 +175,9 @@ def create_rows(table, bank, batch, row_count, seed):
             (hash({key}, 'amount') % 1000)::BIGINT AS amount,
             md5(concat($seed, hash({key}, 'note') % {WIRE_COUNT})) AS note""",
         "holders": f"n AS account_id, (hash({key}) % 8)::BIGINT AS region",
+        "archive": f"""(hash({key}, 'archive') % {ACCOUNT_COUNT})::BIGINT AS account_id,
+            ($batch * 250 + nullif(n % 251, 250))::INTEGER AS archive_day,
+            if(n % 7 = 0, NULL, md5(concat({key}))) AS note""",
         # Each payment has the note of one wire of every bank.
         "wires": f"""(hash({key}, 'wire') % {ACCOUNT_COUNT})::BIGINT AS account_id,
             (hash({key}, 'bucket') % 50)::BIGINT AS bucket, md5(concat($seed, n)) AS note""",

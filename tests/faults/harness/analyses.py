@@ -11,6 +11,7 @@ _TEMPLATE_WEIGHTS = {
     "rows": 15,
     "join": 15,
     "join_counts": 25,
+    "archive": 6,
     "wires_inner": 3,
     "wires_outer": 4,
     "wires_by_key": 7,

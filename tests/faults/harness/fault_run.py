@@ -23,9 +23,7 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     for bank in testbed.banks:
         testbed.mount_tmpfs(f"{bank}/0")
     testbed.start()
-    users = Users(testbed.alliance, recorder, load.seed)
-    users.set_up_banks(ROW_COUNT)
-    users.load_wires()
+    users = _set_up_users(testbed.alliance, recorder, load.seed)
     with Workload(users, load), Injector(testbed, recorder, load.seed, fault_seconds_max):
         recorder.has_error.wait(load.duration_seconds)
     record_observations(testbed, users)
@@ -34,9 +32,7 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
 
 def run_without_faults(alliance, recorder, load):
     """Load a running alliance. Faults from elsewhere must end before the load does."""
-    users = Users(alliance, recorder, load.seed)
-    users.set_up_banks(ROW_COUNT)
-    users.load_wires()
+    users = _set_up_users(alliance, recorder, load.seed)
     print(f"load started at {time.time():.3f}", flush=True)
     with Workload(users, load):
         recorder.has_error.wait(load.duration_seconds)
@@ -49,6 +45,14 @@ def record_observations(testbed, users):
     with users.recorder.record_interval("read_transfers") as entry:
         entry["transfers"] = testbed.list_transfers()
     users.record_final_state()
+
+
+def _set_up_users(alliance, recorder, seed):
+    users = Users(alliance, recorder, seed)
+    users.set_up_banks(ROW_COUNT)
+    users.load_wires()
+    users.load_archives()
+    return users
 
 
 def _record_operations(users):

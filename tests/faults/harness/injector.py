@@ -141,10 +141,14 @@ class Injector:
 
     @contextmanager
     def _corrupt_part(self, nodes):
-        """The two largest parts are one of `wires` and one of `payments`."""
+        """Corrupt the largest part of `wires` and of `payments`, which scans read often."""
         for node in nodes:
             with suppress(FileNotFoundError):  # A merge may have removed the part
-                parts = self._testbed.list_parts(node)
+                parts = [
+                    path
+                    for path in self._testbed.list_parts(node)
+                    if b"archive_day" not in path.read_bytes()
+                ]
                 for path in heapq.nlargest(2, parts, key=lambda path: path.stat().st_size):
                     self._testbed.corrupt_file(path)
         yield

@@ -77,6 +77,13 @@ class Users:
     def load_wires(self):
         map_in_threads(lambda bank: self._load_batch(bank, "wires", dataset.WIRE_COUNT), self.banks)
 
+    def load_archives(self):
+        def load_archive(bank):
+            for _ in range(dataset.ARCHIVE_BATCH_COUNT):
+                self._load_batch(bank, "archive", dataset.ARCHIVE_BATCH_ROW_COUNT)
+
+        map_in_threads(load_archive, self.banks)
+
     def create_proposal(self, bank, owners, escrows, template="medians", **terms):
         key = f"{self._prefix}_{next(self._numbers)}"
         parties = {"owners": list(owners), "escrows": list(escrows)}
