@@ -19,7 +19,8 @@ A worker has 4 to 12 MB of private memory, and is retired after two idle minutes
 A reused worker must not show one attempt's data to the next. A job has its own DuckDB connection and
 only temporary objects, and its inputs arrive as descriptors, so the sandbox never needs widening.
 DuckDB 2.0 accepts `COPY TO` as a CTE body inside a SELECT, so the spill directory is emptied after
-each job. A worker is killed after any failure, and after a job that leaves it above 512 MiB. What
+each job. A worker is killed after any failure, and after a job that leaves it above 512 MiB, except
+that [one such worker](compute.md#a-warm-worker-for-large-jobs) may wait 20 s for the next large job. What
 remains is a memory-safety flaw in DuckDB, which could persist until the worker is retired.
 
 ## Dying with the node

@@ -84,7 +84,7 @@ class JobRunner:
 
     async def _collect_keys(self, inputs: list[InputPart], job: Job) -> JoinKeys | None:
         request = _create_request(job, inputs)
-        async with self.pool.acquire() as worker:
+        async with self.pool.acquire(job.memory_bytes) as worker:
             return await worker.call("compute:collect_keys", (request,), JoinKeys | None)  # type: ignore[arg-type]
 
     async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
@@ -107,7 +107,7 @@ class JobRunner:
                 partials=tuple(files.open_partial(blob.blob_id, "r") for blob in job.partials),
             )
             target = (files.open_partial if job.is_partial else files.open_result)(result_id, "x+")
-            async with self.pool.acquire() as worker:
+            async with self.pool.acquire(job.memory_bytes) as worker:
                 if job.function is None:
                     result, steps = await worker.call(
                         "compute:compute_partial" if job.is_partial else "compute:compute_result",

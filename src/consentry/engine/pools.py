@@ -10,12 +10,19 @@ from consentry.model.errors import ConsentryError, OverloadedError
 
 _QUEUE_SIZE_MAX = 1024
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
+_SMALL_CALL_BYTES_MAX = 2 * _IDLE_RESIDENT_BYTES_MAX
+_LARGE_IDLE_TIMEOUT_SECONDS = 20.0
 
 WorkerFactory = Callable[[], Awaitable[Worker]]
 
 
 class ExclusivePool:
-    """Workers that run one call at a time."""
+    """Workers that run one call at a time.
+
+    A worker's allocator keeps freed memory, which the node counts as available. So at most one
+    large worker is idle, briefly, and the next large call takes it over or kills it. That call is
+    spared the page faults, which are a third of a large join (journal/compute.md).
+    """
 
     def __init__(
         self, create_worker: WorkerFactory, size_max: int, idle_timeout_seconds: float
@@ -26,6 +33,7 @@ class ExclusivePool:
         self._slots = asyncio.Semaphore(size_max)
         self._user_count = 0
         self._idle: dict[Worker, asyncio.TimerHandle] = {}
+        self._large_idle: dict[Worker, asyncio.TimerHandle] = {}
         self._prestart: asyncio.Task[None] | None = None
 
     def prestart(self) -> None:
@@ -34,22 +42,34 @@ class ExclusivePool:
             self._prestart = asyncio.create_task(self._add_idle_worker())
 
     @contextlib.asynccontextmanager
-    async def acquire(self) -> AsyncIterator[Worker]:
-        """If the body fails or is cancelled, this returns only after the worker has exited."""
+    async def acquire(self, memory_bytes: int = 0) -> AsyncIterator[Worker]:
+        """Yield a worker for a call that has reserved `memory_bytes`.
+
+        If the body fails or is cancelled, this returns only after the worker has exited.
+        """
         if self._user_count >= self._size_max + _QUEUE_SIZE_MAX:
             raise OverloadedError(f"more than {_QUEUE_SIZE_MAX} calls are waiting for a worker")
         self._user_count += 1
         try:
             async with self._slots:
-                worker = await self._take_worker()
+                worker = self._take_large_worker(memory_bytes) or await self._take_worker()
                 try:
                     yield worker
                 except BaseException:
                     await worker.stop()
                     raise
-                self._release(worker)
+                self._release(worker, memory_bytes)
         finally:
             self._user_count -= 1
+
+    def _take_large_worker(self, memory_bytes: int) -> Worker | None:
+        if memory_bytes <= _SMALL_CALL_BYTES_MAX or not self._large_idle:
+            return None
+        worker, timer = self._large_idle.popitem()
+        timer.cancel()
+        if worker.get_resident_bytes() > memory_bytes:
+            worker.kill()
+        return worker if worker.is_alive else None
 
     async def _take_worker(self) -> Worker:
         if self._prestart is not None and not self._idle:
@@ -64,21 +84,30 @@ class ExclusivePool:
     async def _add_idle_worker(self) -> None:
         try:
             with contextlib.suppress(ConsentryError):  # The next `acquire` reports the cause
-                self._release(await self._create_worker())
+                self._release(await self._create_worker(), 0)
         finally:
             self._prestart = None
 
-    def _release(self, worker: Worker) -> None:
-        if worker.get_resident_bytes() > _IDLE_RESIDENT_BYTES_MAX:
-            worker.kill()  # Its allocator would keep memory that the node counts as free
-        elif worker.is_alive:
-            self._idle[worker] = asyncio.get_running_loop().call_later(
-                self._idle_timeout_seconds, self._retire, worker
-            )
+    def _release(self, worker: Worker, memory_bytes: int) -> None:
+        resident_bytes = worker.get_resident_bytes()
+        if resident_bytes <= _IDLE_RESIDENT_BYTES_MAX:
+            _keep_idle(self._idle, worker, self._idle_timeout_seconds)
+        elif resident_bytes <= memory_bytes // 2 and not self._large_idle:
+            timeout_seconds = min(self._idle_timeout_seconds, _LARGE_IDLE_TIMEOUT_SECONDS)
+            _keep_idle(self._large_idle, worker, timeout_seconds)
+        else:
+            worker.kill()
 
-    def _retire(self, worker: Worker) -> None:
-        del self._idle[worker]
+
+def _keep_idle(
+    idle: dict[Worker, asyncio.TimerHandle], worker: Worker, timeout_seconds: float
+) -> None:
+    def retire_worker() -> None:
+        del idle[worker]
         worker.kill()
+
+    if worker.is_alive:
+        idle[worker] = asyncio.get_running_loop().call_later(timeout_seconds, retire_worker)
 
 
 @dataclass(eq=False)
