@@ -59,6 +59,7 @@ def restrict_database(spill_directory: str, readable_directories: list[str]) -> 
         allowed_configs=[
             "threads",
             "memory_limit",
+            "allocator_bulk_deallocation_flush_threshold",
             "arrow_lossless_conversion",
             "arrow_output_version",
         ],

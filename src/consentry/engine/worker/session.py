@@ -18,6 +18,7 @@ from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 
 _EXECUTOR_THREAD_COUNT_MAX = 8  # More threads only contend for the GIL
+_FLUSH_BYTES_MIN = 512 << 20  # DuckDB's default
 
 Batches = Iterable[pyarrow.RecordBatch]
 
@@ -90,7 +91,13 @@ def open_session(
     parameters: Mapping[str, Any], thread_count: int, memory_bytes: int
 ) -> Iterator[Session]:
     """Errors of DuckDB and Arrow can quote cell values, so they leave without their text."""
-    database.apply_settings(threads=thread_count, memory_limit=f"{memory_bytes}B")
+    # Before a larger allocation, such as a hash table's, one thread returns all free memory.
+    flush_bytes = max(memory_bytes // 4, _FLUSH_BYTES_MIN)
+    database.apply_settings(
+        threads=thread_count,
+        memory_limit=f"{memory_bytes}B",
+        allocator_bulk_deallocation_flush_threshold=f"{flush_bytes}B",
+    )
     with (
         ThreadPoolExecutor(min(thread_count, _EXECUTOR_THREAD_COUNT_MAX)) as executor,
         database.open_cursor() as cursor,
