@@ -46,6 +46,7 @@ _SYSTEM_PATHS = (
     "/proc/meminfo",
     "/sys/devices/system/cpu",
     "/sys/fs/cgroup",
+    "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size",  # Else hash tables get no huge pages
 )
 # Not all of /proc/self, whose `net` lists every connection of the machine.
 _PROCESS_FILES = ("cgroup", "maps", "stat", "statm", "status")
