@@ -44,7 +44,10 @@ class JobRunner:
         self._config = config
         self._spawner = spawner
         self.pool = ExclusivePool(
-            self._create_compute_worker, config.job_count, config.idle_timeout_seconds
+            self._create_compute_worker,
+            config.job_count,
+            config.idle_timeout_seconds,
+            config.memory_bytes,
         )
         self._oversized_job_lock = asyncio.Lock()
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
 from consentry.engine.workers import Worker
@@ -10,7 +10,7 @@ from consentry.model.errors import ConsentryError, OverloadedError
 
 _QUEUE_SIZE_MAX = 1024
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
-_SMALL_CALL_BYTES_MAX = 2 * _IDLE_RESIDENT_BYTES_MAX
+_SMALL_CALL_BYTES_MAX = 1 << 30
 _LARGE_IDLE_TIMEOUT_SECONDS = 20.0
 
 WorkerFactory = Callable[[], Awaitable[Worker]]
@@ -20,18 +20,23 @@ class ExclusivePool:
     """Workers that run one call at a time.
 
     A worker's allocator keeps freed memory, which the node counts as available. So at most one
-    large worker is idle, briefly, and the next large call takes it over or kills it. That call is
-    spared the page faults, which are a third of a large join (journal/compute.md).
+    large worker is idle, briefly, and only while it fits in `memory_bytes` beside the running
+    calls. It spares the next large call its page faults (journal/compute.md).
     """
 
     def __init__(
-        self, create_worker: WorkerFactory, size_max: int, idle_timeout_seconds: float
+        self,
+        create_worker: WorkerFactory,
+        size_max: int,
+        idle_timeout_seconds: float,
+        memory_bytes: int = 0,
     ) -> None:
         self._create_worker = create_worker
         self._size_max = size_max
         self._idle_timeout_seconds = idle_timeout_seconds
         self._slots = asyncio.Semaphore(size_max)
         self._user_count = 0
+        self._available_bytes = memory_bytes
         self._idle: dict[Worker, asyncio.TimerHandle] = {}
         self._large_idle: dict[Worker, asyncio.TimerHandle] = {}
         self._prestart: asyncio.Task[None] | None = None
@@ -52,24 +57,36 @@ class ExclusivePool:
         self._user_count += 1
         try:
             async with self._slots:
-                worker = self._take_large_worker(memory_bytes) or await self._take_worker()
-                try:
-                    yield worker
-                except BaseException:
-                    await worker.stop()
-                    raise
+                with self._reserve_memory(memory_bytes):
+                    worker = self._take_large_worker(memory_bytes) or await self._take_worker()
+                    try:
+                        yield worker
+                    except BaseException:
+                        await worker.stop()
+                        raise
                 self._release(worker, memory_bytes)
         finally:
             self._user_count -= 1
 
+    @contextlib.contextmanager
+    def _reserve_memory(self, memory_bytes: int) -> Iterator[None]:
+        self._available_bytes -= memory_bytes
+        try:
+            yield
+        finally:
+            self._available_bytes += memory_bytes
+
     def _take_large_worker(self, memory_bytes: int) -> Worker | None:
-        if memory_bytes <= _SMALL_CALL_BYTES_MAX or not self._large_idle:
-            return None
-        worker, timer = self._large_idle.popitem()
-        timer.cancel()
-        if worker.get_resident_bytes() > memory_bytes:
-            worker.kill()
-        return worker if worker.is_alive else None
+        """Return the idle large worker if `memory_bytes` covers it. Kill it if it does not fit."""
+        for worker in list(self._large_idle):
+            resident_bytes = worker.get_resident_bytes()
+            if worker.is_alive and _is_covered(resident_bytes, memory_bytes):
+                self._large_idle.pop(worker).cancel()
+                return worker
+            if not worker.is_alive or resident_bytes > self._available_bytes:
+                self._large_idle.pop(worker).cancel()
+                worker.kill()
+        return None
 
     async def _take_worker(self) -> Worker:
         if self._prestart is not None and not self._idle:
@@ -92,11 +109,20 @@ class ExclusivePool:
         resident_bytes = worker.get_resident_bytes()
         if resident_bytes <= _IDLE_RESIDENT_BYTES_MAX:
             _keep_idle(self._idle, worker, self._idle_timeout_seconds)
-        elif resident_bytes <= memory_bytes // 2 and not self._large_idle:
+        elif (
+            _is_covered(resident_bytes, memory_bytes)
+            and resident_bytes <= self._available_bytes
+            and not self._large_idle
+        ):
             timeout_seconds = min(self._idle_timeout_seconds, _LARGE_IDLE_TIMEOUT_SECONDS)
             _keep_idle(self._large_idle, worker, timeout_seconds)
         else:
             worker.kill()
+
+
+def _is_covered(resident_bytes: int, memory_bytes: int) -> bool:
+    """Return whether a call that has reserved `memory_bytes` may own a large worker."""
+    return memory_bytes > max(resident_bytes, _SMALL_CALL_BYTES_MAX)
 
 
 def _keep_idle(

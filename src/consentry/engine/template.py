@@ -24,7 +24,8 @@ _FIXED_VARIABLES = {
     # Keep freed batches mapped: a page fault costs more than filling the page.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
-    "DUCKDB_JE_MALLOC_CONF": "dirty_decay_ms:120000",
+    # With any finite delay, jemalloc returns a large hash table's pages at once.
+    "DUCKDB_JE_MALLOC_CONF": "dirty_decay_ms:-1",
 }
 
 

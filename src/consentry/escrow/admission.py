@@ -14,7 +14,7 @@ _LARGE_TRANSFER_COUNT = 2
 # A job mostly waits for permits and inputs. The engine computes only `job_count` at a time.
 _SLOTS_PER_WORKER = 4
 # A measured self-join peaked at 1.5 times its input. The rest is slack, since spilling is slow.
-_MEMORY_PER_STAGED_BYTE = 4
+_MEMORY_PER_STAGED_BYTE_MIN = 3
 
 
 @dataclass(frozen=True)
@@ -107,7 +107,9 @@ class Reservation:
     async def reserve_memory(self, staged_bytes: int) -> int:
         """Return the memory limit of a job whose inputs have this Arrow size."""
         admission = self._admission
-        memory_bytes = min(_MEMORY_PER_STAGED_BYTE * staged_bytes, admission.large_bytes)
+        # A power of two, because a change of its limit makes a warm worker return its memory.
+        memory_bytes = 1 << (_MEMORY_PER_STAGED_BYTE_MIN * staged_bytes).bit_length()
+        memory_bytes = min(memory_bytes, admission.large_bytes)
         if memory_bytes > admission.slot_bytes:
             # The earlier share is kept meanwhile, which bounds the staged data that waits here.
             await self._exchange(admission.large_jobs, memory_bytes, True)

@@ -24,7 +24,7 @@ def create_pool():
     async def create_worker():
         return FakeWorker()
 
-    return pools.ExclusivePool(create_worker, 2, 120)
+    return pools.ExclusivePool(create_worker, 2, 120, 10 * GIB)
 
 
 async def run_call(pool, memory_bytes, resident_bytes):
@@ -38,8 +38,9 @@ async def run_call(pool, memory_bytes, resident_bytes):
     [
         pytest.param(3 * GIB, 8 * GIB, True, True, id="next_call_is_large"),
         pytest.param(3 * GIB, GIB, False, True, id="next_call_is_small"),
-        pytest.param(3 * GIB, 2 * GIB, False, False, id="next_call_reserved_less"),
-        pytest.param(5 * GIB, 8 * GIB, False, False, id="above_half_of_its_reservation"),
+        pytest.param(3 * GIB, 2 * GIB, False, True, id="next_call_reserved_less"),
+        pytest.param(7 * GIB, 4 * GIB, False, False, id="next_call_needs_its_memory"),
+        pytest.param(9 * GIB, 10 * GIB, False, False, id="exceeded_its_reservation"),
     ],
 )
 def test_large_worker_serves_only_a_call_whose_reservation_covers_it(
@@ -59,11 +60,20 @@ def test_only_one_large_worker_is_idle_and_it_is_retired_early(monkeypatch):
 
     async def run_calls():
         pool = create_pool()
-        async with pool.acquire(8 * GIB) as outer, pool.acquire(8 * GIB) as inner:
+        async with pool.acquire(4 * GIB) as outer, pool.acquire(4 * GIB) as inner:
             outer.resident_bytes = inner.resident_bytes = GIB
         assert (inner.is_alive, outer.is_alive) == (True, False)
         small = await run_call(pool, GIB, 0)
         await asyncio.sleep(0.02)
         assert (inner.is_alive, small.is_alive) == (False, True)
+
+    asyncio.run(run_calls())
+
+
+def test_large_worker_is_not_kept_while_running_calls_need_its_memory():
+    async def run_calls():
+        pool = create_pool()
+        async with pool.acquire(8 * GIB):
+            assert not (await run_call(pool, 4 * GIB, 3 * GIB)).is_alive
 
     asyncio.run(run_calls())
