@@ -5,7 +5,8 @@ product code. It holds the statements whose failure would leak data, lose it, gi
 block a run. Speed targets are in [targets.md](targets.md).
 
 "Fault run" is `python -m tests.faults`, with the verdict that would turn invalid. Files without a
-directory are in `tests/faults`. Those marked † were not in the fault run before this list was made.
+directory are in `tests/faults`. Those marked † were not in the fault run before this list was first
+made. Those marked ‡ were added when it was drawn up again, for release 0.3.0.
 
 ## The five promises
 
@@ -13,13 +14,14 @@ directory are in `tests/faults`. Those marked † were not in the fault run befo
 |---|---|---|
 | No release without the approval of every owner, the requester's member and each added approver† | P1 | `test_peer_faults.py` |
 | A release has only the contract's table, columns and escrow | P1 | `test_peer_faults.py` |
-| A release is logged before its first byte | P1, by the relay | `test_run_faults.py` |
+| A release is logged before its first byte, also if the owner is the escrow‡ | P1, by the relay | `test_run_faults.py` |
 | A refused `approve` or `reject` never takes effect† | P1 | `test_late_decisions.py` |
 | A stricter policy applies to the next permit, also of a result's origins† | P1 | |
 | A rule approves a function only by its hash†, and join keys only with `allow_join_keys`† | P1 | |
 | Join keys go only to owners, only if declared, never under a minimum group size, and are logged first† | P1, by the relay | `test_large_joins.py` |
 | A saved step serves only its purposes†, recipients†, approvers†, conditions† and retention† | P1 | |
 | After an acknowledgment, no stream, key flow† or download moves a byte, in any of the six scopes | P2, by the relay and the client's kernel | `test_revocation_races.py`, `test_large_joins.py` |
+| The same for a recipient at another bank‡, which need not be an approver | P2 | |
 | The same for results that derive from a revoked origin, also under another purpose† | P2 | `test_revocation_races.py` |
 | Reinstating a scope, or adding a member again, revives no approval | P2 | `test_roster_changes.py` |
 | One paused end does not delay an acknowledgment; two do | | `test_revocation_races.py` |
@@ -28,11 +30,14 @@ directory are in `tests/faults`. Those marked † were not in the fault run befo
 | One run per idempotency key, with one outcome, also against a cancellation† | P4 | `test_peer_faults.py` |
 | A finished run is never reported as unfinished† | P4 | |
 | A part that is corrupted at any time before or during its scan is not used† | P4 | `test_disk_faults.py` |
+| The same if the file's size and times do not change‡, also in a merge | P4 | `test_disk_faults.py` |
+| A corrupt result or saved step is neither delivered nor reused, and blocks no run‡ | P4, `delivered` | |
 | The result equals pooled DuckDB over whole snapshots, pinned once†, that hold every earlier load | P4 | `test_run_faults.py` |
-| The same when the run is partitioned† or reduced by join keys† | P4 | `test_large_joins.py` |
+| The same when the run is partitioned†, reduced by join keys†, or reads pruned parts‡ | P4 | `test_large_joins.py` |
 | Every fetch returns the same result; a function runs once | P4 | `test_peer_faults.py` |
 | A broken download never looks complete: client, curl and console† | P4 | `test_console_downloads.py` |
 | Nothing starts and succeeds while an approver is out | P5 | `test_run_faults.py` |
+| A revoked contract with runs left starts none‡, although its approvals were used before | terms | |
 | Every stream†, reuse† and fetch† has a new permit of every approver | P5 | |
 
 ## The failures that the brief names
@@ -42,6 +47,7 @@ directory are in `tests/faults`. Those marked † were not in the fault run befo
 | A revocation with 200 dependent flows | `test_revocation_stops_200_flows_in_every_stage` |
 | 25 approvers with 1% and 10% of nodes faulty | `test_large_approval.py` |
 | 300 analyses at once† | The fault run's waves, under all its faults |
+| The same on nodes that were idle‡, and have freed their caches and workers | Every fourth wave |
 | Stale reuse under other terms† | The fault run's saved joins, whose terms vary |
 | 99.9% of approvable analyses deliver while every bank keeps a majority | The fault run's `delivered` line |
 
@@ -62,7 +68,7 @@ directory are in `tests/faults`. Those marked † were not in the fault run befo
 | Analyst | An engine error quotes no cell | | `consent/test_conditions.py` |
 | Officer | Two officers; nobody approves their own proposal | | `consent/test_approval.py` |
 | Policy | Column limits, templates and trusted escrows | | `consent/` |
-| Architecture | Escrows delete what derives from a revoked contract | | `consent/test_revocation.py` |
+| Architecture | Escrows delete what derives from a revoked contract‡ | operations, in runs of over 6 minutes | `consent/test_revocation.py` |
 | Guarantees | No message of another member causes a release | | `consent/test_peer_requests.py`; the simulation |
 
 ## Not checked under faults
@@ -72,8 +78,14 @@ directory are in `tests/faults`. Those marked † were not in the fault run befo
   partitioned only because the nodes' limit is set to 2 MiB.
 - The relay decrypts nothing. That a stream holds only the logged columns and rows rests on its size,
   and on the engine's tests, which search the bytes of a stream for excluded values.
-- Corruption is injected by a write, which changes the file's times. Silent corruption is not injected.
-- Real machines get power loss, partitions and pauses, but no disk faults, and no relay observes them.
+- Silent corruption needs a tmpfs, so it hits only node 0 of each bank, and only parts and results. The
+  bytes are restored when the fault ends. Ledger, staging and spill files are never corrupted.
+- Real machines get power loss, partitions, pauses, and old or empty disks, but no corruption and no
+  full disk, and no relay observes them.
+- A deletion is checked by the escrow's list of holdings, not on its disks.
+- The data has integers, text and few NULLs. Other types are tested only on healthy nodes, by the
+  [differential tests](differential-testing.md).
+- No contract of the load has a second successful run, and no table is replaced or dropped under it.
 - A member is removed and added again, but no new member joins during a fault run. A removal is checked
   only when the removing bank has no faulty node, since such a node learns of it later.
 - The load imitates the console's requests. Only the three named cases use Chromium; one of them
