@@ -2,8 +2,10 @@
 
 import os
 import tomllib
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import cycle, islice
 from pathlib import Path
 from typing import Any
 
@@ -194,16 +196,16 @@ def _allocate_endpoints(directory: Path, options: AllianceOptions) -> list[Endpo
 
 
 def _spread_endpoints(options: AllianceOptions) -> list[Endpoint]:
-    if len(set(options.hosts)) < len(options.hosts):
-        raise InvalidRequestError("the host list names a host twice")
     endpoints = []
-    for position in range(options.node_count):
-        slot, host_index = divmod(position, len(options.hosts))
-        port = options.base_port + slot * PORTS_PER_NODE
-        endpoints.append(Endpoint(options.hosts[host_index], port, port + 1, port + 2, "0.0.0.0"))
-    if endpoints[-1].api_port >= AUTOMATIC_PORTS.stop:
+    node_counts: Counter[str] = Counter()
+    for host in islice(cycle(options.hosts), options.node_count):
+        port = options.base_port + node_counts[host] * PORTS_PER_NODE
+        node_counts[host] += 1
+        endpoints.append(Endpoint(host, port, port + 1, port + 2, "0.0.0.0"))
+    last_port = max(endpoint.api_port for endpoint in endpoints)
+    if last_port >= AUTOMATIC_PORTS.stop:
         raise InvalidRequestError(
-            f"base port {options.base_port} needs ports up to {endpoints[-1].api_port}; "
+            f"base port {options.base_port} needs ports up to {last_port}; "
             f"choose a lower one, since ports from {AUTOMATIC_PORTS.stop} are ephemeral"
         )
     return endpoints

@@ -127,6 +127,13 @@ def test_prepared_alliance_starts_from_a_copy_at_another_path(tmp_path):
         assert run_contract(alliance)["_owner"].to_pylist() == ["bank_01", "bank_02"]
 
 
+def test_repeated_host_gives_each_of_its_nodes_other_ports(tmp_path):
+    options = AllianceOptions(bank_count=4, nodes_per_bank=1, hosts=["a", "a", "b"], base_port=9000)
+    prepare_alliance(tmp_path, options)
+    addresses = [node.peer_address for node in LocalAlliance(tmp_path).nodes]
+    assert addresses == ["a:9000", "a:9003", "b:9000", "a:9006"]
+
+
 def test_default_limits_suit_the_machine_that_starts_the_node(tmp_path):
     options = AllianceOptions(
         bank_count=2, nodes_per_bank=1, synthetic_row_count=0, node_memory_bytes=2**30
