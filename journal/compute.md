@@ -76,8 +76,8 @@ were slower (3.4 to 3.7 s, idle). Intermediates do not survive a restart, so no 
 
 The step shrank from 2.22 to 1.13 GB, and a reuse from 1.1 to 0.5 s of CPU. Stripes and packing landed
 together: the loaded save went from 6.1 s to 1.9 to 2.2 s. `encrypt` cleared its output while it held
-the GIL, the largest entry in a GIL profile, so records are encrypted into a kept buffer. That landed with
-groups and was not timed alone.
+the GIL, the largest entry in a GIL profile, so records are encrypted into a kept buffer. Each of the three
+is [timed alone](ablations.md).
 
 **Saving is not nearly free**: 2.1 s against 0.6 s. A step is computed as written, so it joins and
 exports every row and column, which takes 5.6 to 6.9 s of CPU for 28 million rows before anything is

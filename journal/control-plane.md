@@ -23,7 +23,7 @@ banks. 371 were background copies to spare replicas, and 217 were anti-entropy.
 
 Medians of 30 to 40 runs in a row. Rows 1 and 2 ran on a 32-core machine at load average 37, and the
 others on an otherwise idle 8-core virtual machine, so compare only within those groups. Changes that
-share a row were not timed separately; their message counts are given instead.
+share a row are [timed one by one](ablations.md) on later code.
 
 | | Change | Calls | Node CPU | Latency |
 |---|---|---|---|---|

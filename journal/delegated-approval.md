@@ -62,7 +62,7 @@ Calls that one owner of five nodes receives per analysis, over 20 simulated runs
 | With it | 4.45 | 18.8 |
 
 `python -m bench t2 --banks 27` on 32 cores, alternating, with delegation, the early fetch and
-[MACs](permit-macs.md) switched off and on together. They were not timed separately. The host was
+[MACs](permit-macs.md) switched off and on together. Each is also [timed alone](ablations.md). The host was
 noisy, so the ratio to pooled DuckDB in the same run is the better figure.
 
 | | Median, ms | Over pooled DuckDB |

@@ -83,7 +83,7 @@ The first version listed each new key on all 20 directed pairs of replicas. It w
 negligible, until a benchmark that started just after loading 1,000 analyses showed twice the usual
 CPU. Now the notification carries 64-bit fingerprints from memory, and keys are listed only from the
 first unknown one. In the same change the sync moved from a `ThreadPoolExecutor` to a plain thread
-with a queue; the two were not measured apart.
+with a queue; [ablations.md](ablations.md) times the two apart.
 
 | Two alternated runs of 7 s, CPU ms per analysis | 1 in flight | 16 in flight |
 |---|---|---|

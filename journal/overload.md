@@ -34,7 +34,7 @@ triggers the fast takeover.
 
 After that last run, hedging and takeover were made to confirm a silence for a quarter of the work's
 age (nothing under 0.5 s, at most 3 s), because the cost of a false alarm grows with the work that it
-repeats. It was not timed by itself. [targets.md](targets.md) has the wave on 32 cores.
+repeats. By itself that shortens a wave on 8 cores by 27%; [ablations.md](ablations.md) also splits the rows above.
 
 A member's proposals are also handled four at a time at each node, so that a flood queues behind
 itself before any signature is checked.

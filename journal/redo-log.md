@@ -48,7 +48,7 @@ The three versions ran at the same time, three times, at load averages of 79, 73
 
 The last row adds [decisions on three replicas](fast-quorum.md), one key lookup per batch, a cache of 64
 loaded records, a sync inside the handler of an idle replica, and no timer after a finished round.
-They were not timed apart. In one run with CPU by process, the two spare replicas fell from 400 to
+Each is [timed alone](ablations.md). In one run with CPU by process, the two spare replicas fell from 400 to
 139 ms and the other three from 1,721 to 1,670 ms, so the fast quorum is about five sixths of it.
 
 **A wrong first result.** The redo log seemed to cut 34 ms to 19 ms. Those runs were six minutes apart,
@@ -117,7 +117,7 @@ million records, a page cache of 4 MB saved 0 to 9% of a checkpoint's CPU and an
 was not measured.
 
 An empty replica used to fetch its history from all four peers at once. Now one peer sends each page.
-That is tested by counting keys, and was not timed against the old way.
+That [shortens a catch-up by 12%](ablations.md).
 
 ## Faults found
 

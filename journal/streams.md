@@ -57,7 +57,7 @@ Sender CPU per analysis of 25 owners. Each row was measured directly before and 
 | One thread handoff and one write for a small stream; no copy when encoding | 1,000 | 197 ms | 180 ms |
 
 The fixed cost was the surprise: 12 ms per stream for 1,000 rows, twice the scan of 100,000 rows.
-Arrow format 1.5 sends `DECIMAL(12,2)` in 8 bytes instead of 16; it was not timed separately.
+Arrow format 1.5 sends `DECIMAL(12,2)` in 8 bytes instead of 16, which [saves 19%](ablations.md) of the analysis's time.
 
 The whole analysis (a self-join, 80 MB staged) now takes 1,360 to 1,405 ms of CPU beside 810 to 895
 ms for pooled DuckDB. The first version took 1,958 ms beside 786 ms.
@@ -75,7 +75,7 @@ outside the event loop, no Python function had more than 5% of the sender's samp
 | Narrow integers, and dictionaries for short strings | Sender plus receiver CPU per row, on loopback | 117 to 119 ns | 101 to 106 ns |
 | The same | Encoding with zstd, per row | 114 ns, 15.3 bytes | 87 ns, 12.4 bytes |
 
-The small changes were measured only together. Small analyses now cost senders 28 to 33 ms and receivers
+The small changes are also [timed one by one](ablations.md). Small analyses now cost senders 28 to 33 ms and receivers
 9 to 11 ms, and the engine and table code has about 3% of the node processes' samples. Three wakeups of
 the sender per stream remain: the request, the order to send once the release is logged, and the
 confirmation.
@@ -116,7 +116,7 @@ An owner's first stream took 48 to 67 ms instead of 3. The sender's share is abo
 after the fork, spread over its settings (6 ms), the TLS contexts and handshake (9 ms), and the first
 statement (16 ms). A new pair of warm nodes pays two round trips and, with a TLS context for each
 member, 5.6 ms of CPU for TLS. The escrow therefore opens missing connections while it waits for the
-permits, which also starts the owner's sender. The gain of that was not measured by itself. Session
+permits, which also starts the owner's sender. That [saves 11%](ablations.md) at a 30 ms round trip. Session
 resumption is off, because a resumed session has no verified chain.
 
 ## Staging: memory was the wrong guess
