@@ -36,8 +36,6 @@ from consentry.planner.rewrites import (
 from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
-QUERY_COUNT_MAX = 64
-
 
 @dataclass(frozen=True)
 class AnalyzedQuery:
@@ -48,11 +46,6 @@ class AnalyzedQuery:
     removed_conjuncts: set[int]  # Indexes into `statement.conjuncts`; the owners evaluate these
 
 
-def check_query_count(queries: Sequence[tuple[str, str]]) -> None:
-    if len(queries) > QUERY_COUNT_MAX:
-        raise InvalidContractError(f"{len(queries)} queries exceed the limit of {QUERY_COUNT_MAX}")
-
-
 def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
     """Raises `InvalidContractError`."""
     if not 1 <= request.planner_version <= PLANNER_VERSION:
@@ -60,7 +53,6 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
             f"unsupported planner_version {request.planner_version}; this node supports 1 to "
             f"{PLANNER_VERSION}"
         )
-    check_query_count(request.queries)
     with report_sql_errors("tables", ""):
         schemas = {(table.owner, table.table): _normalize_schema(table) for table in request.tables}
     with report_sql_errors("parameters", ""):

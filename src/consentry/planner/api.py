@@ -1,7 +1,6 @@
 """The planner's entry points. They share one DuckDB instance, so calls must not overlap."""
 
 from consentry.model.plan import Column, PlanRequest, TableSchema
-from consentry.planner.analysis import check_query_count
 from consentry.planner.binding import report_sql_errors
 from consentry.planner.database import SESSION_SQL
 from consentry.planner.planning import create_partition_plans, create_plan, create_reuse_plan
@@ -22,7 +21,6 @@ __all__ = [
 
 def find_tables(queries: tuple[tuple[str, str], ...]) -> list[tuple[str | None, str]]:
     """Return the distinct (owner, table) pairs that `queries` name, sorted and in lower case."""
-    check_query_count(queries)
     keys = set()
     for name, sql in queries:
         with report_sql_errors(name, sql):

@@ -161,6 +161,10 @@ def test_parameter_survives_json(value, expected_type, encode):
         ({"sql": "x" * 300_000}, "size limit of 256 KB"),
         ({"inputs": {"rows": "SELECT 1"}}, "only a contract with a `function`"),
         ({"function": FUNCTION, "inputs": {"sql": "SELECT 1"}}, "reserved"),
+        (
+            {"function": FUNCTION, "inputs": {f"rows_{i}": "SELECT 1" for i in range(32)}},
+            "inputs: 33 items exceed the limit of 32",
+        ),
         ({"function": "model.py:train"}, "function: a node does not read files"),
         ({"reuse": {"save": []}}, "reuse.save: must not be empty"),
         ({"reuse": {"save": "a", "retention": "31d"}}, "reuse.retention: expected a positive"),
