@@ -40,7 +40,7 @@ exercised, because loopback streams are not compressed.
 | A fragment with only null-typed columns and 8,192 or more rows declared a size of 0. The escrow refused it and retried without end | Packing | Fixed |
 | `min_group_size` refused a query whose output has no verified SQL text | Version 2 | [Fixed](planner-versions.md) |
 | A comparison of intervals blocked pushdown, partitioning and group sizes | 0.1.0 | [Fixed](planner-versions.md) in version 2 |
-| A filter that compares a `TIMESTAMP` join key with a `TIMESTAMP_NS` constant is copied to the other side. A year after 2262 there fails the cast, and the run, although DuckDB answers | 0.1.0 | Open. The planner does not count that cast as one that can fail. One more contract with that cast and no such join was refused too; it was not analysed |
+| A filter that compares a `TIMESTAMP` join key with a `TIMESTAMP_NS` constant is copied to the other side. A year after 2262 there fails the cast, and the run, although DuckDB answers | 0.1.0 | The planner does not count that cast as one that can fail, and changing that would take a planner version. The refusal now names the cause and the remedy. One more contract with that cast and no such join was refused too; it was not analysed |
 
 The generated contracts found the third, fourth and fifth. The first two needed types that the
 generator does not have.

@@ -43,6 +43,18 @@ def summarize_contract(contract: Contract) -> tuple[str, ...]:
     )
 
 
+def describe_fragment_failure(fragment: Fragment, owner: str) -> str:
+    """Return why `fragment` may have failed. The text depends on the contract, never on a row."""
+    message = f"a fragment failed on the data of {owner}; check its casts and arithmetic"
+    if "TIMESTAMP_NS" in (fragment.row_filter or ""):
+        message += (
+            f". Its filter on {fragment.table} compares with a TIMESTAMP_NS, which fails for a "
+            "value outside the years 1678 to 2261, even in a row that a join would drop; compare "
+            "with a TIMESTAMP instead"
+        )
+    return message
+
+
 def format_literal(value: Any) -> str:
     """Return a parameter value as an SQL literal, for display only."""
     match value:

@@ -24,8 +24,10 @@ from consentry.engine.worker.segments import (
 )
 from consentry.engine.worker.selections import Arrays, Selection, create_selection
 from consentry.engine.worker.sources import format_query, open_source
+from consentry.model.description import describe_fragment_failure
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.part_files import PartFile
+from consentry.model.plan import Fragment
 from consentry.model.tables import OWNER_COLUMN_NAME
 
 _READ_BYTES = 2 << 20
@@ -49,7 +51,7 @@ class ScanReader:
         self._cursor: database.Cursor | None = None
         self._lock = threading.Lock()
         self._interrupt_lock = threading.Lock()
-        with _hide_engine_errors(member):
+        with _hide_engine_errors(scan.fragment, member):
             self._segments = self._iter_segments(self._choose_batches(), member, is_compressed)
 
     def read_segments(self) -> list[EncodedSegment]:
@@ -105,7 +107,7 @@ class ScanReader:
     def _iter_segments(
         self, batches: Iterator[pyarrow.RecordBatch], member: str, is_compressed: bool
     ) -> Generator[EncodedSegment, None, None]:
-        with _hide_engine_errors(member):
+        with _hide_engine_errors(self._scan.fragment, member):
             for batch in batches:
                 for piece in split_batch(batch):
                     segment, buffers = encode_segment(piece, is_compressed)
@@ -137,7 +139,7 @@ class ScanReader:
 
 
 def count_scan_rows(scan: Scan, member: str) -> int:
-    with _hide_engine_errors(member), open_source(scan) as cursor:
+    with _hide_engine_errors(scan.fragment, member), open_source(scan) as cursor:
         values = _get_parameter_values(scan, member)
         table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
         return int(table[0][0].as_py())
@@ -152,15 +154,12 @@ def _get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def _hide_engine_errors(member: str) -> Iterator[None]:
+def _hide_engine_errors(fragment: Fragment, member: str) -> Iterator[None]:
     """The text of an error of DuckDB or Arrow can quote cell values."""
     try:
         yield
     except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
         if database.is_storage_error(error) or database.is_memory_error(error):
             raise UnavailableError("the owner's node ran out of memory or disk space") from None
-        raise RefusedError(
-            RefusalReason.EXECUTION_FAILED,
-            member,
-            f"a fragment failed on the data of {member}; check its casts and arithmetic",
-        ) from None
+        message = describe_fragment_failure(fragment, member)
+        raise RefusedError(RefusalReason.EXECUTION_FAILED, member, message) from None
