@@ -22,6 +22,7 @@ _PING_INTERVAL_SECONDS_MAX = 1.0
 _REPEAT_PING_INTERVAL_SECONDS = 0.06
 _PING_INTERVAL_PER_WATCH_SECOND = 0.25
 _RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
+_LIGHT_LOAD_SLACK_SECONDS = 0.04  # Added slack up to which a first ping is not delayed
 _POLL_DELAY_SECONDS = 0.001
 # A suspected peer that sends something is not probed for this long. It exceeds a recheck of
 # `confirm_silence`, which therefore starts again even if every pong is late.
@@ -139,7 +140,7 @@ class FailureDetector:
         factor = self._silences.get_timeout_factor(now)
         return min(self._get_slack(now) * factor, _OVERLOAD_SECONDS_MAX)
 
-    def _get_ping_interval(self, now: float) -> float:
+    def _get_next_ping_time(self, now: float) -> float:
         """Long watches ping rarely: detection then adds a fixed fraction to the time waited."""
         watched_at = next(reversed(self._watchers.values()))
         interval = (now - watched_at) * _PING_INTERVAL_PER_WATCH_SECOND
@@ -148,7 +149,12 @@ class FailureDetector:
         floor = _REPEAT_PING_INTERVAL_SECONDS if has_answered else _MIN_PING_INTERVAL_SECONDS
         # Under load the timeout grows, and pings at a fixed rate would add to that load.
         added_slack = self._get_scaled_slack(now) - MIN_SLACK_SECONDS
-        return min(max(interval, floor), _PING_INTERVAL_SECONDS_MAX) + added_slack
+        interval = min(max(interval, floor), _PING_INTERVAL_SECONDS_MAX) + added_slack
+        # A first ping waits too, or every call on an otherwise idle connection would cause one.
+        # The oldest watch counts, so that new ones cannot postpone it.
+        first_delay = min(added_slack - _LIGHT_LOAD_SLACK_SECONDS, _PING_INTERVAL_SECONDS_MAX)
+        first_time = next(iter(self._watchers.values())) + first_delay
+        return max(self._receive_time + interval, first_time, self._next_probe_time_min)
 
     def _ensure_ping(self) -> None:
         if self._ping_time is None:
@@ -160,8 +166,7 @@ class FailureDetector:
             return
         now = monotonic()
         if self._probe_time is None:
-            ping_time = self._receive_time + self._get_ping_interval(now)
-            ping_time = max(ping_time, self._next_probe_time_min)
+            ping_time = self._get_next_ping_time(now)
             if now < ping_time:
                 self._set_timer(ping_time - now)
                 return

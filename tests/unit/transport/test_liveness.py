@@ -14,9 +14,10 @@ class Pinger:
     """A detector whose pings are answered through a socket, as a peer's would be."""
 
     def __init__(self):
+        self.load = LoadEstimate()
         self.ping_count = 0
         self.is_paused = False
-        self.detector = FailureDetector(self._send_ping, LoadEstimate())
+        self.detector = FailureDetector(self._send_ping, self.load)
         self.detector.record_connect(0.0)
         self._reader, self._writer = socket.socketpair()
         asyncio.get_running_loop().add_reader(self._reader.fileno(), self._read_pong)
@@ -66,6 +67,23 @@ async def test_paused_peer_gets_one_ping_and_is_cleared_by_its_answer():
         assert (peer.detector.is_suspected, peer.ping_count) == (True, 1)
         peer.send_pong()
         await wait_until(lambda: not peer.detector.is_suspected)
+
+
+@run_async
+async def test_first_ping_is_delayed_under_load_but_not_by_later_watches():
+    with Pinger() as peer:
+        peer.is_paused = True
+        peer.load.delay.add_sample(0.4, time.monotonic())
+        watch = asyncio.create_task(peer.detector.wait_until_silent())
+        await asyncio.sleep(0)
+        assert peer.ping_count == 0
+        later_watches = []
+        while not watch.done():
+            peer.load.delay.add_sample(0.1, time.monotonic())
+            later_watches.append(asyncio.create_task(peer.detector.wait_until_silent()))
+            await asyncio.sleep(0.01)
+        await asyncio.gather(*later_watches)
+        assert (peer.detector.is_suspected, peer.ping_count) == (True, 1)
 
 
 @run_async
