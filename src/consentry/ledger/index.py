@@ -8,6 +8,7 @@ from typing import cast
 
 from msgspec import Struct
 
+from consentry.ledger.digest_filter import DigestFilter
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.interface import Record
 from consentry.ledger.locators import compute_locator, compute_locator_range
@@ -56,6 +57,8 @@ class RecordIndex:
         sequences = [row[0] for row in self._pending_rows.values()]
         sequences.append(self._read("SELECT max(sequence) FROM records")[0][0] or 0)
         commits.last_sequence = commits.synced_sequence = max(sequences)
+        self._digests = DigestFilter(commits)
+        commits.checkpoint_listeners.append(self._digests.add_keys)
 
     def clear_caches(self) -> None:
         self.cached_entries.clear()
@@ -85,10 +88,12 @@ class RecordIndex:
         unknown = []
         for key in keys:
             if key not in entries:
-                if (row := self._pending_rows.get(key)) is None:
+                if (row := self._pending_rows.get(key)) is not None:
+                    entries[key] = Entry(*row[:5])
+                elif self._digests.may_contain(key):
                     unknown.append(key)
                 else:
-                    entries[key] = Entry(*row[:5])
+                    entries[key] = None
         for start in range(0, len(unknown), _LOOKUP_SIZE_MAX):
             chunk = unknown[start : start + _LOOKUP_SIZE_MAX]
             rows = self._read(_get_lookup_statement(len(chunk)), list(map(compute_locator, chunk)))
@@ -110,13 +115,13 @@ class RecordIndex:
         return [entry for entry in entries if entry is not None]
 
     def _find_last(self, prefix: str) -> Entry | None:
-        locator_range = compute_locator_range(prefix)
-        rows = self._read(_LAST_ENTRY_STATEMENT, locator_range)
+        may_be_stored = self._digests.may_contain(prefix)
+        rows = may_be_stored and self._read(_LAST_ENTRY_STATEMENT, compute_locator_range(prefix))
         entry = Entry(*rows[0]) if rows else None
         keys = self._recent_keys
         start = bisect_left(keys, entry.key if entry else prefix)
         for key in reversed(keys[start : bisect_left(keys, prefix + _LAST_CHARACTER, start)]):
-            if compute_locator(key).startswith(locator_range[0]):
+            if compute_locator(key).startswith(compute_locator(prefix)):
                 (entry,) = self.find_entries((key,))
                 break
         if prefix.endswith("/"):  # `insert_record` invalidates only these
