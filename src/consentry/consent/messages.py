@@ -21,6 +21,10 @@ class GetCatalog(Request[Catalog], frozen=True):
     """Also subscribes the caller to `InvalidateCatalog`, for `CATALOG_LIFETIME_SECONDS`."""
 
 
+class PrestartTemplate(Request[None], frozen=True):
+    """Gateway to owners and escrow, while it starts its own worker template: a run will follow."""
+
+
 class InvalidateCatalog(Request[None], frozen=True):
     """Owner to gateway: the caller's catalog has changed."""
 

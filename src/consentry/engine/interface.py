@@ -189,6 +189,12 @@ class Engine(Protocol):
     def preconnect(self, node: NodeId, stream_count: int) -> None:
         """Open data connections to `node` in the background, for pulls that will soon follow."""
 
+    def prestart_template(self) -> bool:
+        """Start the process that forks workers, which takes most of a second, unless it is running.
+
+        Returns whether it was started. It stops again if no worker is needed.
+        """
+
     def create_workspace(self) -> Workspace: ...
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:

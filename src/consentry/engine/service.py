@@ -122,6 +122,9 @@ class WorkerEngine:
     def preconnect(self, node: NodeId, stream_count: int) -> None:
         self._client.preconnect(node, stream_count)
 
+    def prestart_template(self) -> bool:
+        return self._spawner.prestart_template()
+
     def create_workspace(self) -> Workspace:
         self._runner.pool.prestart()
         return AttemptWorkspace(self._client, self._runner)

@@ -70,10 +70,20 @@ class Spawner:
                 self._shared_template = None
         if self._lock_file is None:
             raise UnavailableError("the engine is not running")
-        if self._own_template is None or self._own_template.process.poll() is not None:
-            self._close_own_template()
-            self._own_template = start_template(stderr=None)
+        self.prestart_template()
+        assert self._own_template is not None
         return await self._fork(self._own_template, role, is_concurrent)
+
+    def prestart_template(self) -> bool:
+        """Start the node's own template if a `spawn` would have to. Return whether it did."""
+        if self._shared_template is not None or self._lock_file is None:
+            return False
+        if self._own_template is not None and self._own_template.process.poll() is None:
+            return False
+        self._close_own_template()
+        self._own_template = start_template(stderr=None)
+        self._restart_template_timer()
+        return True
 
     def create_spill_directory(self, worker: Worker) -> Path:
         """Return a new private directory that is deleted when `worker` exits."""
@@ -110,8 +120,10 @@ class Spawner:
 
     def _remove_worker(self, worker: Worker) -> None:
         self._workers.discard(worker)
-        if self._workers or self._own_template is None:
-            return
+        if not self._workers and self._own_template is not None:
+            self._restart_template_timer()
+
+    def _restart_template_timer(self) -> None:
         if self._template_timer is not None:
             self._template_timer.cancel()
         self._template_timer = asyncio.get_running_loop().call_later(

@@ -26,6 +26,7 @@ from consentry.owner.fragments import FragmentSender
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.coordination import Coordinator
 from consentry.runs.delivery import Deliveries
+from consentry.runs.drafting import Drafter
 from consentry.runs.gateway import Gateway
 from consentry.runs.routing import Router
 from consentry.tables.interface import BlobStore, Tables
@@ -55,17 +56,19 @@ class Services:
         issued_permits = IssuedPermits(resources, contracts)
         router = Router(resources)
         catalogs = Catalogs(resources, router)
+        drafter = Drafter(resources, contracts, catalogs, router)
         coordinator = Coordinator(resources, contracts, router, issued_permits)
 
         self.catalog = CatalogPublisher(resources, self.policies)
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
         self.revocations = Revocations(resources, contracts, self.holdings)
-        self.gateway = Gateway(resources, contracts, catalogs, coordinator)
+        self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self._start_functions: list[Callable[[], None]] = [
             self.catalog.start,
             catalogs.start,
+            drafter.start,
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
             FragmentSender(resources, contracts, releases).start,

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.messages import PrestartTemplate
 from consentry.consent.resources import Resources
 from consentry.consent.reviews import check_conditions
 from consentry.model.contract import Contract, ContractDraft, ReuseTerms, get_format_version
@@ -16,8 +17,8 @@ from consentry.model.plan import PLANNER_VERSION, RESULT_QUERY, PlanRequest, Tab
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
-from consentry.runs.routing import ESCROW_AFFINITY
-from consentry.transport.interface import Lane
+from consentry.runs.routing import ESCROW_AFFINITY, Router
+from consentry.transport.interface import Lane, Peer
 
 _DEFAULT_ESCROW_COUNT = 2
 # Default escrows come from this many members first, whose workers and connections then stay warm.
@@ -25,10 +26,19 @@ _ESCROW_POOL_SIZE = 8
 
 
 class Drafter:
-    def __init__(self, resources: Resources, contracts: Contracts, catalogs: Catalogs) -> None:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, catalogs: Catalogs, router: Router
+    ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._catalogs = catalogs
+        self._router = router
+
+    def start(self) -> None:
+        self._resources.transport.register(PrestartTemplate, self._handle_prestart)
+
+    def _handle_prestart(self, peer: Peer, request: PrestartTemplate) -> None:
+        self._resources.engine.prestart_template()
 
     async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
         try:
@@ -46,7 +56,7 @@ class Drafter:
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
         members = dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
         self._catalogs.prefetch_catalogs(members)
-        self._preconnect_escrow((draft.escrows or candidates)[0])
+        self._prepare_nodes(draft.owners, (draft.escrows or candidates)[0])
         table_names = await resources.engine.find_tables(queries)
         parameters = create_parameters(draft.parameters)
 
@@ -98,12 +108,17 @@ class Drafter:
         await check_conditions(resources, contract, draft.conditions)
         return self._contracts.verify_contract(resources.signer.sign(contract), member)
 
-    def _preconnect_escrow(self, escrow: str) -> None:
-        """Open the connections for the run and its delivery, at two round trips each."""
-        transport = self._resources.transport
-        node = transport.rank_nodes(escrow, ESCROW_AFFINITY)[0]
+    def _prepare_nodes(self, owners: Sequence[str], escrow: str) -> None:
+        """Start now what the run would otherwise wait for. See journal/cold-members.md."""
+        resources, transport = self._resources, self._resources.transport
+        escrow_node = transport.rank_nodes(escrow, ESCROW_AFFINITY)[0]
         for lane in (Lane.NORMAL, Lane.DELIVERY):
-            transport.preconnect(node, lane)
+            transport.preconnect(escrow_node, lane)
+        # Only a gateway that is idle itself drafts for long enough to hide the others' start.
+        if resources.engine.prestart_template():
+            owner_nodes = (self._router.rank_approver_nodes(owner)[0] for owner in owners)
+            for node in (escrow_node, *owner_nodes):
+                resources.send_hint(node, PrestartTemplate())
 
     def _check_members(self, draft: ContractDraft) -> None:
         roster = self._resources.environment.roster

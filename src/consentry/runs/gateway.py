@@ -34,13 +34,14 @@ class Gateway:
         resources: Resources,
         contracts: Contracts,
         catalogs: Catalogs,
+        drafter: Drafter,
         coordinator: Coordinator,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._coordinator = coordinator
         self._catalogs = catalogs
-        self._drafter = Drafter(resources, contracts, catalogs)
+        self._drafter = drafter
 
     async def list_catalogs(self, members: Sequence[str] | None = None) -> list[Catalog]:
         roster = self._resources.environment.roster

@@ -109,6 +109,22 @@ def test_node_starts_its_own_template_when_the_shared_one_is_gone(tmp_path):
     template.close()
 
 
+def test_prestarted_template_stops_if_no_worker_is_needed(tmp_path):
+    async def prestart():
+        member, _ = create_member(tmp_path, "bank_01", Roster([]), None, idle_timeout_seconds=0.1)
+        await member.engine.start("127.0.0.1", 0)
+        try:
+            earlier_children = set(psutil.Process().children())
+            assert member.engine.prestart_template()
+            assert not member.engine.prestart_template()
+            (template,) = set(psutil.Process().children()) - earlier_children
+            await wait_until(lambda: not template.is_running())
+        finally:
+            await member.engine.stop()
+
+    uvloop.run(prestart())
+
+
 def test_job_with_more_parts_than_one_message_can_carry(run_scenario):
     @run_scenario()
     async def _(escrow, owner):

@@ -152,6 +152,9 @@ class FakeEngine:
     def preconnect(self, node, stream_count):
         """Simulated streams need no connection."""
 
+    def prestart_template(self):
+        return False
+
     def create_workspace(self):
         return FakeWorkspace(self._machine)
 
