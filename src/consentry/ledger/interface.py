@@ -4,6 +4,7 @@ Every coroutine needs a majority of the member's nodes and raises `UnavailableEr
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from typing import Protocol
 
 from msgspec import Struct
@@ -122,6 +123,12 @@ class Ledger(Protocol):
         is_descending: bool = False,
     ) -> list[Record]:
         """Return the records of `topic` ordered by (time, key), strictly beyond `cursor`."""
+
+    def expedite_operations(self) -> AbstractContextManager[None]:
+        """Return a context during which this node sends every operation at once.
+
+        Otherwise, while CPU time is short, an operation may wait 0.2 s for others to batch with.
+        """
 
     def get_local(self, key: str) -> Record | None:
         """Return the local replica's record. Absence proves nothing."""

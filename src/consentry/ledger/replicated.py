@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AbstractContextManager
 from functools import partial
 
 from msgspec.structs import replace
@@ -199,6 +200,9 @@ class ReplicatedLedger:
         )[:limit]
         await self._write_back(result, disputed_keys)
         return result
+
+    def expedite_operations(self) -> AbstractContextManager[None]:
+        return self._quorum.expedite_rounds()
 
     def get_local(self, key: str) -> Record | None:
         return self._store.get_record(key)
