@@ -87,6 +87,28 @@ shared one busy machine, so the scheduler may still help a node that has a core 
 With 40 banks on a noisy host, the median of four loaded revocations was 732 ms without the scheduler,
 and 246 and 665 ms with it, against 11 ms idle. The target of ten times is still missed.
 
+## Returning delivery permits through the escrow
+
+After a fetch, the gateway obtained the escrow's signed fence receipt and took it to every approver. A gateway
+has few fetches, so these calls almost never merged, and each issuer checked a signature. The gateway now
+sends one `EndDelivery` to the escrow. That node fences the attempt, and adds the permits to the returns of its own
+execution attempts, which go to the same issuers.
+
+This changes a rule: an issuer no longer hears the gateway itself. It is as safe, for three reasons.
+
+- Both conditions still hold before a permit is returned. The escrow checks that the caller is the attempt's holder,
+  whose statement was always only its word over TLS. And the fence is on a majority first.
+- The escrow was already trusted to close permits truthfully. It could close a delivery permit alone, with a receipt
+  that reports no release.
+- An issuer accepts the return only from the attempt's escrow. A revocation still asks the gateway and the escrow
+  directly for every permit that is open.
+
+The simulator catches the removal of each check: `delivery_ended_by_another_node`, `delivery_ended_without_fence` and
+`permit_returned_without_fence`. Fence receipts are no longer forwarded, so they are no longer signed.
+
+In waves on 10 banks, returns fell from 5.6 to 3.9 calls per analysis. When analyses do not overlap, an issuer gets
+one call instead of two.
+
 ## Deletion after a revocation
 
 Deleting 4,293 results took 11.1 s with one batch in flight, and 6.6 and 7.4 s with three. One run

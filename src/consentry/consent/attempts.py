@@ -16,7 +16,7 @@ from consentry.consent.messages import (
     ReportApprovals,
     RequestPermit,
     ReturnPermits,
-    StopAttempt,
+    StopAttempts,
 )
 from consentry.consent.resources import Resources
 from consentry.model.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
@@ -88,7 +88,7 @@ class Attempts:
         self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
 
     def start(self) -> None:
-        self._resources.transport.register(StopAttempt, self._handle_stop)
+        self._resources.transport.register(StopAttempts, self._handle_stop)
         self._resources.transport.register(Ping, lambda peer, request: None)
 
     def register_attempt(
@@ -211,13 +211,12 @@ class Attempts:
                 call_from_node(self._resources.transport, issuer, ReturnPermits(tuple(attempts)))
             )
 
-    async def _handle_stop(self, peer: Peer, request: StopAttempt) -> bool:
-        held = self._attempts.get(request.attempt_id)
-        if held is None:
-            return True
-        if peer.member not in held.approvers:
+    async def _handle_stop(self, peer: Peer, request: StopAttempts) -> bool:
+        live = [held for key in request.attempt_ids if (held := self._attempts.get(key))]
+        if any(peer.member not in held.approvers for held in live):
             raise PermissionDeniedError(f"{peer.member} is not an approver of the attempt")
         if request.is_probe:
-            return False
-        await held.stop()
+            return not live
+        # Not `gather_or_cancel`: the failure of one must not interrupt the others.
+        await asyncio.gather(*(held.stop() for held in live))
         return True

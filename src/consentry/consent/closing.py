@@ -1,151 +1,224 @@
 """The issuer's side of closing permits. No timeout ever closes one."""
 
 import asyncio
-import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import CheckReceipt, FenceAttempt, StopAttempt
-from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.messages import ATTEMPT_COUNT_MAX, CheckReceipt, FenceAttempts, StopAttempts
+from consentry.consent.permits import get_attempt_id
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import FenceReceipt
+from consentry.model.consent import Attempt, FenceReceipt
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
-from consentry.model.records import (
-    ROSTER_PREFIX,
-    ClosureRoute,
-    PermitClosure,
-    PermitRecord,
-    RosterVersion,
-)
+from consentry.model.identity import NodeId
+from consentry.model.records import ROSTER_PREFIX, ClosureRoute, PermitClosure, RosterVersion
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_member
 
-ResultT = TypeVar("ResultT")
+KeyT = TypeVar("KeyT")
 
 # Route 2 costs a ledger write at every owner, so route 1 gets a short head start.
 _SECOND_ROUTE_DELAY_SECONDS = 0.15
 _CALL_TIMEOUT_SECONDS = 3.0
-_SWEEP_INTERVAL_SECONDS = 15.0
+
+
+@dataclass(slots=True, eq=False)
+class _Permit:
+    key: str
+    attempt: Attempt
+    attempt_id: str
+    route: ClosureRoute | None = None  # Set once it is closed
+    is_escrow_removed: bool = False
+    waiting_for: dict[str, tuple[str, ...]] = field(default_factory=dict)  # Step -> peers
+    # Route 2: the receipt of each member that may send, once all its senders have stopped
+    fences: dict[str, asyncio.Future[FenceReceipt]] = field(default_factory=dict)
+
+
+def _select_open(permits: Sequence[_Permit]) -> list[_Permit]:
+    return [permit for permit in permits if permit.route is None]
+
+
+def _iter_batches(groups: Mapping[KeyT, list[_Permit]]) -> Iterator[tuple[KeyT, list[_Permit]]]:
+    for key, permits in groups.items():
+        for start in range(0, len(permits), ATTEMPT_COUNT_MAX):
+            yield key, permits[start : start + ATTEMPT_COUNT_MAX]
 
 
 class PermitCloser:
-    """Closes one permit by whichever route finishes first."""
+    """Closes each permit by whichever route finishes first. Permits share their calls to a peer."""
 
-    def __init__(self, resources: Resources, contracts: Contracts, record: Record) -> None:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, permits: Sequence[tuple[str, Attempt]]
+    ) -> None:
+        """`permits` are the keys of permit records, each with its attempt."""
         self._resources = resources
         self._contracts = contracts
-        self._key = record.key
-        self._attempt = decode(record.value, PermitRecord).attempt
-        self._attempt_id = self._attempt.attempt_id
-        self._is_escrow_removed = False
-        self.waiting_for: dict[str, tuple[str, ...]] = {}  # Step -> nodes or members
+        self._permits = [_Permit(key, attempt, get_attempt_id(key)) for key, attempt in permits]
+        self.open_count = len(permits)
+        self._all_closed: asyncio.Future[object] = asyncio.get_running_loop().create_future()
 
-    async def close_permit(self) -> Record:
-        """Return the closure to record, once the attempt can neither release nor deliver."""
-        if self._attempt.kind == "execution":
-            routes = [self._stop_holder(), self._fence_owners()]
-        else:
-            routes = [self._stop_gateway(), self._fence_escrow()]
-        route = await wait_for_first([*routes, self._watch_ledger()])
-        closure = PermitClosure("removal" if self._is_escrow_removed else route)
-        return self._resources.create_closure(self._key, closure)
+    @property
+    def waiting_for(self) -> tuple[str, ...]:
+        steps = [step for item in _select_open(self._permits) for step in item.waiting_for.values()]
+        return tuple(sorted({name for step in steps for name in step}))
 
-    async def has_ended(self) -> bool:
-        request = StopAttempt(self._attempt_id, is_probe=True)
-        return await self._resources.transport.call(self._attempt.holder, request)
+    async def close_permits(self) -> list[Record]:
+        """Return the closures to record, once no attempt can release or deliver."""
+        if self.open_count:
+            groups: dict[tuple[NodeId, str, str], list[_Permit]] = {}
+            for permit in self._permits:
+                attempt = permit.attempt
+                groups.setdefault((attempt.holder, attempt.kind, attempt.escrow), []).append(permit)
+            routes = [self._poll_open(self._permits, self._find_closures)]
+            routes += [self._close_by_holder(batch) for _, batch in _iter_batches(groups)]
+            routes.append(self._close_by_fences())
+            await wait_for_first([self._all_closed, gather_or_cancel(routes)])
+        return [self._create_closure(permit) for permit in self._permits]
 
-    async def _poll(self, operation: Callable[[], Awaitable[ResultT | None]]) -> ResultT:
-        """Repeat `operation` until it returns a value. A peer's error is never an answer."""
+    def _create_closure(self, permit: _Permit) -> Record:
+        assert permit.route is not None
+        route = "removal" if permit.is_escrow_removed else permit.route
+        return self._resources.create_closure(permit.key, PermitClosure(route))
+
+    def _mark_closed(self, permit: _Permit, route: ClosureRoute) -> None:
+        if permit.route is None:
+            permit.route = route
+            self.open_count -= 1
+            if not self.open_count and not self._all_closed.done():
+                self._all_closed.set_result(None)
+
+    async def _poll_open(
+        self, permits: Sequence[_Permit], operation: Callable[[list[_Permit]], Awaitable[bool]]
+    ) -> None:
+        """Repeat `operation` on the `permits` that are still open, until it returns True.
+
+        A peer's error is never an answer.
+        """
         backoff = Backoff(self._resources.environment.random, initial_seconds=0.05)
-        while True:
+        while permits := _select_open(permits):
             with suppress(ConsentryError):
-                if result := await operation():
-                    return result
+                if await operation(permits):
+                    return
             await backoff.sleep()
 
-    async def _watch_ledger(self) -> ClosureRoute:
-        async def find_closure() -> Record | None:
-            return self._resources.ledger.get_local(CLOSED_PREFIX + self._key)
+    async def _find_closures(self, permits: list[_Permit]) -> bool:
+        for permit in permits:
+            if record := self._resources.ledger.get_local(CLOSED_PREFIX + permit.key):
+                self._mark_closed(permit, decode(record.value, PermitClosure).route)
+        return False
 
-        return decode((await self._poll(find_closure)).value, PermitClosure).route
+    async def _close_by_holder(self, permits: list[_Permit]) -> None:
+        """Route 1, for `permits` of one holder, kind and escrow."""
+        if permits[0].attempt.kind == "execution":
+            await self._poll_open(permits, self._stop_holder)
+        else:
+            # The gateway is not trusted, so the escrow must also refuse further releases. For a
+            # sender that does not answer, the gateway's reset of their connection stands in.
+            steps = [self._stop_holder, self._fence_escrow]
+            await gather_or_cancel(self._poll_open(permits, step) for step in steps)
+        for permit in permits:
+            self._mark_closed(permit, "holder")
 
-    async def _stop_holder(self) -> ClosureRoute:
-        holder = self._attempt.holder
-        self.waiting_for["holder"] = (str(holder),)
-        request = StopAttempt(self._attempt_id)
-        await self._poll(
-            lambda: self._resources.transport.call(holder, request, _CALL_TIMEOUT_SECONDS)
-        )
-        del self.waiting_for["holder"]
-        return "holder"
+    async def _stop_holder(self, permits: list[_Permit]) -> bool:
+        holder = permits[0].attempt.holder
+        for permit in permits:
+            permit.waiting_for["holder"] = (str(holder),)
+        request = StopAttempts(tuple(permit.attempt_id for permit in permits))
+        if has_ended := await self._resources.transport.call(
+            holder, request, _CALL_TIMEOUT_SECONDS
+        ):
+            for permit in permits:
+                del permit.waiting_for["holder"]
+        return has_ended
 
-    async def _request_fence(self, member: str) -> FenceReceipt:
-        if member == self._attempt.escrow and await self._is_removed(member):
+    async def _fence_escrow(self, permits: list[_Permit]) -> bool:
+        await self._request_fences(permits[0].attempt.escrow, permits)
+        return True
+
+    async def _request_fences(self, member: str, permits: list[_Permit]) -> list[FenceReceipt]:
+        """Return one receipt for each of `permits`."""
+        for permit in permits:
+            permit.waiting_for.setdefault(member, (member,))
+        ids = tuple(permit.attempt_id for permit in permits)
+        if member == permits[0].attempt.escrow and await self._is_removed(member):
             # It can never answer. The gateway, or each other owner, must still confirm.
-            self._is_escrow_removed = True
-            return FenceReceipt(self._attempt_id, released=True, open_senders=())
-        signed = await call_member(
-            self._resources.transport,
-            member,
-            FenceAttempt(self._attempt_id),
-            timeout_seconds=_CALL_TIMEOUT_SECONDS,
+            for permit in permits:
+                permit.is_escrow_removed = True
+            receipts = [FenceReceipt(key, released=True, open_senders=()) for key in ids]
+        else:
+            receipts = await call_member(
+                self._resources.transport,
+                member,
+                FenceAttempts(ids),
+                timeout_seconds=_CALL_TIMEOUT_SECONDS,
+            )
+        if tuple(receipt.attempt_id for receipt in receipts) != ids:
+            raise PermissionDeniedError(f"{member} returned fence receipts of other attempts")
+        for permit, receipt in zip(permits, receipts, strict=True):
+            permit.waiting_for[member] = tuple(map(str, receipt.open_senders))
+        return receipts
+
+    async def _close_by_fences(self) -> None:
+        """Route 2, for the permits that are still open after the head start of route 1."""
+        await asyncio.sleep(_SECOND_ROUTE_DELAY_SECONDS)
+        await gather_or_cancel(
+            self._poll_open([item], self._find_senders) for item in self._permits
         )
-        receipt = self._resources.signer.verify(signed, FenceReceipt)
-        if (signed.member, receipt.attempt_id) != (member, self._attempt_id):
-            raise PermissionDeniedError(f"expected a receipt of {member} for {self._attempt_id}")
-        return receipt
+        permits = _select_open(self._permits)
+        groups: dict[tuple[str, bool], list[_Permit]] = {}
+        for permit in permits:
+            for member in permit.fences:
+                groups.setdefault((member, member == permit.attempt.escrow), []).append(permit)
+        fences = [self._fence_member(member, batch) for (member, _), batch in _iter_batches(groups)]
+        await gather_or_cancel([*fences, *map(self._close_when_fenced, permits)])
 
-    async def _fence_member(self, member: str) -> FenceReceipt:
-        """Return once `member` has fenced the attempt and each of its senders has stopped."""
-        self.waiting_for[member] = (member,)
+    async def _find_senders(self, permits: list[_Permit]) -> bool:
+        for permit in permits:
+            senders = [permit.attempt.escrow]
+            if permit.attempt.kind == "execution":
+                contract = (await self._contracts.get_contract(permit.attempt.contract_id)).contract
+                # With join keys, the holder sends too.
+                senders = [*contract.owners, *(senders if contract.plan.key_flows else ())]
+            permit.fences = {member: asyncio.Future() for member in senders}
+        return True
 
-        async def request_complete_fence() -> FenceReceipt | None:
-            receipt = await self._request_fence(member)
-            self.waiting_for[member] = tuple(map(str, receipt.open_senders))
-            return None if receipt.open_senders else receipt
+    async def _fence_member(self, member: str, permits: list[_Permit]) -> None:
+        """Return once `member` has fenced the attempts and each of its senders has stopped."""
 
-        return await self._poll(request_complete_fence)
+        async def request_missing_fences(permits: list[_Permit]) -> bool:
+            if missing := [permit for permit in permits if not permit.fences[member].done()]:
+                receipts = await self._request_fences(member, missing)
+                for permit, receipt in zip(missing, receipts, strict=True):
+                    if not receipt.open_senders and not permit.fences[member].done():
+                        permit.fences[member].set_result(receipt)
+            return all(permit.fences[member].done() for permit in permits)
 
-    async def _fence_owners(self) -> ClosureRoute:
-        await asyncio.sleep(_SECOND_ROUTE_DELAY_SECONDS)
-        entry = await self._poll(lambda: self._contracts.get_contract(self._attempt.contract_id))
-        senders = dict.fromkeys(entry.contract.owners)
-        if entry.contract.plan.key_flows:  # The holder sends too
-            senders[self._attempt.escrow] = None
-        await gather_or_cancel(map(self._fence_member, senders))
-        return "fence"
+        await self._poll_open(permits, request_missing_fences)
 
-    async def _stop_gateway(self) -> ClosureRoute:
-        await self._stop_holder()
-        # The gateway is not trusted, so the escrow must also refuse further releases. For a sender
-        # that does not answer, the gateway's reset of their connection stands in.
-        self.waiting_for.setdefault(self._attempt.escrow, (self._attempt.escrow,))
-        await self._poll(lambda: self._request_fence(self._attempt.escrow))
-        return "holder"
+    async def _close_when_fenced(self, permit: _Permit) -> None:
+        receipts = await asyncio.gather(*permit.fences.values())
+        if permit.attempt.kind == "delivery" and receipts[0].released:
+            await self._poll_open([permit], self._check_receipts)
+        else:
+            self._mark_closed(permit, "fence")
 
-    async def _fence_escrow(self) -> ClosureRoute:
-        await asyncio.sleep(_SECOND_ROUTE_DELAY_SECONDS)
-        attempt = self._attempt
-        if not (await self._fence_member(attempt.escrow)).released:
-            return "fence"
-
-        async def check_receipt() -> ClosureRoute | None:
-            member = attempt.holder.member
+    async def _check_receipts(self, permits: list[_Permit]) -> bool:
+        for permit in permits:
+            attempt, member = permit.attempt, permit.attempt.holder.member
             if await self._is_removed(member):
-                return "removal"
-            is_confirmed = await call_member(
+                self._mark_closed(permit, "removal")
+            elif await call_member(
                 self._resources.transport,
                 member,
                 CheckReceipt(attempt.recipient or "", attempt.fetch_id or ""),
                 timeout_seconds=_CALL_TIMEOUT_SECONDS,
-            )
-            return "receipt" if is_confirmed else None
-
-        return await self._poll(check_receipt)
+            ):
+                self._mark_closed(permit, "receipt")
+        return not _select_open(permits)
 
     async def _is_removed(self, member: str) -> bool:
         """Confirm with a majority, since this node's roster may predate the member."""
@@ -155,37 +228,3 @@ class PermitCloser:
         return record is not None and all(
             item.name != member for item in decode(record.value, RosterVersion).members
         )
-
-
-class IssuedPermits:
-    """Closes the permits that no holder returns and no revocation covers."""
-
-    def __init__(self, resources: Resources, contracts: Contracts) -> None:
-        self._resources = resources
-        self._contracts = contracts
-
-    def start(self) -> None:
-        self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._sweep_permits)
-
-    async def stop_executions(self, run_id: str) -> None:
-        """Stop the execution attempts of a run that no longer needs them."""
-        for record in await self._resources.ledger.list_open(PERMIT_GROUP):
-            attempt = decode(record.value, PermitRecord).attempt
-            if attempt.run_id == run_id and attempt.kind == "execution":
-                self._resources.tasks.start(self._close_permit(record, is_forced=True))
-
-    async def _sweep_permits(self) -> None:
-        environment = self._resources.environment
-        node_count = len(environment.roster.get_member(environment.member).nodes)
-        for record in self._resources.ledger.list_open_local(PERMIT_GROUP):
-            # Each node has a turn, in an order that depends on the permit.
-            turn = (zlib.crc32(record.key.encode()) + environment.node.index) % node_count
-            if environment.get_time() - record.time > (1 + turn) * _SWEEP_INTERVAL_SECONDS:
-                self._resources.tasks.start(self._close_permit(record, is_forced=False))
-
-    async def _close_permit(self, record: Record, *, is_forced: bool) -> None:
-        closer = PermitCloser(self._resources, self._contracts, record)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_SWEEP_INTERVAL_SECONDS):
-                if is_forced or await closer.has_ended():
-                    self._resources.ledger.publish([await closer.close_permit()])

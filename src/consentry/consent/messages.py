@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from consentry.engine.interface import JoinKeys
 from consentry.model.api import PAGE_SIZE_MAX
-from consentry.model.consent import Attempt
+from consentry.model.consent import Attempt, FenceReceipt
 from consentry.model.identity import NodeId
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
@@ -15,6 +15,10 @@ from consentry.model.views import ExpectedDecision, Holding
 from consentry.transport.interface import Lane, Request
 
 CATALOG_LIFETIME_SECONDS = 30.0
+ATTEMPT_COUNT_MAX = 256  # Per request
+
+_AttemptId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+_AttemptIds = Annotated[tuple[_AttemptId, ...], Meta(max_length=ATTEMPT_COUNT_MAX)]
 
 
 class GetCatalog(Request[Catalog], frozen=True):
@@ -147,19 +151,19 @@ class EndDelivery(Request[None], frozen=True):
     permits: tuple[tuple[NodeId, Annotated[str, Meta(max_length=64)]], ...]  # Issuer and variant
 
 
-class StopAttempt(Request[bool], frozen=True):
-    """Issuer to holder (route 1). Returns whether the attempt has ended for good."""
+class StopAttempts(Request[bool], frozen=True):
+    """Issuer to holder (route 1). Returns whether all the attempts have ended for good."""
 
     lane: ClassVar[Lane] = Lane.URGENT
-    attempt_id: str
+    attempt_ids: _AttemptIds
     is_probe: bool = False  # Leave a live attempt running
 
 
-class FenceAttempt(Request[Signed], frozen=True):
-    """To an owner or escrow (route 2). Returns a `FenceReceipt`."""
+class FenceAttempts(Request[list[FenceReceipt]], frozen=True):
+    """Issuer to an owner or escrow (route 2). Returns the receipts in the same order."""
 
     lane: ClassVar[Lane] = Lane.URGENT
-    attempt_id: str
+    attempt_ids: _AttemptIds
 
 
 class StopRelease(Request[None], frozen=True):

@@ -1,15 +1,16 @@
 """The release log: records each outgoing stream before its first byte, and fences attempts."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
-from consentry.consent.messages import FenceAttempt, StopRelease
+from consentry.consent.messages import FenceAttempts, StopRelease
 from consentry.consent.permits import get_permit_key
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
 from consentry.model.consent import FenceReceipt, Permit
 from consentry.model.encoding import decode
-from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import (
     AUDIT_TOPIC,
@@ -19,12 +20,10 @@ from consentry.model.records import (
     ReleaseRecord,
     get_audit_index_fields,
 )
-from consentry.model.signing import Signed
 from consentry.model.tasks import gather_or_cancel
 from consentry.transport.interface import Peer
 
 _STOP_TIMEOUT_SECONDS = 0.5
-_ATTEMPT_ID_LENGTH = 64
 
 
 def get_fence_key(attempt_id: str) -> str:
@@ -54,7 +53,7 @@ class ReleaseLog:
         self._open_releases: dict[str, OpenRelease] = {}
 
     def start(self) -> None:
-        self._resources.transport.register(FenceAttempt, self._handle_fence)
+        self._resources.transport.register(FenceAttempts, self._handle_fence)
         self._resources.transport.register(StopRelease, self._handle_stop)
 
     async def find_guard(self, permit: Permit) -> tuple[str, ...]:
@@ -110,8 +109,11 @@ class ReleaseLog:
     async def _handle_stop(self, peer: Peer, request: StopRelease) -> None:
         await self.close_release(request.release_key)
 
-    async def _handle_fence(self, peer: Peer, request: FenceAttempt) -> Signed:
-        return self._resources.signer.sign(await self.fence_attempt(peer, request.attempt_id))
+    async def _handle_fence(self, peer: Peer, request: FenceAttempts) -> list[FenceReceipt]:
+        with self._resources.ledger.expedite_operations():
+            return await asyncio.gather(
+                *(self.fence_attempt(peer, attempt_id) for attempt_id in request.attempt_ids)
+            )
 
     async def fence_attempt(
         self, peer: Peer, attempt_id: str, *, is_received: bool = False
@@ -121,8 +123,6 @@ class ReleaseLog:
         `is_received` says that `peer` has every byte that was sent to it.
         """
         resources = self._resources
-        if len(attempt_id) != _ATTEMPT_ID_LENGTH:
-            raise InvalidRequestError(f"attempt_id must have {_ATTEMPT_ID_LENGTH} characters")
         fence = resources.create_record(get_fence_key(attempt_id), None)
         if not self._has_record_of(attempt_id):
             # A quota of its own, so that no other request of any member can delay a revocation.

@@ -11,7 +11,7 @@ from consentry.consent.permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation, is_covered
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
+from consentry.model.consent import MEMBER_SCOPE_KINDS, Attempt, Scope
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
     ConflictError,
@@ -40,17 +40,11 @@ _LIST_LIMIT = 1000
 @dataclass(slots=True)
 class _Progress:
     task: asyncio.Task[None] = field(init=False)
-    is_recorded: bool = False
-    closers: dict[str, PermitCloser] = field(default_factory=dict)
+    closer: PermitCloser | None = None  # Set once the revocation is recorded
 
     @property
     def has_failed(self) -> bool:
         return self.task.done() and self.task.exception() is not None
-
-    @property
-    def waiting_for(self) -> tuple[str, ...]:
-        steps = [step for closer in self.closers.values() for step in closer.waiting_for.values()]
-        return tuple(sorted({name for step in steps for name in step}))
 
 
 class Revocations:
@@ -92,22 +86,28 @@ class Revocations:
             started[target] = record, self._resume(record)
             return started[target]
 
-        async def record_and_wait() -> RevocationStatus:
+        async def choose_target() -> tuple[ScopeGeneration, Record | None]:
             await self._check_scope(scope)
+            if resources.ledger.get_last_local(get_scope_prefix(scope)) is None:
+                # Generation 0 is either the current one or already revoked, so no read precedes.
+                start_revocation(ScopeGeneration(scope, 0), None)
             target, last_record = await self._read_scope(scope)
-            if idempotency_key is not None:
-                if target.generation == 0:  # No reinstatement exists that this could undo.
-                    start_revocation(target, last_record)
-                # A delayed copy of the request must not undo a later reinstatement.
-                key = f"revocation_request/{compute_digest((scope, idempotency_key))}"
-                (chosen,) = await resources.ledger.decide([resources.create_record(key, target)])
-                if (first_target := decode(chosen.value, ScopeGeneration)) != target:
-                    target = first_target
-                    last_record = await resources.find_record(target.revocation_key)
+            if idempotency_key is None:
+                return target, last_record
+            if (first_target := await self._pin_target(target, idempotency_key)) == target:
+                return target, last_record
+            key = first_target.revocation_key
+            return first_target, (await resources.ledger.read([key])).get(key)
+
+        async def record_and_wait() -> RevocationStatus:
+            with resources.ledger.expedite_operations():
+                target, last_record = await choose_target()
             if target not in started or started[target][1].has_failed:
                 start_revocation(target, last_record)
             record, progress = started[target]
             await asyncio.shield(progress.task)
+            if last_record is not None and last_record.key == record.key:
+                record = last_record  # It may be an earlier request's, which this node had missed.
             return await self._describe(record)
 
         task = resources.tasks.start(
@@ -116,9 +116,9 @@ class Revocations:
         await asyncio.wait([task], timeout=timeout_seconds)
         if task.done():
             return task.result()
-        progress = started[max(started)][1] if started else _Progress()
-        waiting_for = progress.waiting_for or (resources.member,)
-        raise RevocationPendingError(progress.is_recorded, waiting_for)
+        closer = started[max(started)][1].closer if started else None
+        waiting_for = closer.waiting_for if closer else ()
+        raise RevocationPendingError(closer is not None, waiting_for or (resources.member,))
 
     async def reinstate(
         self, user: User, scope: Scope, generation: int | None = None
@@ -176,6 +176,20 @@ class Revocations:
             if not await list_covered_contracts(resources, target):
                 raise NotFoundError(f"{resources.member} knows no {scope}; nothing was revoked")
 
+    async def _pin_target(self, current: ScopeGeneration, idempotency_key: str) -> ScopeGeneration:
+        """Keep a delayed copy of a request from undoing a later reinstatement."""
+        resources, first = self._resources, ScopeGeneration(current.scope, 0)
+        key = f"revocation_request/{compute_digest((current.scope, idempotency_key))}"
+        # No copy can name an earlier generation than 0, so hedged copies need no consensus on it.
+        first_record = resources.create_record(f"{key}/first", first)
+        if current == first:
+            await resources.ledger.append([first_record])
+            return first
+        if await resources.find_record(first_record.key) is not None:
+            return first
+        (chosen,) = await resources.ledger.decide([resources.create_record(key, current)])
+        return decode(chosen.value, ScopeGeneration)
+
     async def _read_scope(self, scope: Scope) -> tuple[ScopeGeneration, Record | None]:
         prefix = get_scope_prefix(scope)
         record = (await self._resources.ledger.read_last([prefix])).get(prefix)
@@ -194,7 +208,7 @@ class Revocations:
         closure = (
             await self._resources.find_record(CLOSED_PREFIX + record.key) if is_revocation else None
         )
-        progress = self._resume(record) if is_revocation and closure is None else _Progress()
+        closer = self._resume(record).closer if is_revocation and closure is None else None
         return RevocationStatus(
             scope=value.target.scope,
             generation=value.target.generation,
@@ -203,8 +217,8 @@ class Revocations:
             reason=value.reason,
             recorded_at=record.time,
             acknowledged_at=closure.time if closure else None,
-            open_permit_count=len(progress.closers),
-            waiting_for=progress.waiting_for,
+            open_permit_count=closer.open_count if closer else 0,
+            waiting_for=closer.waiting_for if closer else (),
         )
 
     def _schedule_resumption(self, record: Record) -> None:
@@ -234,32 +248,24 @@ class Revocations:
         ledger, random = resources.ledger, resources.environment.random
         value = decode(record.value, ScopeRecord)
         # Always `revoke`: an `append` followed by a `read` could miss a permit.
-        permits = await retry_while_unavailable(random, lambda: ledger.revoke(record, PERMIT_GROUP))
-        progress.is_recorded = True
-        progress.closers = {
-            permit.key: PermitCloser(resources, self._contracts, permit)
-            for permit in _select_covered(permits, value.target)
-        }
-
-        async def close_permit(key: str) -> Record:
-            closure = await progress.closers[key].close_permit()
-            del progress.closers[key]
-            return closure
-
+        with ledger.expedite_operations():
+            permits = await retry_while_unavailable(
+                random, lambda: ledger.revoke(record, PERMIT_GROUP)
+            )
+        covered = _select_covered(permits, value.target)
+        progress.closer = PermitCloser(resources, self._contracts, covered)
+        records = await progress.closer.close_permits()
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
-        records = await gather_or_cancel(map(close_permit, list(progress.closers)))
         records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
         records.append(self._holdings.create_pending_deletion(value.target))
-        await retry_while_unavailable(random, lambda: ledger.append(records))
+        with ledger.expedite_operations():
+            await retry_while_unavailable(random, lambda: ledger.append(records))
         resources.tasks.start(self._holdings.request_deletions(value.target))
 
 
-def _select_covered(permits: list[Record], target: ScopeGeneration) -> list[Record]:
-    return [
-        permit
-        for permit in permits
-        if is_covered(decode(permit.value, PermitRecord).scopes, target)
-    ]
+def _select_covered(records: list[Record], target: ScopeGeneration) -> list[tuple[str, Attempt]]:
+    permits = ((record.key, decode(record.value, PermitRecord)) for record in records)
+    return [(key, permit.attempt) for key, permit in permits if is_covered(permit.scopes, target)]
 
 
 def _normalize_scope(scope: Scope) -> Scope:

@@ -1,4 +1,4 @@
-"""Signed consent documents: approvals, attempts, permits and receipts."""
+"""Consent documents: approvals, attempts, permits and receipts."""
 
 from typing import Annotated, Literal
 
@@ -90,7 +90,7 @@ class Permit(Struct, frozen=True, omit_defaults=True):
 
 
 class FenceReceipt(Struct, frozen=True):
-    """The signer's statement that it will start no release for the attempt."""
+    """A member's statement that it will start no release for the attempt."""
 
     attempt_id: str
     released: bool  # Whether a release may have started before the fence

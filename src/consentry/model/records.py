@@ -28,7 +28,7 @@ id, if any, as their subject.
 | `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
 | `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
-| `revocation_request/<digest>`            | `ScopeGeneration` that the request revokes   |
+| `revocation_request/<digest>[/first]`    | `ScopeGeneration` that the request revokes   |
 | `pending_deletion/<revocation key>`      | `ScopeGeneration`; open until repeated       |
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |

@@ -5,6 +5,7 @@ import hashlib
 import secrets
 import time
 from collections.abc import Iterable, Mapping
+from contextlib import nullcontext
 from itertools import chain
 from pathlib import Path
 
@@ -149,10 +150,14 @@ class TokenStore:
         return User(info.user, frozenset(info.roles))
 
     async def _renew_lease(self, token_id: str) -> TokenInfo | None:
-        if token_id not in self._leases and self._get_local_token(token_id) is None:
+        lease = self._leases.get(token_id)
+        known = lease[0] if lease else self._get_local_token(token_id)
+        if known is None:
             self._unknown_token_limiter.acquire("unknown tokens")
         lease_end = asyncio.get_running_loop().time() + LEASE_SECONDS
-        info = await self._read_token(token_id)
+        may_revoke = known is not None and "officer" in known.roles
+        with self._ledger.expedite_operations() if may_revoke else nullcontext():
+            info = await self._read_token(token_id)
         if info is not None:
             self._leases[token_id] = (info, lease_end)
         return info

@@ -6,10 +6,10 @@ from functools import partial
 from consentry.consent.approvals import Approvals
 from consentry.consent.attempts import Attempts
 from consentry.consent.catalog import CatalogPublisher
-from consentry.consent.closing import IssuedPermits
 from consentry.consent.contracts import Contracts
 from consentry.consent.decisions import Decisions
 from consentry.consent.holdings import Holdings
+from consentry.consent.issued import IssuedPermits
 from consentry.consent.permits import Permits
 from consentry.consent.policies import Policies
 from consentry.consent.releases import ReleaseLog

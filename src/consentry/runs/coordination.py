@@ -8,8 +8,8 @@ from typing import ClassVar
 
 from msgspec import Struct
 
-from consentry.consent.closing import IssuedPermits
 from consentry.consent.contracts import Contracts
+from consentry.consent.issued import IssuedPermits
 from consentry.consent.messages import AnnounceResult, NotifyChange, Ping, ReportApprovals
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record

@@ -9,7 +9,7 @@ from unittest import mock
 
 from nacl.exceptions import BadSignatureError
 
-from consentry.consent.messages import FenceAttempt
+from consentry.consent.messages import FenceAttempts
 from consentry.escrow.admission import EscrowLimits
 from consentry.model import signing
 from consentry.node.services import Services
@@ -97,7 +97,7 @@ class AllianceMachine(Machine):
         self._observe_fences()
 
     def _observe_fences(self):
-        releases = self.transport.dispatcher._handlers[FenceAttempt].__self__
+        releases = self.transport.dispatcher._handlers[FenceAttempts].__self__
         fence_attempt = releases.fence_attempt
 
         async def fence_observed(*arguments, **options):

@@ -201,8 +201,8 @@ MUTATIONS = {
         flow_scenarios.revoke_keys_without_holder,
         key_sender_not_fenced=[
             Edit(
-                "consent.closing:PermitCloser._fence_owners",
-                "entry.contract.plan.key_flows",
+                "consent.closing:PermitCloser._find_senders",
+                "contract.plan.key_flows",
                 "False",
             )
         ],

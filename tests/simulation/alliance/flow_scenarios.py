@@ -1,6 +1,6 @@
 """Scenarios for partitioned runs and for flows of join keys."""
 
-from consentry.consent.messages import StopAttempt
+from consentry.consent.messages import StopAttempts
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance.consents import RULE_NAME
 from tests.simulation.alliance.data import TABLES
@@ -71,7 +71,7 @@ async def revoke_keys_without_holder(seed):
     """The holder does not learn of the revocation in time, and its keys wait in a socket buffer."""
     async with start_workload(seed, [ESCROW] if seed % 2 else []) as workload:
         world, workload.may_reject = workload.world, False
-        delay_requests(workload, StopAttempt, seconds=2.5)
+        delay_requests(workload, StopAttempts, seconds=2.5)
         # An escrow that approves starts no key release after its own revocation.
         revoker = ESCROW if seed % 3 == 0 else REQUESTER
         approvers = (ESCROW,) if revoker == ESCROW else ()

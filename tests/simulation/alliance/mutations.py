@@ -26,13 +26,13 @@ MUTATIONS = {
             )
         ],
         holder_answers_without_stopping=[
-            Edit("consent.attempts:Attempts._handle_stop", "await held.stop()", "pass")
+            Edit("consent.attempts:Attempts._handle_stop", "for held in live))", "for held in ()))")
         ],
         attempt_registered_after_permits=[
             Edit(
                 "consent.attempts:Attempts._handle_stop",
-                "if held is None:",
-                "if held is None or len(held.grants) < len(held.approvers):",
+                "(held := self._attempts.get(key))",
+                "(held := self._attempts.get(key)) and len(held.grants) == len(held.approvers)",
             )
         ],
         requester_approves_last=[
@@ -47,13 +47,17 @@ MUTATIONS = {
     **group_mutations(
         scenarios.revoke_without_holder,
         fence_ignores_open_senders=[
-            Edit(f"{_CLOSER}._fence_member", "None if receipt.open_senders else receipt", "receipt")
+            Edit(f"{_CLOSER}._fence_member", "not receipt.open_senders and", "")
         ],
         fence_at_one_owner=[
-            Edit(f"{_CLOSER}._fence_owners", "entry.contract.owners", "entry.contract.owners[:1]")
+            Edit(f"{_CLOSER}._find_senders", "*contract.owners", "*contract.owners[:1]")
         ],
         permit_closed_by_timeout=[
-            Edit(f"{_CLOSER}.close_permit", "self._watch_ledger()", "asyncio.sleep(0.1, 'holder')")
+            Edit(
+                f"{_CLOSER}._close_by_holder",
+                "self._poll_open(permits, self._stop_holder)",
+                "wait_for_first([self._poll_open(permits, self._stop_holder), asyncio.sleep(0.1)])",
+            )
         ],
     ),
     **group_mutations(
@@ -64,9 +68,7 @@ MUTATIONS = {
     ),
     **group_mutations(
         scenarios.revoke_during_delivery,
-        receipt_assumed=[
-            Edit(f"{_CLOSER}._fence_escrow", '"receipt" if is_confirmed else None', '"receipt"')
-        ],
+        receipt_assumed=[Edit(f"{_CLOSER}._check_receipts", "elif await", "elif True or await")],
     ),
     **group_mutations(
         scenarios.withdraw_consent_before_fetch,
@@ -217,11 +219,7 @@ MUTATIONS = {
             Edit("consent.contracts:Contracts.verify_plan", "!= contract.plan", "is None")
         ],
         gateway_trusted_to_close=[
-            Edit(
-                f"{_CLOSER}._stop_gateway",
-                "await self._poll(lambda: self._request_fence(self._attempt.escrow))",
-                "pass",
-            )
+            Edit(f"{_CLOSER}._close_by_holder", ", self._fence_escrow]", "]")
         ],
         permit_returned_without_fence=[
             Edit(f"{_PERMITS}._accept_returns", "peer.member != attempt.escrow", "False")

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from consentry.consent.messages import DeleteDerivedData, StopAttempt, StopRelease
+from consentry.consent.messages import DeleteDerivedData, StopAttempts, StopRelease
 from consentry.escrow.messages import ReadDelivery
 from consentry.ledger.messages import LedgerBatch
 from consentry.model.consent import Scope
@@ -86,7 +86,7 @@ async def revoke_without_holder(seed):
     """The holder does not learn of the revocation in time, so only fences can close the permit."""
     async with start_workload(seed, OWNERS) as workload:
         random, world = workload.random, workload.world
-        delay_requests(workload, StopAttempt, StopRelease, seconds=2.5)
+        delay_requests(workload, StopAttempts, StopRelease, seconds=2.5)
 
         def revoke(machines):
             paused = machines[0] if seed % 3 == 0 else world.list_machines(ESCROW)[0]

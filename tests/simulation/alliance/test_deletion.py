@@ -74,7 +74,7 @@ def test_revocation_is_acknowledged_after_its_task_has_failed(is_caller_waiting,
             workload.world.slow_work_probability = 0.0
             delay_requests(workload, ReturnPermits, seconds=60.0)
             await workload.run_analysis(workload.create_draft())
-            errors = fail_first_calls(monkeypatch, PermitCloser, "close_permit", 3)
+            errors = fail_first_calls(monkeypatch, PermitCloser, "close_permits", 3)
             [owner] = workload.world.list_machines(OWNERS[0])
             ledger, revocations = owner.ledger, owner.services.revocations
             workload.world.counts["revocations"] += 1

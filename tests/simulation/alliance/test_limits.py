@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from consentry.consent import resources
-from consentry.consent.messages import FenceAttempt, ProposeAttempt, RequestApproval
+from consentry.consent.messages import FenceAttempts, ProposeAttempt, RequestApproval
 from consentry.consent.releases import get_fence_key
 from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
@@ -125,7 +125,9 @@ def test_fences_of_unknown_attempts_have_a_quota_that_delays_no_revocation(monke
 
             async def request_fence(number):
                 with contextlib.suppress(OverloadedError):
-                    return await caller.transport.call(owner.node, FenceAttempt(f"{number:064x}"))
+                    return await caller.transport.call(
+                        owner.node, FenceAttempts((f"{number:064x}",))
+                    )
 
             receipts = [await caller.process.create_task(request_fence(n)) for n in range(100)]
             assert 10 < sum(receipt is not None for receipt in receipts) < 60

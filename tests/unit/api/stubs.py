@@ -5,6 +5,7 @@ import random
 import socket
 import threading
 import time
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -50,6 +51,9 @@ class StubLedger:
 
     def get_status(self):
         return LedgerStatus(self.is_active, (), None)
+
+    def expedite_operations(self):
+        return nullcontext()
 
     def get_local(self, key):
         return self.records.get(key)

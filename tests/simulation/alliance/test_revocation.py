@@ -1,0 +1,65 @@
+"""A revocation costs a call per peer, and a copy of its request undoes no reinstatement."""
+
+import asyncio
+
+import pytest
+
+from consentry.consent.messages import StopAttempts
+from consentry.model.records import ScopeGeneration
+from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.simulation.alliance.test_delegation import count_requests, submit_draft
+from tests.simulation.alliance.test_escrow_work import slow_computations
+from tests.simulation.alliance.users import OFFICER
+from tests.simulation.alliance.workload import ESCROW, OWNERS
+from tests.simulation.runner import run_simulation
+
+
+@pytest.mark.parametrize("is_holder_silent", [False, True])
+def test_permits_share_their_calls(is_holder_silent, monkeypatch):
+    started = slow_computations(monkeypatch, 30)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world = workload.world
+            world.slow_work_probability = 0.0
+            for _ in range(4):
+                await submit_draft(workload)
+            await asyncio.sleep(1)
+            assert len(started) == 4
+            delay_requests(workload, StopAttempts, seconds=2.0 * is_holder_silent)
+            holder_counts, owner_counts = (count_requests(world, m) for m in (ESCROW, OWNERS[1]))
+            await world.wait_for(workload.officers[OWNERS[0]].revoke(SCOPE), 1, "the revocation")
+            assert holder_counts["StopAttempts"] == 1
+            assert owner_counts["FenceAttempts"] == is_holder_silent
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("generation", [0, 1])
+def test_delayed_copy_at_a_lagging_node_undoes_no_reinstatement(generation):
+    async def run_scenario():
+        async with start_workload(0, OWNERS[:1]) as workload:
+            officer = workload.officers[OWNERS[0]]
+            network = workload.world.network
+            first, second, lagging = workload.world.list_machines(OWNERS[0])
+
+            async def call(machine, method, *arguments):
+                operation = getattr(machine.services.revocations, method)
+                return await machine.process.create_task(operation(OFFICER, SCOPE, *arguments))
+
+            if generation:
+                await officer.reinstate(SCOPE, await officer.revoke(SCOPE))
+            network.cut_links |= {(machine.node, lagging.node) for machine in (first, second)}
+            network.report_change()
+            original = await call(first, "revoke", "reason", 5.0, "key")
+            await call(first, "reinstate")
+            network.cut_links.clear()
+            network.report_change()
+            key = ScopeGeneration(SCOPE, generation).revocation_key
+            assert lagging.ledger.get_local(key) is None
+            copy = await call(lagging, "revoke", "reason", 5.0, "key")
+            assert (copy.state, copy.recorded_at) == ("acknowledged", original.recorded_at)
+            status = await call(first, "get_status")
+            assert (status.state, status.generation) == ("reinstated", generation + 1)
+
+    run_simulation(run_scenario())
