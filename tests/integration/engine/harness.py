@@ -127,7 +127,7 @@ def read_scan(scan, cache=None):
     """Run `scan` in this process, and return its rows, or None if it has none."""
     reader, batches = ScanReader(scan, "bank_01", cache or ColumnCache(0), False), []
     while not reader.is_finished:
-        batches += [decode_segment(item, b"".join(data)) for item, data in reader.read_segments()]
+        batches += [decode_segment(item, bytes(data)) for item, data in reader.read_segments()]
     return pyarrow.Table.from_batches(batches) if batches else None
 
 

@@ -18,8 +18,8 @@ REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM jo
 def read_values(scan):
     reader, values = ScanReader(scan, "bank_01", ColumnCache(0), is_compressed=False), []
     while not reader.is_finished:
-        for segment, buffers in reader.read_segments():
-            values += decode_segment(segment, b"".join(buffers))[0].to_pylist()
+        for segment, data in reader.read_segments():
+            values += decode_segment(segment, bytes(data))[0].to_pylist()
     return values
 
 
@@ -107,9 +107,7 @@ def test_null_slots_do_not_disclose_excluded_rows(tmp_path, expression):
     scan = replace(
         create_scan(sql, (("id", "BIGINT"), ("n", "BIGINT"))), parts=create_part_files(path)
     )
-    [(_, buffers)] = ScanReader(
-        scan, "bank_01", ColumnCache(0), is_compressed=False
-    ).read_segments()
-    assert secret.to_bytes(8, "little")[2:] not in b"".join(buffers)
-    assert secret.to_bytes(8, "big")[:6] not in b"".join(buffers)
+    [(_, data)] = ScanReader(scan, "bank_01", ColumnCache(0), is_compressed=False).read_segments()
+    assert secret.to_bytes(8, "little")[2:] not in bytes(data)
+    assert secret.to_bytes(8, "big")[:6] not in bytes(data)
     assert len(read_values(scan)) == 5000

@@ -51,7 +51,7 @@ def replace_sql(scan, sql):
 def read_batches(scan, cache):
     reader, batches = ScanReader(scan, "bank_01", cache, is_compressed=False), []
     while not reader.is_finished:
-        batches += [decode_segment(item, b"".join(data)) for item, data in reader.read_segments()]
+        batches += [decode_segment(item, bytes(data)) for item, data in reader.read_segments()]
     return batches
 
 
@@ -258,7 +258,7 @@ def test_stream_holds_no_byte_of_an_excluded_row(tmp_path, cache_bytes, row_coun
         sql = f"SELECT c0, c1, c2, c3, c4 FROM source WHERE id <> {excluded_value}"
         assert is_selection(replace_sql(scan, sql))
         reader = ScanReader(replace_sql(scan, sql), "bank_01", cache, is_compressed=False)
-        return b"".join(buffer for _, buffers in reader.read_segments() for buffer in buffers)
+        return b"".join(data for _, data in reader.read_segments())
 
     cache = ColumnCache(cache_bytes)
     assert marker in read_bytes(0)

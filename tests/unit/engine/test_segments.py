@@ -25,8 +25,8 @@ BATCH = pyarrow.record_batch(
 
 
 def encode_batch(batch, *, is_compressed=False):
-    segment, buffers = encode_segment(batch, is_compressed)
-    return segment, b"".join(buffers)
+    segment, data = encode_segment(batch, is_compressed)
+    return segment, bytes(data)
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])

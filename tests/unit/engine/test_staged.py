@@ -27,8 +27,8 @@ def stage_part(tmp_path):
         def stage_part(owner, batches, is_compressed=False):
             file, segments = files.enter_context(io.FileIO(tmp_path / owner, "x+")), []
             for batch in batches:
-                segment, buffers = encode_segment(batch, is_compressed)
-                file.write(b"".join(buffers).ljust(segment.padded_byte_count, b"\0"))
+                segment, data = encode_segment(batch, is_compressed)
+                file.write(bytes(data).ljust(segment.padded_byte_count, b"\0"))
                 segments.append(segment)
             return InputPart("fragment", owner, SegmentFile(file, segments))
 

@@ -110,11 +110,10 @@ class ScanReader:
         with _hide_engine_errors(self._scan.fragment, member):
             for batch in batches:
                 for piece in split_batch(batch):
-                    segment, buffers = encode_segment(piece, is_compressed)
+                    segment, data = encode_segment(piece, is_compressed)
                     self.row_count += segment.row_count
-                    for buffer in buffers:
-                        self.hasher.update(buffer)
-                    yield segment, buffers
+                    self.hasher.update(data)
+                    yield segment, data
         self.is_finished = True
 
     def _run_query(self, parts: tuple[PartFile, ...]) -> Iterator[pyarrow.RecordBatch]:

@@ -1,10 +1,8 @@
 """Converts between record batches and segments."""
 
-import io
 import struct
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
-from typing import Any
 
 import pyarrow
 from pyarrow.compute import call_function
@@ -31,7 +29,7 @@ _READ_OPTIONS = pyarrow.ipc.IpcReadOptions(
 _MESSAGE_HEADER_FIELD, _DICTIONARY_DATA_FIELD, _BATCH_COMPRESSION_FIELD = 2, 1, 3
 _OFFSET, _VTABLE_ENTRY = struct.Struct("<i"), struct.Struct("<H")
 
-EncodedSegment = tuple[Segment, list[memoryview]]
+EncodedSegment = tuple[Segment, memoryview]
 
 
 def merge_batches(
@@ -97,20 +95,6 @@ def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
     return call_function("take", [array, pyarrow.arange(0, len(array))])  # Writes zeros for NULLs
 
 
-class _BufferList(io.RawIOBase):
-    """Collects references to a batch's buffers instead of copying them."""
-
-    def __init__(self) -> None:
-        self.buffers: list[memoryview] = []
-
-    def writable(self) -> bool:
-        return True
-
-    def write(self, data: pyarrow.Buffer) -> int:
-        self.buffers.append(memoryview(data).cast("B"))
-        return len(data)
-
-
 def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSegment:
     unpacked_byte_count = None
     # Columns of type NULL have no buffers, and a receiver refuses a size of 0.
@@ -121,17 +105,15 @@ def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSe
             field.with_type(item.type) for field, item in zip(batch.schema, columns, strict=True)
         )
         batch = pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields))
-    # A copy of a small batch costs less than handling its buffers one by one.
-    is_joined = is_compressed or unpacked_byte_count is None
-    sink: Any = pyarrow.BufferOutputStream() if is_joined else _BufferList()
+    # One copy costs less than a handoff of the GIL for each buffer that is hashed and encrypted.
+    sink = pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:
         writer.write_batch(batch)
-    buffers = [memoryview(sink.getvalue()).cast("B")] if is_joined else sink.buffers
-    byte_count = sum(map(len, buffers))
-    if not is_compressed:
-        return Segment(batch.num_rows, byte_count, None, unpacked_byte_count), buffers
-    data = memoryview(_CODEC.compress(buffers[0])).cast("B")
-    return Segment(batch.num_rows, len(data), byte_count, unpacked_byte_count), [data]
+    data, uncompressed_byte_count = sink.getvalue(), None
+    if is_compressed:
+        data, uncompressed_byte_count = _CODEC.compress(data), len(data)
+    segment = Segment(batch.num_rows, len(data), uncompressed_byte_count, unpacked_byte_count)
+    return segment, memoryview(data).cast("B")
 
 
 def decode_checked_segment(

@@ -118,10 +118,9 @@ async def _write_segments(connection: wire.DataConnection, index: int, reader: S
         _byte_counters[index] += byte_count
 
     async def queue_segments(segments: list[EncodedSegment]) -> None:
-        for segment, buffers in segments:
+        for segment, data in segments:
             connection.queue_message(wire.SegmentHeader(segment))
-            for buffer in buffers:
-                await connection.queue_bytes(buffer, count_bytes)
+            await connection.queue_bytes(data, count_bytes)
 
     if reader.is_quick:
         while not reader.is_finished:

@@ -32,8 +32,8 @@ def warm_up() -> None:
     selection = create_selection("SELECT id FROM source WHERE id > 2 AND id < 9", (column,), {})
     assert selection is not None
     selection.apply({column: batch.column(0)})
-    segment, buffers = encode_segment(batch, is_compressed=False)
-    batch = decode_segment(segment, b"".join(buffers))
+    segment, data = encode_segment(batch, is_compressed=False)
+    batch = decode_segment(segment, bytes(data))
     with open_session({}, 1, 1 << 30) as session:
         session.add_source("sample", create_table_source(pyarrow.Table.from_batches([batch])))
         session.open_reader("FROM sample").read_all()
