@@ -12,12 +12,17 @@ from consentry.engine import database
 from consentry.engine.worker import scans
 from consentry.engine.worker.column_cache import ColumnCache
 from consentry.engine.worker.scans import ScanReader
-from consentry.engine.worker.segments import decode_segment
+from consentry.engine.worker.segments import decode_checked_segment, decode_segment, read_columns
 from consentry.engine.worker.selections import create_selection
 from consentry.model.errors import RefusedError
 from consentry.model.parameters import create_parameters
 from tests.integration.engine.extreme_values import COLUMN_VALUES, CONSTANTS, OPERATORS, PARAMETERS
-from tests.integration.engine.harness import create_part_files, create_scan, describe_part
+from tests.integration.engine.harness import (
+    create_part_files,
+    create_part_scan,
+    create_scan,
+    describe_part,
+)
 
 
 @pytest.fixture(scope="module")
@@ -270,3 +275,64 @@ def test_large_part_is_sent_in_bounded_batches(tmp_path):
     batches = read_batches(scan, ColumnCache(1 << 30))
     assert [len(batch) for batch in batches] == [122_880, 122_880, 54_240]
     assert read_ids(scan, ColumnCache(1 << 30)) == list(range(1, 300_001))
+
+
+def write_string_scan(directory):
+    """Parts whose `text` is cached as different dictionaries, or as plain strings."""
+    database.set_lossless_export(True)
+    choices = ["['z', 'é', 'SECRET', '', NULL]", "['a', 'z', NULL, 'b', 'a']", "['z', range::TEXT]"]
+    paths = [str(directory / str(index)) for index in range(len(choices))]
+    for index, (path, choice) in enumerate(zip(paths, choices, strict=True)):
+        duckdb.sql(
+            f"SELECT range AS id, {choice}[1 + range % 5] AS text "
+            f"FROM range({index * 100_000}, {index * 100_000 + 70_000})"
+        ).write_parquet(path)
+    return create_part_scan("", *paths)
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "id >= 0",
+        "id < 3",
+        "id > 50000 AND id < 120000",
+        "text <> 'SECRET'",
+        "text = 'z'",
+        "text = 'absent' OR text IS NULL",
+        "NOT (text >= 'b')",
+        "text > 'z' OR text <= ''",
+    ],
+)
+def test_cached_dictionary_equals_duckdb_and_holds_no_excluded_value(tmp_path, predicate):
+    scan = replace_sql(
+        write_string_scan(tmp_path), f"SELECT id, text FROM source WHERE {predicate}"
+    )
+    reader = ScanReader(scan, "bank_01", ColumnCache(1 << 30), is_compressed=False)
+    segments = reader.read_segments() + reader.read_segments()
+    assert reader.is_finished
+    types = [pyarrow.int64(), pyarrow.string()]
+    batches = [decode_checked_segment(item, bytes(data), types) for item, data in segments]
+    actual = pyarrow.table(read_columns(batches, [0, 1], types), ["id", "text"])
+    paths = [part.path for part in scan.parts]
+    expected = duckdb.read_parquet(paths).filter(predicate).to_arrow_table()
+    assert actual.equals(expected)
+    has_secret = "SECRET" in expected["text"].to_pylist()
+    assert any(b"SECRET" in bytes(data) for _, data in segments) == has_secret
+    byte_count = sum(item.arrow_byte_count for item, _ in segments)
+    assert byte_count == pytest.approx(expected.nbytes, rel=0.05, abs=2000)
+
+
+def test_order_of_a_cached_dictionary_does_not_depend_on_excluded_rows(tmp_path):
+    def read_bytes(first_text):
+        path = str(tmp_path / first_text)
+        text = f"if(range = 0, '{first_text}', ['a', 'b', NULL][1 + range % 3])"
+        duckdb.sql(f"SELECT range AS id, {text} AS text FROM range(70000)").write_parquet(path)
+        scan, cache = (
+            create_part_scan("SELECT text FROM source WHERE id > 0", path),
+            ColumnCache(1 << 30),
+        )
+        [(_, data)] = ScanReader(scan, "bank_01", cache, is_compressed=False).read_segments()
+        assert cache.byte_count < 70000 * 10
+        return bytes(data)
+
+    assert read_bytes("a") == read_bytes("b")

@@ -83,7 +83,11 @@ def create_dictionary(index, value, row_count=10_000):
     ],
 )
 def test_invalid_packed_column_is_refused(column, column_type):
-    segment, data = encode_batch(pyarrow.record_batch([column], ["value"]))
+    batch, sink = pyarrow.record_batch([column], ["value"]), pyarrow.BufferOutputStream()
+    with pyarrow.ipc.new_stream(sink, batch.schema) as writer:
+        writer.write_batch(batch)
+    data = sink.getvalue()
+    segment = Segment(len(batch), len(data))
     with pytest.raises(ValueError, match=r"column types|out of bounds"):
         read_segment(segment, data, [column_type], [0])
 

@@ -11,6 +11,7 @@ import pyarrow
 
 from consentry.engine import database
 from consentry.engine.part_file_system import mount_parts
+from consentry.engine.worker.dictionaries import encode_strings
 from consentry.engine.worker.segments import clear_null_slots
 from consentry.engine.worker.sources import format_source
 from consentry.model.cache import LruCache
@@ -56,7 +57,9 @@ class ColumnCache:
         arrays = self.get(part, columns)
         missing_columns = [column for column in columns if column not in arrays]
         if missing_columns and (batch := self._decode_columns(part, missing_columns)):
-            for column, array in zip(missing_columns, batch.columns, strict=True):
+            for column, array in zip(
+                missing_columns, map(encode_strings, batch.columns), strict=True
+            ):
                 arrays[column] = array
                 self._put(part, column, array)
         return arrays

@@ -8,6 +8,7 @@ import pyarrow
 from pyarrow.compute import call_function
 
 from consentry.engine.messages import Segment
+from consentry.engine.worker.dictionaries import VALUE_BYTES_MAX, decode_strings, measure_strings
 from consentry.engine.worker.packing import (
     DICTIONARY_TYPE,
     is_stored_as_integer,
@@ -49,7 +50,9 @@ def merge_batches(
 
 
 def _concatenate(batches: list[pyarrow.RecordBatch]) -> pyarrow.RecordBatch:
-    return batches[0] if len(batches) == 1 else pyarrow.concat_batches(batches)
+    if len(batches) == 1:
+        return batches[0]
+    return pyarrow.concat_batches(map(decode_strings, batches))
 
 
 def split_batch(
@@ -64,6 +67,7 @@ def split_batch(
 
 
 def _is_oversized(batch: pyarrow.RecordBatch, target_bytes: int) -> bool:
+    target_bytes -= batch.num_rows * VALUE_BYTES_MAX * batch.schema.types.count(DICTIONARY_TYPE)
     # The first is a cheap upper bound of the second.
     return bool(batch.get_total_buffer_size() > target_bytes and batch.nbytes > target_bytes)
 
@@ -99,12 +103,9 @@ def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSe
     unpacked_byte_count = None
     # Columns of type NULL have no buffers, and a receiver refuses a size of 0.
     if batch.num_rows in _PACKED_ROW_COUNTS and batch.get_total_buffer_size():
-        unpacked_byte_count = batch.nbytes
-        columns = list(map(_pack_column, batch.columns))
-        fields = (
-            field.with_type(item.type) for field, item in zip(batch.schema, columns, strict=True)
-        )
-        batch = pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields))
+        batch, unpacked_byte_count = _pack_batch(batch)
+    else:
+        batch = decode_strings(batch)
     # One copy costs less than a handoff of the GIL for each buffer that is hashed and encrypted.
     sink = pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:
@@ -147,6 +148,22 @@ def read_columns(
         pyarrow.chunked_array(column_chunks, output_types[index])
         for column_chunks, index in zip(chunks, indexes, strict=True)
     ]
+
+
+def _pack_batch(batch: pyarrow.RecordBatch) -> tuple[pyarrow.RecordBatch, int]:
+    """Return the packed batch, and its size with the declared types."""
+    columns, byte_count = [], batch.nbytes
+    for column in batch.columns:
+        if column.type == DICTIONARY_TYPE:
+            byte_count -= column.nbytes
+            if (size := measure_strings(column)) and _is_packed_form(column, pyarrow.string()):
+                byte_count += size
+            else:
+                column = column.dictionary_decode()
+                byte_count += column.nbytes
+        columns.append(_pack_column(column))
+    fields = (field.with_type(item.type) for field, item in zip(batch.schema, columns, strict=True))
+    return pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields)), byte_count
 
 
 def _pack_column(column: pyarrow.Array) -> pyarrow.Array:

@@ -98,7 +98,11 @@ def _bind_predicate(predicate: Predicate, values: Values) -> MaskFunction:
 def _compare(
     function: str, column: Column, scalar: pyarrow.Scalar, arrays: Arrays
 ) -> pyarrow.BooleanArray:
-    operands = [arrays[column].view(scalar.type), scalar]
+    array = arrays[column]
+    if isinstance(array, pyarrow.DictionaryArray):
+        matches = call_function(function, [array.dictionary, scalar])
+        return call_function("take", [matches, array.indices])
+    operands = [array.view(scalar.type), scalar]
     if column.type == "DOUBLE" and function in _COMPLEMENTS:
         return call_function("invert", [call_function(_COMPLEMENTS[function], operands)])
     return call_function(function, operands)
