@@ -14,7 +14,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation
 from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.model.identity import NodeId
-from consentry.model.records import get_scope_prefix
+from consentry.model.records import get_scope_kind_prefix, get_scope_prefix
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.model.tasks import wait_for_first
 from consentry.transport.interface import Peer, Request
@@ -80,9 +80,12 @@ class CatalogPublisher:
 
     async def _list_revoked_members(self) -> tuple[str, ...]:
         """Return the members that a requester should not choose as a default escrow."""
-        roster = self._resources.environment.roster
-        scopes = [Scope(kind, member.name) for member in roster for kind in MEMBER_SCOPE_KINDS]
+        roster, ledger = self._resources.environment.roster, self._resources.ledger
+        # Most members have never revoked another, which two lookups show for a roster of any size.
+        used = await ledger.read_last([get_scope_kind_prefix(kind) for kind in MEMBER_SCOPE_KINDS])
+        kinds = [kind for kind in MEMBER_SCOPE_KINDS if get_scope_kind_prefix(kind) in used]
+        scopes = [Scope(kind, member.name) for kind in kinds for member in roster]
         scopes_by_prefix = {get_scope_prefix(scope): scope for scope in scopes}
-        records = await self._resources.ledger.read_last(list(scopes_by_prefix))
+        records = await ledger.read_last(list(scopes_by_prefix))
         states = [get_generation(scopes_by_prefix[key], record) for key, record in records.items()]
         return tuple(sorted({state.scope.name for state, is_revoked in states if is_revoked}))

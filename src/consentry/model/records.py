@@ -43,7 +43,7 @@ from urllib.parse import quote
 
 from msgspec import Struct
 
-from consentry.model.consent import Attempt, Scope
+from consentry.model.consent import Attempt, Scope, ScopeKind
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason
 from consentry.model.identity import MemberInfo, NodeId
@@ -74,8 +74,12 @@ def get_slot_key(contract_id: str, slot: int) -> str:
     return get_sequence_key(f"slot/{contract_id}/", slot)
 
 
+def get_scope_kind_prefix(kind: ScopeKind) -> str:
+    return f"scope/{kind}/"
+
+
 def get_scope_prefix(scope: Scope) -> str:
-    return f"scope/{scope.kind}/{quote(scope.name, safe='')}/"
+    return f"{get_scope_kind_prefix(scope.kind)}{quote(scope.name, safe='')}/"
 
 
 def get_audit_index_fields(term: str, time: float) -> dict[str, Any]:
