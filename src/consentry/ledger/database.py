@@ -16,8 +16,13 @@ from typing import Protocol
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import apply_changes, prepare_schema
 from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.overload import CpuMeter
 
 _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
+# A mostly idle event loop waits for slower syncs too, as on a machine that is short of cores. The
+# limit is below the delays at which peers hedge or suspect this node.
+_IDLE_INLINE_SYNC_SECONDS_MAX = 0.02
+_BUSY_CPU_SHARE = 0.2
 # Files grow in steps of zeros, because a sync that changes a file's size also writes metadata.
 _GROWTH_BYTES = 256 << 10
 _READER_CACHE_KIB = 400  # Random keys rarely hit it, and the kernel holds the pages anyway
@@ -112,6 +117,7 @@ class FileDatabase:
             self._resources = stack.pop_all()
         self._file_sizes = [log_path.stat().st_size for log_path in self._log_paths]
         self._sync_seconds = 0.0  # Moving average
+        self._cpu_meter = CpuMeter(time.thread_time, _BUSY_CPU_SHARE)
 
     def read_log(self) -> RedoLog:
         return RedoLog(self.connection, [path.read_bytes() for path in self._log_paths])
@@ -120,7 +126,9 @@ class FileDatabase:
         self, file_index: int, offset: int, frame: bytes, callback: StorageCallback
     ) -> None:
         write = partial(self._write_frame, file_index, offset, frame)
-        if self._sync_seconds < _INLINE_SYNC_SECONDS_MAX:
+        is_busy = self._cpu_meter.is_busy(time.monotonic())
+        limit_seconds = _INLINE_SYNC_SECONDS_MAX if is_busy else _IDLE_INLINE_SYNC_SECONDS_MAX
+        if self._sync_seconds < limit_seconds:
             callback(_catch_error(write))
         else:
             self._sync_thread.submit(write, callback)

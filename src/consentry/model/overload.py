@@ -43,8 +43,11 @@ class SilenceCounter:
 class CpuMeter:
     """Tells whether the event loop itself, and not the machine around it, is the bottleneck."""
 
-    def __init__(self, get_cpu_time: Callable[[], float]) -> None:
+    def __init__(
+        self, get_cpu_time: Callable[[], float], busy_share: float = _BUSY_CPU_SHARE
+    ) -> None:
         self._get_cpu_time = get_cpu_time
+        self._busy_share = busy_share
         self._time = -math.inf
         self._cpu_time = 0.0
         self._is_busy = False
@@ -52,7 +55,7 @@ class CpuMeter:
     def is_busy(self, now: float) -> bool:
         if now - self._time >= _CPU_WINDOW_SECONDS:
             cpu_time = self._get_cpu_time()
-            self._is_busy = (cpu_time - self._cpu_time) / (now - self._time) > _BUSY_CPU_SHARE
+            self._is_busy = (cpu_time - self._cpu_time) / (now - self._time) > self._busy_share
             self._time, self._cpu_time = now, cpu_time
         return self._is_busy
 

@@ -202,6 +202,30 @@ def test_stalled_checkpoint_delays_no_write_or_read(path, tmp_path, monkeypatch)
     assert run_with_store(run_with_store(path, write_records), list_keys) == keys
 
 
+@pytest.mark.parametrize(
+    ("sync_seconds", "is_busy", "expected_thread"),
+    [
+        (0.001, True, "MainThread"),
+        (0.01, False, "MainThread"),
+        (0.01, True, "ledger-sync"),
+        (0.1, False, "ledger-sync"),
+    ],
+)
+def test_sync_blocks_the_event_loop_only_if_that_delays_little(
+    path, monkeypatch, sync_seconds, is_busy, expected_thread
+):
+    threads = []
+
+    async def write_record(store):
+        store.commits._database._sync_seconds = sync_seconds
+        await store_record(store, "key")
+
+    monkeypatch.setattr(database_module.CpuMeter, "is_busy", lambda *_: is_busy)
+    monkeypatch.setattr(os, "fdatasync", lambda _: threads.append(threading.current_thread().name))
+    run_with_store(path, write_record)
+    assert threads == [expected_thread]
+
+
 def test_full_disk_refuses_writes_until_a_retry_succeeds(path, monkeypatch):
     def fail(descriptor, data, offset):
         raise OSError(errno.ENOSPC, "No space left on device")
