@@ -51,7 +51,8 @@ The second was chosen. The client sends its own root's fingerprint as the server
 switches to the context that trusts only that root, and the member is then read from the verified
 chain. Tests cover three authorities with one subject name, and a certificate issued by a lookalike.
 A node that talks to 40 members in both directions spends about 130 ms on contexts, once. Session
-tickets are off, because a resumed session has no verified chain.
+tickets are off, because a resumed session has no verified chain. [Cold members](cold-members.md) covers
+bursts of handshakes.
 
 **One context after all.** Most of a context's cost is loading the node's own key, and in a large
 alliance many connections are the first with their member. Roots whose subject is derived from their
@@ -157,8 +158,8 @@ core. A node started by itself shares fewer pages: 39 MB PSS, 61 MB RSS.
 `test_roster_change_applies_to_open_connections` hung in 13 of 64 runs under load. When bytes and a
 reset arrive together, uvloop calls the reader once and then closes its poll handle. The reader
 treated a short read as "nothing more for now", to save a system call, so the call waited for its
-timeout. It now reads until the socket would block: 0 failures in 60 runs of the unchanged test. The
-cost of the extra call was not measured.
+timeout. Reading until the socket would block gave 0 failures in 60 runs of the unchanged test. The
+reader now [asks for the socket's error](#a-call-that-wakes-its-process) instead, which is cheaper.
 
 ## A gap between heartbeats that exceeded the confirmation time
 
@@ -166,3 +167,61 @@ cost of the extra call was not measured.
 runs on one shared core. The timer rounded the heartbeat interval up to whole ticks, so a request that
 was 2 to 2.5 s old had gaps of 0.5 s, while its silence was confirmed after 0.38 to 0.5 s. The cost was
 a repeated request. The interval is now rounded down, and the unchanged test passed 16 of 16 such runs.
+
+## A call that wakes its process
+
+An estimate put a call at 1.2 ms of CPU when its process sleeps in between, against 90 µs between busy
+ones. That figure included the handler. To separate them, 14 banks of 5 nodes ran 6 small analyses a second,
+with 335 ms of node CPU each, on a machine at load average 37. An analysis made 146 calls, of which 107 were
+ledger batches, and 21 pings.
+
+| Sampled by the event loop's CPU clock | Share |
+|---|--:|
+| Transport | 38% |
+| of which `send`, mostly the kernel's loopback path | 7.4% |
+| `recv`, and some of the wake-up | 5.8% |
+| Encryption and decryption | 7.1% |
+| Decoding and dispatch | 5.0% |
+| Framing, pending calls, hedging, heartbeats and liveness | 0.7 to 1.3% each |
+| Ledger | 31% |
+| The event loop itself | 5.6% |
+
+In a `perf` profile of 16 banks, the interpreter had 49% of the node processes and the kernel 26%. Garbage
+collection did not appear, and `getpid`, although it is the most frequent system call, had 0.1%. A sampler
+outside the process (`py-spy`) was useless: it counted the waits for a core and the disk.
+
+The transport alone was timed with one 600-byte request that circles 120 processes, so that each wakes
+with cold caches. Variants ran at the same time, because the load varied. **The floor is 160 µs**: plain
+`recv` and `send` on uvloop, without TLS or framing. A call took 523 µs in that run, and 688 µs with a hedged
+caller and a coroutine as its handler.
+
+| Change, added in this order | CPU µs per call, three runs | Verdict |
+|---|---|---|
+| Before | 487, 550, 463 | |
+| One `recv_into` and `SO_ERROR`, instead of reading until `EAGAIN` | 464, 521, 442 | Kept: 5% |
+| No heartbeat timer for a request that is answered at once | 437, 476, 420 | Kept: 6% |
+| Separate code for a single small frame, in both directions | 408, 462, 395 | Dropped: 5%, for a second copy of the logic |
+| Instead: `bytes` in place of memory views when writing | 437, 438, 438 against 452, 429, 441 | No gain |
+| Instead: call OpenSSL's object without its Python wrapper | 527, 475, 457 against 532, 481, 456 | No gain |
+
+The two changes that were kept are about 4% of a node's event loop. With a coroutine as the handler, the
+gain is 3 to 6%. The cost is spread over every layer, so only fewer messages can save much more.
+
+### Pings in a wave
+
+The interval between pings grew with the load, but it was counted from the peer's last frame. So on an idle
+connection every call caused a ping after 10 ms, although replies in a wave took 200 ms. The first ping now
+waits for the slack that the load has added, less 40 ms, and at most 1 s. Detection under such load takes that
+much longer. At a steady rate, nine of ten pings saw less than that, and are sent as before.
+
+Ten banks of 5 nodes ran six waves of 80 per variant, both variants at once on the same 8 cores:
+
+| Per analysis | Before | After |
+|---|---|---|
+| Pings | 21, 22, 25, 29, 19, 26 | 15, 17, 20, 19, 13, 20 |
+| Node CPU, ms | 238, 246, 289, 286, 208, 229 | 210, 215, 266, 240, 222, 226 |
+
+The CPU difference is more than six pings can explain, and is mostly noise. The first version counted from
+the newest watch, so a stream of new calls would have postponed the ping for ever; a test now covers that.
+A longer delay for all calls would remove most pings at a steady rate too, where the median watch ends after
+3 to 10 ms. It would add to every failover, and was not tried.
