@@ -74,7 +74,7 @@ the first two were also timed in isolation: a new process connects to 24 members
 
 - **The own root.** If a context trusts the issuer of its own certificate, OpenSSL builds that chain in every
   handshake and sends the root too, which the peer must parse. Python cannot set `SSL_MODE_NO_AUTO_CHAIN`.
-- **Threads** verify the servers' replies, while more than four handshakes are open. They cost a fifth more CPU,
+- **Threads** verify the servers' replies, while more than four handshakes are open. They cost a quarter more CPU,
   and end with the burst. The peer is still identified on the event loop, against the current roster. Adding a
   root to a context holds the GIL, so it stays serial.
 - **The escrow.** The run goes to another node than the request for a catalog, and delivery has its own

@@ -7,7 +7,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 _THREAD_COUNT_MAX = 4
-# A thread adds a fifth to a handshake's CPU time. A node's four peers at boot are not a burst.
+# A thread adds a quarter to a handshake's CPU time. A node's four peers at boot are not a burst.
 _INLINE_HANDSHAKE_COUNT_MAX = 4
 
 
