@@ -1,6 +1,6 @@
 """Turns an analyst's draft into a signed contract, using the owners' catalogs."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PrestartTemplate
@@ -13,7 +13,7 @@ from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.parameters import create_parameters
-from consentry.model.plan import PLANNER_VERSION, RESULT_QUERY, PlanRequest, TableSchema
+from consentry.model.plan import PLANNER_VERSION, RESULT_QUERY, Parameter, PlanRequest, TableSchema
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
@@ -23,6 +23,8 @@ from consentry.transport.interface import Lane, Peer
 _DEFAULT_ESCROW_COUNT = 2
 # Default escrows come from this many members first, whose workers and connections then stay warm.
 _ESCROW_POOL_SIZE = 8
+
+_RequestFactory = Callable[[dict[str, Catalog]], PlanRequest]
 
 
 class Drafter:
@@ -51,32 +53,15 @@ class Drafter:
     async def _create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
         resources, member = self._resources, self._resources.member
         self._check_members(draft)
-        queries = (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
         recipients = draft.recipients or (f"{member}/{user.name}",)
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
         members = dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
         self._catalogs.prefetch_catalogs(members)
         self._prepare_nodes(draft.owners, (draft.escrows or candidates)[0])
-        table_names = await resources.engine.find_tables(queries)
         parameters = create_parameters(draft.parameters)
-
-        def create_request(catalogs: dict[str, Catalog]) -> PlanRequest:
-            return PlanRequest(
-                queries,
-                tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
-                tuple((parameter.name, parameter.type) for parameter in parameters),
-                draft.reuse.save if draft.reuse else (),
-                draft.share_join_keys,
-                PLANNER_VERSION,
-            )
-
-        async def prefetch_plan() -> None:
-            """Fill the plan cache. The owners' schemas are usually equal, so it is then a hit."""
-            first_catalogs = await self._catalogs.get_first_catalogs(draft.owners)
-            await resources.engine.create_plan(create_request(first_catalogs))
-
+        create_request = await self._parse_draft(draft, parameters)
         if not all(map(self._catalogs.has_catalog, draft.owners)):
-            resources.tasks.start(prefetch_plan())
+            resources.tasks.start(self._prefetch_plan(draft.owners, create_request))
         catalogs = await self._catalogs.get_catalogs(members)
         computation = create_request(catalogs)
         plan = await resources.engine.create_plan(computation)
@@ -107,6 +92,26 @@ class Drafter:
         )
         await check_conditions(resources, contract, draft.conditions)
         return self._contracts.verify_contract(resources.signer.sign(contract), member)
+
+    async def _parse_draft(
+        self, draft: ContractDraft, parameters: Sequence[Parameter]
+    ) -> _RequestFactory:
+        """Return a function that completes the planner's request from the owners' catalogs."""
+        queries = (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
+        table_names = await self._resources.engine.find_tables(queries)
+        return lambda catalogs: PlanRequest(
+            queries,
+            tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
+            tuple((parameter.name, parameter.type) for parameter in parameters),
+            draft.reuse.save if draft.reuse else (),
+            draft.share_join_keys,
+            PLANNER_VERSION,
+        )
+
+    async def _prefetch_plan(self, owners: Sequence[str], create_request: _RequestFactory) -> None:
+        """Fill the plan cache. The owners' schemas are usually equal, so it is then a hit."""
+        catalogs = await self._catalogs.get_first_catalogs(owners)
+        await self._resources.engine.create_plan(create_request(catalogs))
 
     def _prepare_nodes(self, owners: Sequence[str], escrow: str) -> None:
         """Start now what the run would otherwise wait for. See journal/cold-members.md."""
