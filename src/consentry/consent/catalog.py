@@ -24,7 +24,8 @@ class CatalogPublisher:
     def __init__(self, resources: Resources, policies: Policies) -> None:
         self._resources = resources
         self._policies = policies
-        self._subscribers: dict[NodeId, tuple[Catalog, float]] = {}  # With the time of serving
+        # The catalog that each gateway was served, or None while it is read, and the time
+        self._subscribers: dict[NodeId, tuple[Catalog | None, float]] = {}
 
     def start(self) -> None:
         self._resources.transport.register(GetCatalog, self._handle_request)
@@ -56,8 +57,10 @@ class CatalogPublisher:
             await self._notify_nodes(outdated, InvalidateCatalog())
 
     async def _handle_request(self, peer: Peer, request: GetCatalog) -> Catalog:
+        loop = asyncio.get_running_loop()
+        self._subscribers[peer.node] = None, loop.time()  # The read may miss a concurrent change
         catalog = await self._read_catalog()
-        self._subscribers[peer.node] = catalog, asyncio.get_running_loop().time()
+        self._subscribers[peer.node] = catalog, loop.time()
         return catalog
 
     async def _read_catalog(self) -> Catalog:

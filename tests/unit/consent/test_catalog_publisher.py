@@ -1,0 +1,28 @@
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+from consentry.consent.catalog import CatalogPublisher
+from consentry.consent.messages import GetCatalog, InvalidateCatalog, RefreshCatalog
+from consentry.model.identity import NodeId
+from consentry.model.storage import Catalog
+from consentry.transport.interface import Peer
+from tests.unit.transport.network_harness import run_async
+
+GATEWAY = Peer(NodeId("requester", 0), 1)
+SIBLING = Peer(NodeId("owner", 1), 2)
+
+
+@run_async
+async def test_change_during_a_request_invalidates_its_reply():
+    transport = Mock(call=AsyncMock(), wait_until_silent=AsyncMock())
+    publisher = CatalogPublisher(Mock(transport=transport), Mock())
+    loop = asyncio.get_running_loop()
+    old_read, new_read = loop.create_future(), loop.create_future()
+    publisher._read_catalog = Mock(side_effect=[old_read, new_read])
+    request = asyncio.create_task(publisher._handle_request(GATEWAY, GetCatalog()))
+    await asyncio.sleep(0)
+    new_read.set_result(Catalog("owner", (), ("new_escrow",), (), ()))
+    await publisher._handle_refresh(SIBLING, RefreshCatalog())
+    old_read.set_result(Catalog("owner", (), ("old_escrow",), (), ()))
+    await request
+    transport.call.assert_called_once_with(GATEWAY.node, InvalidateCatalog())
