@@ -127,8 +127,10 @@ class ConsentMethods(ClientBase):
                     if not error.recorded:
                         raise UnavailableError(str(error)) from None
 
+        # The first nodes carry the analyses, and the last is the one that failed, if any has.
+        first = self._session.endpoints[-2:][0]
         try:
-            return await self._session.run(revoke_at, deadline.get_timeout_seconds())
+            return await self._session.run(revoke_at, deadline.get_timeout_seconds(), first=first)
         except TimeoutError as error:
             raise pending from error
 

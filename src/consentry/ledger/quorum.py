@@ -180,7 +180,9 @@ class Quorum:
             self._send_time = now
         peer_count = self.majority - 1 if self._store.commits.error is None else self.majority
         ranked = self._channels
-        if any(round_.is_fast for round_ in rounds):
+        if self._expedited_count:  # The preferred replicas are also the busiest.
+            peer_count = len(ranked)
+        elif any(round_.is_fast for round_ in rounds):
             # The voters also need the records on which the proposals depend.
             peer_count = max(peer_count, len(self._fast_channels))
         elif not self._are_responsive(ranked[:peer_count], now):
