@@ -138,11 +138,14 @@ class Workspace(Protocol):
         Returns None if the keys exceed `JOIN_KEY_COUNT_MAX` or `JOIN_KEY_BYTES_MAX`.
         """
 
-    async def close(self) -> None:
-        """Return once every unfinished stream is reset and computation has stopped. Idempotent.
+    async def stop(self) -> None:
+        """Cancel the computation, and return once every unfinished stream is reset. Idempotent.
 
-        Later calls of `pull` and `compute` raise `UnavailableError`. Staged data is wiped.
+        Later calls of `pull` and `compute` raise `UnavailableError`.
         """
+
+    async def close(self) -> None:
+        """Like `stop`, but also wait until the workers have exited, and wipe the staged data."""
 
 
 class Engine(Protocol):

@@ -19,11 +19,11 @@ class AttemptWorkspace:
         self._client = client
         self._runner = runner
         self._parts: dict[str, SegmentFile] = {}
-        self._operations: set[asyncio.Task[Any]] = set()
+        self._operations: dict[asyncio.Task[Any], bool] = {}  # Whether it is a pull
         self._is_closed = False
 
     async def pull(self, node: NodeId, request: bytes, is_large: bool = False) -> StagedPart:
-        return await self._run_operation(self._stage_part(node, request, is_large))
+        return await self._run_operation(self._stage_part(node, request, is_large), is_pull=True)
 
     async def compute(self, job: Job) -> JobOutput:
         return await self._run_operation(self._runner.run(job, self._get_inputs(job)))
@@ -31,10 +31,15 @@ class AttemptWorkspace:
     async def collect_keys(self, job: Job) -> JoinKeys | None:
         return await self._run_operation(self._runner.collect_keys(job, self._get_inputs(job)))
 
-    async def close(self) -> None:
+    async def stop(self) -> None:
         self._is_closed = True
         for operation in self._operations:
             operation.cancel()
+        if pulls := [operation for operation, is_pull in self._operations.items() if is_pull]:
+            await asyncio.wait(pulls)
+
+    async def close(self) -> None:
+        await self.stop()
         if self._operations:
             await asyncio.wait(self._operations)
         parts, self._parts = self._parts, {}
@@ -56,14 +61,16 @@ class AttemptWorkspace:
             for staged in job.inputs
         ]
 
-    async def _run_operation(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
+    async def _run_operation(
+        self, coroutine: Coroutine[None, None, ResultT], *, is_pull: bool = False
+    ) -> ResultT:
         """Run `coroutine` as a task that `close` can cancel, and whose cleanup it waits for."""
         if self._is_closed:
             coroutine.close()
             raise UnavailableError("the workspace is closed")
         operation = asyncio.create_task(coroutine)
-        self._operations.add(operation)
-        operation.add_done_callback(self._operations.discard)
+        self._operations[operation] = is_pull
+        operation.add_done_callback(self._operations.pop)
         try:
             await asyncio.wait((operation,))
         except asyncio.CancelledError:

@@ -75,10 +75,11 @@ class AttemptRunner:
 
         async def stop_attempt() -> None:
             task.cancel()
-            await workspace.close()
+            await workspace.stop()  # A worker has no network, so its exit need not be awaited.
 
         async def end_attempt() -> None:
-            await stop_attempt()
+            task.cancel()
+            await workspace.close()
             self._attempts.remove_attempt(held)
             self._attempts.return_permits(held.attempt_id, held.list_variants())
 

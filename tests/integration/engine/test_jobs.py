@@ -250,7 +250,10 @@ def test_warm_worker_keeps_nothing_of_the_previous_job(run_scenario, list_worker
         assert [item for item in worker.memory_maps() if "staged-part" in item.path] == []
 
 
-def test_close_returns_after_the_compute_worker_has_exited(run_scenario, list_workers):
+@pytest.mark.parametrize("is_stopped_first", [False, True])
+def test_close_returns_after_the_compute_worker_has_exited(
+    run_scenario, list_workers, is_stopped_first
+):
     @run_scenario()
     async def _(escrow, owner):
         owner.write_part(ROWS_SQL.format(10))
@@ -261,6 +264,9 @@ def test_close_returns_after_the_compute_worker_has_exited(run_scenario, list_wo
             computation = asyncio.create_task(workspace.compute(endless_job))
             await wait_until(lambda: len(list(escrow.config.blob_directory.iterdir())) == 2)
             list_workers("compute")[0].suspend()
+            if is_stopped_first:
+                await workspace.stop()
+                assert not computation.done()
         assert list_workers("compute") == []
         assert len(list(escrow.config.blob_directory.iterdir())) == 1
         with pytest.raises(UnavailableError):

@@ -224,7 +224,7 @@ def test_abort_discards_unsent_bytes_while_the_sender_is_paused(run_scenario, li
         assert isinstance(outcomes[0], UnavailableError)
 
 
-@pytest.mark.parametrize("action", ["close", "cancel", "kill_sender", "kill_receiver"])
+@pytest.mark.parametrize("action", ["stop", "close", "cancel", "kill_sender", "kill_receiver"])
 def test_interrupted_stream_fails_at_both_ends_and_the_next_succeeds(
     run_scenario, list_workers, action
 ):
@@ -234,8 +234,8 @@ def test_interrupted_stream_fails_at_both_ends_and_the_next_succeeds(
         async with open_workspace(escrow) as workspace:
             pull = asyncio.create_task(workspace.pull(owner.node, b""))
             await wait_until(lambda: streams and streams[0].byte_count)
-            if action == "close":
-                await workspace.close()
+            if action in ("stop", "close"):
+                await getattr(workspace, action)()
                 with pytest.raises(UnavailableError):
                     await workspace.pull(owner.node, b"")
             elif action == "cancel":

@@ -97,6 +97,9 @@ class FakeWorkspace:
         return JobOutput(self._store(derived), row_count, steps)
 
     async def close(self):
+        await self.stop()
+
+    async def stop(self):
         self._is_closed = True
         await self._world.sleep_in_worker()
         for stream in self.streams:

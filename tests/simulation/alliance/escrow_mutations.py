@@ -24,8 +24,8 @@ MUTATIONS = {
         holder_answers_before_streams_are_reset=[
             Edit(
                 "escrow.attempts:AttemptRunner.run_attempt",
-                "await workspace.close()",
-                "resources.tasks.start(workspace.close())",
+                "await workspace.stop()",
+                "resources.tasks.start(workspace.stop())",
             )
         ],
         fence_reads_local_releases=[
