@@ -211,12 +211,12 @@ class Attempts:
                 call_from_node(self._resources.transport, issuer, ReturnPermits(tuple(attempts)))
             )
 
-    async def _handle_stop(self, peer: Peer, request: StopAttempts) -> bool:
+    async def _handle_stop(self, peer: Peer, request: StopAttempts) -> tuple[str, ...]:
         live = [held for key in request.attempt_ids if (held := self._attempts.get(key))]
         if any(peer.member not in held.approvers for held in live):
             raise PermissionDeniedError(f"{peer.member} is not an approver of the attempt")
         if request.is_probe:
-            return not live
+            return tuple(held.attempt_id for held in live)
         # Not `gather_or_cancel`: the failure of one must not interrupt the others.
         await asyncio.gather(*(held.stop() for held in live))
-        return True
+        return ()

@@ -1,21 +1,27 @@
 """The issuer's side of closing permits. No timeout ever closes one."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, CheckReceipt, FenceAttempts, StopAttempts
-from consentry.consent.permits import get_attempt_id
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import Attempt, FenceReceipt
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
 from consentry.model.identity import NodeId
-from consentry.model.records import ROSTER_PREFIX, ClosureRoute, PermitClosure, RosterVersion
+from consentry.model.records import (
+    ROSTER_PREFIX,
+    ClosureRoute,
+    PermitClosure,
+    PermitRecord,
+    RosterVersion,
+    ScopeGeneration,
+)
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_member
 
@@ -27,9 +33,12 @@ _CALL_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass(slots=True, eq=False)
-class _Permit:
+class OpenPermit:
+    """A permit record, with the progress of its closing."""
+
     key: str
     attempt: Attempt
+    scopes: tuple[ScopeGeneration, ...]
     attempt_id: str
     route: ClosureRoute | None = None  # Set once it is closed
     is_escrow_removed: bool = False
@@ -38,26 +47,42 @@ class _Permit:
     fences: dict[str, asyncio.Future[FenceReceipt]] = field(default_factory=dict)
 
 
-def _select_open(permits: Sequence[_Permit]) -> list[_Permit]:
+def decode_permit(record: Record) -> OpenPermit:
+    value = decode(record.value, PermitRecord)
+    attempt_id = record.key.split("/")[1]  # Spares computing the digest
+    return OpenPermit(record.key, value.attempt, value.scopes, attempt_id)
+
+
+def _select_open(permits: Sequence[OpenPermit]) -> list[OpenPermit]:
     return [permit for permit in permits if permit.route is None]
 
 
-def _iter_batches(groups: Mapping[KeyT, list[_Permit]]) -> Iterator[tuple[KeyT, list[_Permit]]]:
+def _iter_batches(
+    groups: Mapping[KeyT, list[OpenPermit]],
+) -> Iterator[tuple[KeyT, list[OpenPermit]]]:
     for key, permits in groups.items():
         for start in range(0, len(permits), ATTEMPT_COUNT_MAX):
             yield key, permits[start : start + ATTEMPT_COUNT_MAX]
+
+
+def iter_holder_batches(permits: Iterable[OpenPermit]) -> Iterator[list[OpenPermit]]:
+    """Yield groups of one holder, kind and escrow, which route 1 closes together."""
+    groups: dict[tuple[NodeId, str, str], list[OpenPermit]] = {}
+    for permit in permits:
+        attempt = permit.attempt
+        groups.setdefault((attempt.holder, attempt.kind, attempt.escrow), []).append(permit)
+    return (batch for _, batch in _iter_batches(groups))
 
 
 class PermitCloser:
     """Closes each permit by whichever route finishes first. Permits share their calls to a peer."""
 
     def __init__(
-        self, resources: Resources, contracts: Contracts, permits: Sequence[tuple[str, Attempt]]
+        self, resources: Resources, contracts: Contracts, permits: Sequence[OpenPermit]
     ) -> None:
-        """`permits` are the keys of permit records, each with its attempt."""
         self._resources = resources
         self._contracts = contracts
-        self._permits = [_Permit(key, attempt, get_attempt_id(key)) for key, attempt in permits]
+        self._permits = permits
         self.open_count = len(permits)
         self._all_closed: asyncio.Future[object] = asyncio.get_running_loop().create_future()
 
@@ -69,22 +94,18 @@ class PermitCloser:
     async def close_permits(self) -> list[Record]:
         """Return the closures to record, once no attempt can release or deliver."""
         if self.open_count:
-            groups: dict[tuple[NodeId, str, str], list[_Permit]] = {}
-            for permit in self._permits:
-                attempt = permit.attempt
-                groups.setdefault((attempt.holder, attempt.kind, attempt.escrow), []).append(permit)
             routes = [self._poll_open(self._permits, self._find_closures)]
-            routes += [self._close_by_holder(batch) for _, batch in _iter_batches(groups)]
+            routes += [self._close_by_holder(batch) for batch in iter_holder_batches(self._permits)]
             routes.append(self._close_by_fences())
             await wait_for_first([self._all_closed, gather_or_cancel(routes)])
         return [self._create_closure(permit) for permit in self._permits]
 
-    def _create_closure(self, permit: _Permit) -> Record:
+    def _create_closure(self, permit: OpenPermit) -> Record:
         assert permit.route is not None
         route = "removal" if permit.is_escrow_removed else permit.route
         return self._resources.create_closure(permit.key, PermitClosure(route))
 
-    def _mark_closed(self, permit: _Permit, route: ClosureRoute) -> None:
+    def _mark_closed(self, permit: OpenPermit, route: ClosureRoute) -> None:
         if permit.route is None:
             permit.route = route
             self.open_count -= 1
@@ -92,7 +113,9 @@ class PermitCloser:
                 self._all_closed.set_result(None)
 
     async def _poll_open(
-        self, permits: Sequence[_Permit], operation: Callable[[list[_Permit]], Awaitable[bool]]
+        self,
+        permits: Sequence[OpenPermit],
+        operation: Callable[[list[OpenPermit]], Awaitable[bool]],
     ) -> None:
         """Repeat `operation` on the `permits` that are still open, until it returns True.
 
@@ -105,13 +128,13 @@ class PermitCloser:
                     return
             await backoff.sleep()
 
-    async def _find_closures(self, permits: list[_Permit]) -> bool:
+    async def _find_closures(self, permits: list[OpenPermit]) -> bool:
         for permit in permits:
             if record := self._resources.ledger.get_local(CLOSED_PREFIX + permit.key):
                 self._mark_closed(permit, decode(record.value, PermitClosure).route)
         return False
 
-    async def _close_by_holder(self, permits: list[_Permit]) -> None:
+    async def _close_by_holder(self, permits: list[OpenPermit]) -> None:
         """Route 1, for `permits` of one holder, kind and escrow."""
         if permits[0].attempt.kind == "execution":
             await self._poll_open(permits, self._stop_holder)
@@ -123,23 +146,22 @@ class PermitCloser:
         for permit in permits:
             self._mark_closed(permit, "holder")
 
-    async def _stop_holder(self, permits: list[_Permit]) -> bool:
+    async def _stop_holder(self, permits: list[OpenPermit]) -> bool:
         holder = permits[0].attempt.holder
         for permit in permits:
             permit.waiting_for["holder"] = (str(holder),)
         request = StopAttempts(tuple(permit.attempt_id for permit in permits))
-        if has_ended := await self._resources.transport.call(
-            holder, request, _CALL_TIMEOUT_SECONDS
-        ):
-            for permit in permits:
-                del permit.waiting_for["holder"]
-        return has_ended
+        if await self._resources.transport.call(holder, request, _CALL_TIMEOUT_SECONDS):
+            return False
+        for permit in permits:
+            del permit.waiting_for["holder"]
+        return True
 
-    async def _fence_escrow(self, permits: list[_Permit]) -> bool:
+    async def _fence_escrow(self, permits: list[OpenPermit]) -> bool:
         await self._request_fences(permits[0].attempt.escrow, permits)
         return True
 
-    async def _request_fences(self, member: str, permits: list[_Permit]) -> list[FenceReceipt]:
+    async def _request_fences(self, member: str, permits: list[OpenPermit]) -> list[FenceReceipt]:
         """Return one receipt for each of `permits`."""
         for permit in permits:
             permit.waiting_for.setdefault(member, (member,))
@@ -169,14 +191,14 @@ class PermitCloser:
             self._poll_open([item], self._find_senders) for item in self._permits
         )
         permits = _select_open(self._permits)
-        groups: dict[tuple[str, bool], list[_Permit]] = {}
+        groups: dict[tuple[str, bool], list[OpenPermit]] = {}
         for permit in permits:
             for member in permit.fences:
                 groups.setdefault((member, member == permit.attempt.escrow), []).append(permit)
         fences = [self._fence_member(member, batch) for (member, _), batch in _iter_batches(groups)]
         await gather_or_cancel([*fences, *map(self._close_when_fenced, permits)])
 
-    async def _find_senders(self, permits: list[_Permit]) -> bool:
+    async def _find_senders(self, permits: list[OpenPermit]) -> bool:
         for permit in permits:
             senders = [permit.attempt.escrow]
             if permit.attempt.kind == "execution":
@@ -186,10 +208,10 @@ class PermitCloser:
             permit.fences = {member: asyncio.Future() for member in senders}
         return True
 
-    async def _fence_member(self, member: str, permits: list[_Permit]) -> None:
+    async def _fence_member(self, member: str, permits: list[OpenPermit]) -> None:
         """Return once `member` has fenced the attempts and each of its senders has stopped."""
 
-        async def request_missing_fences(permits: list[_Permit]) -> bool:
+        async def request_missing_fences(permits: list[OpenPermit]) -> bool:
             if missing := [permit for permit in permits if not permit.fences[member].done()]:
                 receipts = await self._request_fences(member, missing)
                 for permit, receipt in zip(missing, receipts, strict=True):
@@ -199,14 +221,14 @@ class PermitCloser:
 
         await self._poll_open(permits, request_missing_fences)
 
-    async def _close_when_fenced(self, permit: _Permit) -> None:
+    async def _close_when_fenced(self, permit: OpenPermit) -> None:
         receipts = await asyncio.gather(*permit.fences.values())
         if permit.attempt.kind == "delivery" and receipts[0].released:
             await self._poll_open([permit], self._check_receipts)
         else:
             self._mark_closed(permit, "fence")
 
-    async def _check_receipts(self, permits: list[_Permit]) -> bool:
+    async def _check_receipts(self, permits: list[OpenPermit]) -> bool:
         for permit in permits:
             attempt, member = permit.attempt, permit.attempt.holder.member
             if await self._is_removed(member):

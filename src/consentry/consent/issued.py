@@ -4,14 +4,12 @@ import asyncio
 import zlib
 from contextlib import suppress
 
-from consentry.consent.closing import PermitCloser
+from consentry.consent.closing import OpenPermit, PermitCloser, decode_permit, iter_holder_batches
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import StopAttempts
 from consentry.consent.permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
-from consentry.model.encoding import decode
-from consentry.model.records import PermitRecord
 
 _SWEEP_INTERVAL_SECONDS = 15.0
 
@@ -28,25 +26,30 @@ class IssuedPermits:
 
     async def stop_executions(self, run_id: str) -> None:
         """Stop the execution attempts of a run that no longer needs them."""
-        for record in await self._resources.ledger.list_open(PERMIT_GROUP):
-            attempt = decode(record.value, PermitRecord).attempt
-            if attempt.run_id == run_id and attempt.kind == "execution":
-                self._resources.tasks.start(self._close_permit(record, is_forced=True))
+        records = await self._resources.ledger.list_open(PERMIT_GROUP)
+        for permit in map(decode_permit, records):
+            if permit.attempt.run_id == run_id and permit.attempt.kind == "execution":
+                self._resources.tasks.start(self._close_permits([permit]))
 
     async def _sweep_permits(self) -> None:
+        records = filter(self._is_due, self._resources.ledger.list_open_local(PERMIT_GROUP))
+        for permits in iter_holder_batches(map(decode_permit, records)):
+            self._resources.tasks.start(self._close_ended(permits))
+
+    def _is_due(self, record: Record) -> bool:
+        """Each node has a turn, in an order that depends on the permit."""
         environment = self._resources.environment
         node_count = len(environment.roster.get_member(environment.member).nodes)
-        for record in self._resources.ledger.list_open_local(PERMIT_GROUP):
-            # Each node has a turn, in an order that depends on the permit.
-            turn = (zlib.crc32(record.key.encode()) + environment.node.index) % node_count
-            if environment.get_time() - record.time > (1 + turn) * _SWEEP_INTERVAL_SECONDS:
-                self._resources.tasks.start(self._close_permit(record, is_forced=False))
+        turn = (zlib.crc32(record.key.encode()) + environment.node.index) % node_count
+        return environment.get_time() - record.time > (1 + turn) * _SWEEP_INTERVAL_SECONDS
 
-    async def _close_permit(self, record: Record, *, is_forced: bool) -> None:
-        resources, attempt = self._resources, decode(record.value, PermitRecord).attempt
-        probe = StopAttempts((attempt.attempt_id,), is_probe=True)
+    async def _close_ended(self, permits: list[OpenPermit]) -> None:
+        probe = StopAttempts(tuple(permit.attempt_id for permit in permits), is_probe=True)
+        live_ids = set(await self._resources.transport.call(permits[0].attempt.holder, probe))
+        await self._close_permits([item for item in permits if item.attempt_id not in live_ids])
+
+    async def _close_permits(self, permits: list[OpenPermit]) -> None:
+        closer = PermitCloser(self._resources, self._contracts, permits)
         with suppress(TimeoutError):
             async with asyncio.timeout(_SWEEP_INTERVAL_SECONDS):
-                if is_forced or await resources.transport.call(attempt.holder, probe):
-                    closer = PermitCloser(resources, self._contracts, [(record.key, attempt)])
-                    resources.ledger.publish(await closer.close_permits())
+                self._resources.ledger.publish(await closer.close_permits())

@@ -151,8 +151,8 @@ class EndDelivery(Request[None], frozen=True):
     permits: tuple[tuple[NodeId, Annotated[str, Meta(max_length=64)]], ...]  # Issuer and variant
 
 
-class StopAttempts(Request[bool], frozen=True):
-    """Issuer to holder (route 1). Returns whether all the attempts have ended for good."""
+class StopAttempts(Request[tuple[str, ...]], frozen=True):
+    """Issuer to holder (route 1). Returns the attempts that have not ended for good."""
 
     lane: ClassVar[Lane] = Lane.URGENT
     attempt_ids: _AttemptIds

@@ -52,10 +52,6 @@ def get_permit_key(attempt_id: str, variant: str) -> str:
     return f"permit/{attempt_id}/{variant}"
 
 
-def get_attempt_id(permit_key: str) -> str:
-    return permit_key.split("/")[1]
-
-
 def check_holder(node: NodeId, attempt: Attempt) -> None:
     if node != attempt.holder:
         raise PermissionDeniedError(f"{node} is not the holder {attempt.holder}")

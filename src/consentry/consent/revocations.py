@@ -4,14 +4,14 @@ import asyncio
 import re
 from dataclasses import dataclass, field
 
-from consentry.consent.closing import PermitCloser
+from consentry.consent.closing import OpenPermit, PermitCloser, decode_permit
 from consentry.consent.contracts import Contracts
 from consentry.consent.holdings import Holdings, list_covered_contracts
 from consentry.consent.permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation, is_covered
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import MEMBER_SCOPE_KINDS, Attempt, Scope
+from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
     ConflictError,
@@ -22,7 +22,6 @@ from consentry.model.errors import (
 from consentry.model.identity import User
 from consentry.model.records import (
     AUDIT_TOPIC,
-    PermitRecord,
     ScopeGeneration,
     ScopeRecord,
     get_scope_prefix,
@@ -263,9 +262,8 @@ class Revocations:
         resources.tasks.start(self._holdings.request_deletions(value.target))
 
 
-def _select_covered(records: list[Record], target: ScopeGeneration) -> list[tuple[str, Attempt]]:
-    permits = ((record.key, decode(record.value, PermitRecord)) for record in records)
-    return [(key, permit.attempt) for key, permit in permits if is_covered(permit.scopes, target)]
+def _select_covered(records: list[Record], target: ScopeGeneration) -> list[OpenPermit]:
+    return [permit for permit in map(decode_permit, records) if is_covered(permit.scopes, target)]
 
 
 def _normalize_scope(scope: Scope) -> Scope:

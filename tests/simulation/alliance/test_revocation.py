@@ -4,7 +4,10 @@ import asyncio
 
 import pytest
 
+from consentry.consent.attempts import Attempts
+from consentry.consent.closing import decode_permit
 from consentry.consent.messages import StopAttempts
+from consentry.consent.permits import PERMIT_GROUP
 from consentry.model.records import ScopeGeneration
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.simulation.alliance.test_delegation import count_requests, submit_draft
@@ -61,5 +64,24 @@ def test_delayed_copy_at_a_lagging_node_undoes_no_reinstatement(generation):
             assert (copy.state, copy.recorded_at) == ("acknowledged", original.recorded_at)
             status = await call(first, "get_status")
             assert (status.state, status.generation) == ("reinstated", generation + 1)
+
+    run_simulation(run_scenario())
+
+
+def test_sweep_closes_the_ended_permits_of_a_holder_together(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world = workload.world
+            monkeypatch.setattr(Attempts, "return_permits", lambda *_: None)
+            for _ in range(3):
+                await workload.run_analysis(workload.create_draft(), 0)
+            slow_computations(monkeypatch, 60)
+            running = await submit_draft(workload)
+            counts = count_requests(world, ESCROW)
+            await asyncio.sleep(35)
+            [owner] = world.list_machines(OWNERS[0])
+            [permit] = map(decode_permit, owner.ledger.list_open_local(PERMIT_GROUP))
+            assert permit.attempt.run_id == running.status.run_id
+            assert counts["StopAttempts"] == 2 * 3  # A probe and a stop by each approver
 
     run_simulation(run_scenario())
