@@ -75,6 +75,7 @@ class Revocations:
         scope = _normalize_scope(scope)
         resources = self._resources
         started: dict[ScopeGeneration, tuple[Record, _Progress]] = {}
+        confirmed: ScopeGeneration | None = None  # Only its progress is that of the request.
 
         def start_revocation(
             target: ScopeGeneration, record: Record | None
@@ -99,8 +100,10 @@ class Revocations:
             return first_target, (await resources.ledger.read([key])).get(key)
 
         async def record_and_wait() -> RevocationStatus:
+            nonlocal confirmed
             with resources.ledger.expedite_operations():
                 target, last_record = await choose_target()
+            confirmed = target
             if target not in started or started[target][1].has_failed:
                 start_revocation(target, last_record)
             record, progress = started[target]
@@ -115,7 +118,7 @@ class Revocations:
         await asyncio.wait([task], timeout=timeout_seconds)
         if task.done():
             return task.result()
-        closer = started[max(started)][1].closer if started else None
+        closer = started[confirmed][1].closer if confirmed in started else None
         waiting_for = closer.waiting_for if closer else ()
         raise RevocationPendingError(closer is not None, waiting_for or (resources.member,))
 

@@ -1,6 +1,7 @@
 """A revocation costs a call per peer, and a copy of its request undoes no reinstatement."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -8,6 +9,7 @@ from consentry.consent.attempts import Attempts
 from consentry.consent.closing import decode_permit
 from consentry.consent.messages import StopAttempts
 from consentry.consent.permits import PERMIT_GROUP
+from consentry.model.errors import RevocationPendingError, UnavailableError
 from consentry.model.records import ScopeGeneration
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.simulation.alliance.test_delegation import count_requests, submit_draft
@@ -64,6 +66,30 @@ def test_delayed_copy_at_a_lagging_node_undoes_no_reinstatement(generation):
             assert (copy.state, copy.recorded_at) == ("acknowledged", original.recorded_at)
             status = await call(first, "get_status")
             assert (status.state, status.generation) == ("reinstated", generation + 1)
+
+    run_simulation(run_scenario())
+
+
+def test_lagging_node_does_not_report_an_earlier_generation_as_recorded():
+    async def run_scenario():
+        async with start_workload(0, OWNERS[:1]) as workload:
+            network = workload.world.network
+            first, second, lagging = workload.world.list_machines(OWNERS[0])
+            network.cut_links |= {(machine.node, lagging.node) for machine in (first, second)}
+            network.report_change()
+            for operation in (
+                first.services.revocations.revoke,
+                first.services.revocations.reinstate,
+            ):
+                await first.process.create_task(operation(OFFICER, SCOPE))
+            network.cut_links.clear()
+            network.report_change()
+            # Only the speculative revocation of generation 0 reaches a majority.
+            with mock.patch.object(lagging.ledger, "read_last", side_effect=UnavailableError("")):
+                call = lagging.services.revocations.revoke(OFFICER, SCOPE, "", 0.5)
+                with pytest.raises(RevocationPendingError) as error_info:
+                    await lagging.process.create_task(call)
+            assert not error_info.value.recorded
 
     run_simulation(run_scenario())
 
