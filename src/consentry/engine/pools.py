@@ -10,7 +10,6 @@ from consentry.model.errors import ConsentryError, OverloadedError
 
 _QUEUE_SIZE_MAX = 1024
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
-_SMALL_CALL_BYTES_MAX = 1 << 30
 _LARGE_IDLE_TIMEOUT_SECONDS = 20.0
 
 WorkerFactory = Callable[[], Awaitable[Worker]]
@@ -19,9 +18,10 @@ WorkerFactory = Callable[[], Awaitable[Worker]]
 class ExclusivePool:
     """Workers that run one call at a time.
 
-    A worker's allocator keeps freed memory, which the node counts as available. So at most one
-    large worker is idle, briefly, and only while it fits in `memory_bytes` beside the running
-    calls. It spares the next large call its page faults (journal/compute.md).
+    A worker's allocator keeps freed memory, which the node counts as available. So a large worker
+    is idle only briefly, and only while it fits in `memory_bytes` beside the running calls. It
+    spares the next call with the same memory limit its page faults. Under another limit DuckDB
+    would first return that memory, which takes longer than a new worker (journal/compute.md).
     """
 
     def __init__(
@@ -38,7 +38,7 @@ class ExclusivePool:
         self._user_count = 0
         self._available_bytes = memory_bytes
         self._idle: dict[Worker, asyncio.TimerHandle] = {}
-        self._large_idle: dict[Worker, asyncio.TimerHandle] = {}
+        self._large_idle: dict[int, tuple[Worker, asyncio.TimerHandle]] = {}  # By memory limit
         self._prestart: asyncio.Task[None] | None = None
 
     def prestart(self) -> None:
@@ -77,16 +77,23 @@ class ExclusivePool:
             self._available_bytes += memory_bytes
 
     def _take_large_worker(self, memory_bytes: int) -> Worker | None:
-        """Return the idle large worker if `memory_bytes` covers it. Kill it if it does not fit."""
-        for worker in list(self._large_idle):
-            resident_bytes = worker.get_resident_bytes()
-            if worker.is_alive and _is_covered(resident_bytes, memory_bytes):
-                self._large_idle.pop(worker).cancel()
-                return worker
-            if not worker.is_alive or resident_bytes > self._available_bytes:
-                self._large_idle.pop(worker).cancel()
-                worker.kill()
-        return None
+        """Return the idle worker that has this limit, and kill the others that no longer fit."""
+        worker = self._pop_large_worker(memory_bytes) if memory_bytes in self._large_idle else None
+        self._evict_large_workers()
+        return worker if worker is not None and worker.is_alive else None
+
+    def _pop_large_worker(self, memory_bytes: int) -> Worker:
+        worker, timer = self._large_idle.pop(memory_bytes)
+        timer.cancel()
+        return worker
+
+    def _evict_large_workers(self) -> None:
+        available_bytes = self._available_bytes
+        for memory_bytes, (worker, _) in list(self._large_idle.items()):
+            if (resident_bytes := worker.get_resident_bytes()) > available_bytes:
+                self._pop_large_worker(memory_bytes).kill()
+            else:
+                available_bytes -= resident_bytes
 
     async def _take_worker(self) -> Worker:
         if self._prestart is not None and not self._idle:
@@ -106,34 +113,24 @@ class ExclusivePool:
             self._prestart = None
 
     def _release(self, worker: Worker, memory_bytes: int) -> None:
-        resident_bytes = worker.get_resident_bytes()
+        if not worker.is_alive:
+            return
+        loop, resident_bytes = asyncio.get_running_loop(), worker.get_resident_bytes()
         if resident_bytes <= _IDLE_RESIDENT_BYTES_MAX:
-            _keep_idle(self._idle, worker, self._idle_timeout_seconds)
-        elif (
-            _is_covered(resident_bytes, memory_bytes)
-            and resident_bytes <= self._available_bytes
-            and not self._large_idle
-        ):
-            timeout_seconds = min(self._idle_timeout_seconds, _LARGE_IDLE_TIMEOUT_SECONDS)
-            _keep_idle(self._large_idle, worker, timeout_seconds)
+            self._idle[worker] = loop.call_later(self._idle_timeout_seconds, self._retire, worker)
+        elif resident_bytes <= memory_bytes and memory_bytes not in self._large_idle:
+            timer = loop.call_later(
+                min(self._idle_timeout_seconds, _LARGE_IDLE_TIMEOUT_SECONDS),
+                lambda: self._pop_large_worker(memory_bytes).kill(),
+            )
+            self._large_idle[memory_bytes] = worker, timer
+            self._evict_large_workers()
         else:
             worker.kill()
 
-
-def _is_covered(resident_bytes: int, memory_bytes: int) -> bool:
-    """Return whether a call that has reserved `memory_bytes` may own a large worker."""
-    return memory_bytes > max(resident_bytes, _SMALL_CALL_BYTES_MAX)
-
-
-def _keep_idle(
-    idle: dict[Worker, asyncio.TimerHandle], worker: Worker, timeout_seconds: float
-) -> None:
-    def retire_worker() -> None:
-        del idle[worker]
+    def _retire(self, worker: Worker) -> None:
+        del self._idle[worker]
         worker.kill()
-
-    if worker.is_alive:
-        idle[worker] = asyncio.get_running_loop().call_later(timeout_seconds, retire_worker)
 
 
 @dataclass(eq=False)

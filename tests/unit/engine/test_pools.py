@@ -36,14 +36,13 @@ async def run_call(pool, memory_bytes, resident_bytes):
 @pytest.mark.parametrize(
     ("resident_bytes", "next_memory_bytes", "is_reused", "is_alive"),
     [
-        pytest.param(3 * GIB, 8 * GIB, True, True, id="next_call_is_large"),
-        pytest.param(3 * GIB, GIB, False, True, id="next_call_is_small"),
-        pytest.param(3 * GIB, 2 * GIB, False, True, id="next_call_reserved_less"),
+        pytest.param(3 * GIB, 8 * GIB, True, True, id="same_limit"),
+        pytest.param(3 * GIB, 4 * GIB, False, True, id="lower_limit"),
         pytest.param(7 * GIB, 4 * GIB, False, False, id="next_call_needs_its_memory"),
-        pytest.param(9 * GIB, 10 * GIB, False, False, id="exceeded_its_reservation"),
+        pytest.param(9 * GIB, 8 * GIB, False, False, id="exceeded_its_reservation"),
     ],
 )
-def test_large_worker_serves_only_a_call_whose_reservation_covers_it(
+def test_large_worker_serves_only_a_call_with_the_same_memory_limit(
     resident_bytes, next_memory_bytes, is_reused, is_alive
 ):
     async def run_calls():
@@ -55,7 +54,7 @@ def test_large_worker_serves_only_a_call_whose_reservation_covers_it(
     asyncio.run(run_calls())
 
 
-def test_only_one_large_worker_is_idle_and_it_is_retired_early(monkeypatch):
+def test_one_large_worker_is_idle_per_limit_and_it_is_retired_early(monkeypatch):
     monkeypatch.setattr(pools, "_LARGE_IDLE_TIMEOUT_SECONDS", 0.01)
 
     async def run_calls():
