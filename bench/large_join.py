@@ -17,6 +17,7 @@ from consentry.devtools.pooled import PooledDatabase, find_difference
 from consentry.devtools.synthetic.dataset import PERIOD_DAYS, PERIOD_END, PERIOD_START
 from consentry.model.views import AuditRecord
 
+_WARM_UP_COUNT = 3  # Trino's compiler and the owners' column caches both need more than one run
 # Excludes only the rows that an earlier run on the same alliance has appended.
 _PERIOD_FILTER = f"booked_at < TIMESTAMP '{PERIOD_END}'"
 
@@ -68,7 +69,9 @@ async def measure_large_join(
         template = {**JOINS[join_name], **({"escrows": [escrow]} if escrow else {})}
         analysis = create_analysis(template, table_set, get_largest_banks(table_set))
         if window_count is None:
-            report = await compare_alternately(testbed, analysis, 1, repeat_count, trino_home)
+            report = await compare_alternately(
+                testbed, analysis, _WARM_UP_COUNT, repeat_count, trino_home
+            )
         else:
             report = await _measure_alone(testbed, analysis, window_count, repeat_count)
         return {"input_gb": analysis.input_bytes / 1e9, **report}

@@ -19,6 +19,7 @@ from bench.workload import (
 from consentry.devtools.pooled import PooledDatabase
 from consentry.devtools.synthetic.dataset import PERIOD_END, Dataset
 
+_LISTED_WARM_UP_COUNT = 3
 _LARGE_PAYMENT = f"amount >= 2000 AND booked_at < TIMESTAMP '{PERIOD_END}'"
 SELECTIVE_JOIN = {
     "title": "Large payments to high-risk accounts",
@@ -141,7 +142,7 @@ async def compare_alternately(
     medians = {name: get_percentile(values, 50) for name, values in timed.items()}
     return {
         **{name: summarize_runs(values) for name, values in timed.items()},
-        "first_seconds": {name: values[0] for name, values in seconds.items()},
+        "first_seconds": {name: values[:_LISTED_WARM_UP_COUNT] for name, values in seconds.items()},
         "cpu_ms_per_analysis": cpu.compute_ms_per_analysis(before, after, repeat_count),
         **{f"time_over_{b.name}": medians["consentry"] / medians[b.name] for b in baselines},
     }
