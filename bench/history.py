@@ -117,6 +117,10 @@ def _load_template(alliance: LocalAlliance, member: str, bank: str, contract_id:
         records = _read_records(alliance.get_node(bank, 0))
         ids = {f"result/{attempt.result_id}" for attempt in attempts if attempt.result_id}
     records = [record for record in records if any(id_ in record.key for id_ in ids)]
+    keys = {record.key for record in records}
+    for key in keys:
+        if key.startswith("permit/") and CLOSED_PREFIX + key not in keys:
+            raise RuntimeError(f"{key} is still open at {bank}, so every copy of it would be")
     return _Template(contract_id, decode(signed.payload, Contract), attempts, records)
 
 

@@ -34,7 +34,7 @@ MEMBER, ESCROW = "bank_01", "bank_04"
 EXAMPLES_DIRECTORY = Path(__file__).parents[1] / "examples" / "fraud"
 TIMEOUT_SECONDS = 600
 REPEAT_SECONDS_MAX = 10  # An operation is not repeated once it has taken this long in total
-_REPLICATION_SECONDS = 2
+_REPLICATION_SECONDS = 5  # Until the last run's permits are closed on every replica
 _APPROVE_ALL_RULE = {"name": "all", "when": "true", "action": "approve"}
 
 
@@ -281,8 +281,9 @@ def create_alliance(directory: Path, counts: tuple[int, int, int]) -> LocalAllia
             alliance.connect(bank, "officer").apply_policy(policy)
         placeholders = Placeholders(alliance)
         examples = sorted(path.stem for path in EXAMPLES_DIRECTORY.glob("*.yaml"))
+        pending_id = placeholders.get_pending()
         finished_ids = [placeholders.get_contract(example) for example in examples]
-        history = History(MEMBER, ESCROW, finished_ids, placeholders.get_pending(), *counts)
+        history = History(MEMBER, ESCROW, finished_ids, pending_id, *counts)
         time.sleep(_REPLICATION_SECONDS)
     write_history(alliance, history)
     alliance.start()
