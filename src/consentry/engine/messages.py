@@ -39,6 +39,10 @@ class Segment(Struct, frozen=True, array_like=True):
         return self.unpacked_byte_count or self.uncompressed_byte_count or self.byte_count
 
     @property
+    def has_byte_planes(self) -> bool:
+        return self.uncompressed_byte_count is not None and self.unpacked_byte_count is not None
+
+    @property
     def padded_byte_count(self) -> int:
         return -(-self.byte_count // 64) * 64
 

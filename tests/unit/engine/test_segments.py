@@ -66,6 +66,37 @@ def test_large_segment_is_packed_and_read_with_its_declared_types(is_compressed)
     assert read_segment(segment, data, batch.schema.types, [3]) == [batch["category"]]
 
 
+@pytest.mark.parametrize("offset", [0, 3])
+def test_compressed_segment_keeps_every_fixed_width_type(offset):
+    generator = random.Random(offset)
+    types = [
+        *(pyarrow.int8(), pyarrow.int16(), pyarrow.int32(), pyarrow.int64(), pyarrow.uint64()),
+        *(pyarrow.date32(), pyarrow.timestamp("ns", "UTC"), pyarrow.duration("us")),
+        *(pyarrow.decimal32(9, 2), pyarrow.decimal64(18, 2), pyarrow.bool_()),
+    ]
+    buffers = [pyarrow.py_buffer(generator.randbytes(size)) for size in (1250, 80_000)]
+    columns = [pyarrow.Array.from_buffers(item, 10_000, buffers) for item in types]
+    batch = pyarrow.record_batch(columns, list(map(str, types))).slice(offset, 9001)
+    assert decode_segment(*encode_batch(batch, is_compressed=True)).equals(batch)
+
+
+def test_constant_high_bytes_cost_almost_nothing():
+    generator = random.Random(1)
+    batch = pyarrow.record_batch(
+        {"id": [(7 << 40) + generator.getrandbits(16) for _ in range(122_880)]}
+    )
+    assert encode_batch(batch, is_compressed=True)[0].byte_count < 2.15 * len(batch)
+
+
+def test_byte_planes_with_a_short_buffer_are_refused():
+    batch = pyarrow.record_batch({"id": [2**40] * 10_000})
+    _, data = encode_batch(batch)
+    data = data.replace(struct.pack("<q", 10_000), struct.pack("<q", 20_000))
+    frame = pyarrow.Codec("zstd").compress(data)
+    with pytest.raises(ValueError, match="too small"):
+        decode_segment(Segment(20_000, len(frame), len(data), len(data)), frame)
+
+
 def create_dictionary(index, value, row_count=10_000):
     indexes = pyarrow.array([index] * row_count, pyarrow.int8())
     return pyarrow.DictionaryArray.from_arrays(indexes, [value], safe=False)

@@ -8,6 +8,7 @@ import pyarrow
 from pyarrow.compute import call_function
 
 from consentry.engine.messages import Segment
+from consentry.engine.worker.byte_planes import join_planes, split_planes
 from consentry.engine.worker.dictionaries import VALUE_BYTES_MAX, decode_strings, measure_strings
 from consentry.engine.worker.packing import (
     DICTIONARY_TYPE,
@@ -104,6 +105,8 @@ def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSe
     # Columns of type NULL have no buffers, and a receiver refuses a size of 0.
     if batch.num_rows in _PACKED_ROW_COUNTS and batch.get_total_buffer_size():
         batch, unpacked_byte_count = _pack_batch(batch)
+        if is_compressed:
+            batch = split_planes(batch)
     else:
         batch = decode_strings(batch)
     # One copy costs less than a handoff of the GIL for each buffer that is hashed and encrypted.
@@ -191,7 +194,7 @@ def decode_segment(segment: Segment, data: pyarrow.Buffer | bytes) -> pyarrow.Re
     batches = list(open_untrusted_stream(data))
     if [batch.num_rows for batch in batches] != [segment.row_count]:
         raise ValueError(f"expected one batch with row_count={segment.row_count}")
-    return batches[0]
+    return join_planes(batches[0]) if segment.has_byte_planes else batches[0]
 
 
 def open_untrusted_stream(data: pyarrow.Buffer | bytes) -> pyarrow.RecordBatchReader:
