@@ -335,4 +335,4 @@ def test_order_of_a_cached_dictionary_does_not_depend_on_excluded_rows(tmp_path)
         assert cache.byte_count < 70000 * 10
         return bytes(data)
 
-    assert read_bytes("a") == read_bytes("b")
+    assert read_bytes("a") == read_bytes("b") == read_bytes("other")

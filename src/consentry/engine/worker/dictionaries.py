@@ -1,7 +1,7 @@
 """Dictionary-encoded string columns in the column cache, and their use in a segment.
 
 A filter leaves the values of the excluded rows in a dictionary, and the order of a dictionary can
-reveal theirs. So it is sorted, and is sent only with rows that use all of its values.
+reveal theirs. So every dictionary is sorted, and is sent only with rows that use all its values.
 """
 
 import pyarrow
@@ -22,6 +22,10 @@ def encode_strings(array: pyarrow.Array) -> pyarrow.Array:
         return array
     if max(_get_lengths(encoded.dictionary)) > VALUE_BYTES_MAX:
         return array
+    return sort_dictionary(encoded)
+
+
+def sort_dictionary(encoded: pyarrow.DictionaryArray) -> pyarrow.DictionaryArray:
     order = call_function("sort_indices", [encoded.dictionary])
     ranks = call_function("sort_indices", [order]).cast(pyarrow.int8())
     return pyarrow.DictionaryArray.from_arrays(

@@ -9,7 +9,12 @@ from pyarrow.compute import call_function
 
 from consentry.engine.messages import Segment
 from consentry.engine.worker.byte_planes import join_planes, split_planes
-from consentry.engine.worker.dictionaries import VALUE_BYTES_MAX, decode_strings, measure_strings
+from consentry.engine.worker.dictionaries import (
+    VALUE_BYTES_MAX,
+    decode_strings,
+    measure_strings,
+    sort_dictionary,
+)
 from consentry.engine.worker.packing import (
     DICTIONARY_TYPE,
     is_stored_as_integer,
@@ -171,7 +176,9 @@ def _pack_batch(batch: pyarrow.RecordBatch) -> tuple[pyarrow.RecordBatch, int]:
 
 def _pack_column(column: pyarrow.Array) -> pyarrow.Array:
     packed = pack_column(column)
-    return packed if _is_packed_form(packed, column.type) else column
+    if not _is_packed_form(packed, column.type):
+        return column
+    return sort_dictionary(packed) if packed.type == DICTIONARY_TYPE else packed
 
 
 def _is_packed_form(column: pyarrow.Array, column_type: pyarrow.DataType) -> bool:
