@@ -14,11 +14,13 @@ import signal
 import sys
 import traceback
 from contextlib import suppress
+from importlib import import_module
 from pathlib import Path
 from typing import NoReturn
 
 from consentry.devtools.processes import LOG_FILE_NAME, get_start_ticks
 from consentry.engine.template import Template, start_template
+from consentry.model.tls import create_tls_context
 from consentry.node.process import run_node
 
 _PR_SET_CHILD_SUBREAPER = 36
@@ -36,6 +38,7 @@ def main() -> None:
     report_descriptor = os.dup(sys.stdout.fileno())
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     template = start_template(_get_template_count(len(node_directories)), stderr=None)
+    _load_libraries()
     gc.freeze()  # A collection in a node would otherwise write to, and copy, the shared pages.
 
     report_lines = []
@@ -54,6 +57,13 @@ def main() -> None:
     with suppress(ChildProcessError):
         while True:
             os.wait()
+
+
+def _load_libraries() -> None:
+    """Initialize what each node would otherwise initialize on first use, in private memory."""
+    import_module("cel_expr_python.cel")
+    import_module("encodings.idna")
+    create_tls_context(is_server=True)
 
 
 def _get_template_count(node_count: int) -> int:
