@@ -82,6 +82,11 @@ the first two were also timed in isolation: a new process connects to 24 members
 - **Overlap.** Planning starts with the first owner's catalog. If the others differ, that plan is wasted. At 30 ms
   the run was recorded after 174, 196 and 190 ms, instead of 239, 222 and 253.
 
+**On a saturated machine they gain nothing.** Two alliances of 200 banks of one node ran the same arrivals at once,
+after only 400 analyses, at a load average of 61 and 71. With the four changes the median was 262 and 181 ms, and
+without them 284 and 179. The p99 of about 240 analyses was 1.98 and 1.53 s against 1.58 and 1.40, and nodes used 3.5%
+more CPU and 0.2 MB more memory. Threads need free cores. The changes were not compared on 1,000 nodes.
+
 ### A catalog's cost grew with the roster
 
 A catalog lists the revoked members, which took two lookups per member of the roster, on each replica. Two
