@@ -80,8 +80,8 @@ class Store:
     def store_records(self, records: Sequence[Record]) -> None:
         """Store each record, unless its key holds the same or a preceding one."""
         self.index.cache_entries(_list_related_keys(records))
-        # All reads come first, so that a failed one leaves no partial write.
-        accepted: dict[str, tuple[Record, int]] = {}
+        # All that can fail comes first, so that a failure leaves no partial write.
+        accepted: dict[str, tuple[Record, int, int]] = {}
         superseded = []
         for record in records:
             key, checksum = record.key, compute_checksum(record)
@@ -93,24 +93,25 @@ class Store:
                 continue
             else:
                 previous = self.index.load_record(entry)
+            fingerprint = compute_fingerprint(key, checksum)
             if previous is None or get_precedence(record) < get_precedence(previous):
-                accepted[key] = record, checksum
+                accepted[key] = record, checksum, fingerprint
             else:
-                superseded.append(compute_fingerprint(key, checksum))
+                superseded.append(fingerprint)
         if accepted:
             self.commits.verify_writable()
         for fingerprint in superseded:
             self.fingerprints.add_superseded(fingerprint)
-        for record, checksum in accepted.values():
-            self._insert(record, checksum)
+        for record, checksum, fingerprint in accepted.values():
+            self._insert(record, checksum, fingerprint)
 
-    def _insert(self, record: Record, checksum: int) -> None:
+    def _insert(self, record: Record, checksum: int, fingerprint: int) -> None:
         key, group = record.key, record.group
         replaced = self._entries[key]
         sequence = self.index.insert_record(record, checksum)
         if group and self._entries[CLOSED_PREFIX + key] is None:
             self._write(Table.OPEN_RECORDS, (group, sequence), (group, sequence))
-        self.fingerprints.append(compute_fingerprint(key, checksum))
+        self.fingerprints.append(fingerprint)
         if replaced is None:
             self._apply_new_key(key)
         else:

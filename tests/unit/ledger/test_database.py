@@ -244,6 +244,17 @@ def test_full_disk_refuses_writes_until_a_retry_succeeds(path, monkeypatch):
     assert run_with_store(path, list_keys) == ["durable", "indeterminate", "later"]
 
 
+@pytest.mark.parametrize("prefix", ["key/", f"key/{'0' * 64}/"])
+def test_unencodable_key_leaves_no_partial_write(path, prefix):
+    async def write_records(store):
+        with pytest.raises(UnicodeEncodeError):
+            store.store_records([Record(prefix + name, b"", 0.0) for name in ("a", "\ud800")])
+        await store_record(store, "later")
+
+    run_with_store(path, write_records)
+    assert run_with_store(path, list_keys) == ["later"]
+
+
 def test_unsynced_writes_are_bounded(path):
     async def write_records(store):
         store.store_records(
