@@ -41,6 +41,10 @@ class Proposal:
         return self.terms["recipient"] or self.bank
 
     @property
+    def has_external_recipient(self):
+        return self.recipient not in (*self.approvers, *self.terms["escrows"])
+
+    @property
     def needs_review(self):
         return dataset.find_rule(self.terms) not in (*RULE_PURPOSES, dataset.FUNCTION_RULE)
 

@@ -181,6 +181,11 @@ class Workload:
         users = self._users
         scope_kinds.rotate()
         bank, other = generator.sample(users.banks, 2)
+        # A bank that is only a recipient is a counterparty too, but a random pair rarely names one.
+        shared_runs = [run for run in list(self._ready_runs) if run.has_external_recipient][-1:]
+        if scope_kinds[0] == "counterparty" and shared_runs:
+            bank, other = generator.choice(shared_runs[0].approvers), shared_runs[0].recipient
+            self._start_task(self._download_result, generator.random(), shared_runs[0])
         names = {
             "table": generator.choice(["payments", "holders", "wires"]),
             "counterparty": other,
@@ -192,6 +197,7 @@ class Workload:
         if repeat_call(partial(users.call_scope, "revoke", *scope), is_determinate).get("state"):
             runs = [proposal for proposal in list(self._ready_runs) if bank in proposal.approvers]
             self._probe_runs(runs[::-1])
+            self._probe_runs(shared_runs)
             self._stopped.wait(generator.uniform(0, 1.5))
             users.call_scope("get_revocation", *scope)
             repeat_call(partial(users.call_scope, "reinstate", *scope))
