@@ -59,11 +59,12 @@ class Gateway:
         run_id = self._get_run_id(user, idempotency_key)
         request_digest = compute_digest(draft_to_document(draft))
         record = self._resources.ledger.get_local(get_run_key(run_id))
+        is_new = False
         if record is None:
             async with self._coordinator.admit_run():
                 entry = await self._drafter.create_contract(user, draft)
-                record = await self._decide_run(user, run_id, request_digest, entry)
-        return await self._start_driver(user, record, request_digest)
+                record, is_new = await self._decide_run(user, run_id, request_digest, entry)
+        return await self._start_driver(user, record, request_digest, is_new)
 
     async def start_run(self, user: User, contract_id: str, idempotency_key: str) -> RunStatus:
         user.require_role("analyst")
@@ -80,8 +81,8 @@ class Gateway:
             )
         run_id = self._get_run_id(user, idempotency_key)
         async with self._coordinator.admit_run():
-            record = await self._decide_run(user, run_id, contract_id, entry)
-        return await self._start_driver(user, record, contract_id)
+            record, is_new = await self._decide_run(user, run_id, contract_id, entry)
+        return await self._start_driver(user, record, contract_id, is_new)
 
     async def get_status(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunStatus:
         user.require_role("analyst", "officer", "auditor")
@@ -132,7 +133,8 @@ class Gateway:
 
     async def _decide_run(
         self, user: User, run_id: str, request_digest: str, entry: SignedContract
-    ) -> Record:
+    ) -> tuple[Record, bool]:
+        """Return the run's record, and whether this call has created it."""
         resources, contract = self._resources, entry.contract
         run = RunRecord(
             run_id,
@@ -151,13 +153,15 @@ class Gateway:
         self._contracts.cache_contract(entry)
         # Within the admission, so that the window counts the run without a gap.
         self._drive_own_run(decode(chosen.value, RunRecord))
-        return chosen
+        return chosen, chosen == record
 
     def _drive_own_run(self, run: RunRecord) -> None:
         if run.gateway_index == self._resources.environment.node.index:
             self._coordinator.drive_run(run)
 
-    async def _start_driver(self, user: User, record: Record, request_digest: str) -> RunStatus:
+    async def _start_driver(
+        self, user: User, record: Record, request_digest: str, is_new: bool
+    ) -> RunStatus:
         run = decode(record.value, RunRecord)
         if run.request_digest != request_digest:
             raise ConflictError(
@@ -166,6 +170,8 @@ class Gateway:
         self._drive_own_run(run)
         # Other nodes must find the run, and take it over, if this node fails after answering.
         await self._resources.ledger.append([record])
+        if is_new:  # No node can have reported an outcome before this call, so none is read.
+            return (await self._coordinator.wait_for_run(run.run_id, user.name, 0.0)).status
         return await self.get_status(user, run.run_id)
 
 
