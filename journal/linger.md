@@ -50,6 +50,13 @@ fell back to classic rounds to a quarter, and the waves' medians by 5 to 19%.
 
 A round never waits if no other is open, if 32 are waiting, or while the node records a revocation or its fences.
 
+## Smaller removals
+
+- The escrow [returns the delivery permits](permits-and-revocation.md) together with its own.
+- A submission that has created its run no longer reads the run's outcome. That is one round of about 38, by count.
+
+Pings were left alone. Fewer would delay the detection of a paused node, and they are about 4% of the profile.
+
 ## The wrong guess
 
 Half the batches are only a sixth of the CPU time: about 1.2 ms each, of 260 on that busy machine. The rest is flat.

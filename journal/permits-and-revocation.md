@@ -87,6 +87,46 @@ shared one busy machine, so the scheduler may still help a node that has a core 
 With 40 banks on a noisy host, the median of four loaded revocations was 732 ms without the scheduler,
 and 246 and 665 ms with it, against 11 ms idle. The target of ten times is still missed.
 
+## Revocation at peak, second attempt
+
+Ordering work had gained nothing, so this attempt removed steps and work. Timestamps came from the revoking node and
+the holders, on 12 to 40 banks of a shared machine at load 50 to 130. They showed four things.
+
+| Finding | Change |
+|---|---|
+| Each permit had three tasks and a call, and after 150 ms a signed fence from every owner. Closing 30 to 80 permits was most of the time | One call per holder, and one per fenced member |
+| Hedged copies of one request competed in the `decide` of their idempotency key. One ended at 996 ms, long after the permits were closed | For generation 0, the key is appended. The revocation also starts before the scope is read |
+| The client used node 0, which also approves every analysis, and whose rounds waited for nodes 1 and 2 | The client starts at a spare node, whose rounds go to all replicas |
+| A killed worker took 35 to 95 ms to exit, and its holder often answered last | The holder answers once the streams are reset |
+
+Each comparison alternated between alliances, with 100 or 120 runs per revocation. Single samples vary by a factor
+of ten, so only the direction of these medians means much.
+
+| Change | Without, ms | With, ms | Samples each |
+|---|--:|--:|--:|
+| One call per peer, the early start, and [shared batches](linger.md) | 338 | 179 | 5 |
+| A spare node, given rounds to all replicas | 345 | 154 | 6 |
+| Rounds to all replicas, given a spare node | 349 | 154 | 6 |
+| No wait for the exit, and a sweep with one call per holder | 398 | 282 | 12 |
+
+The appended key was not timed. On 32 quiet cores with 40 banks and 200 runs, the first loaded revocation of three
+alliances took 975, 738 and 546 ms before all these changes, and 184, 480 and 396 ms after. The second took 202, 298 and 22 ms
+before, and 322, 329 and 362 ms after. Idle medians were 10.5 to 14.5 ms before, and 17 and 19 ms after (one was not recorded). Most later samples took under 70 ms
+on both sides. The benchmark waited for every submission first, and the congestion window had probably spread those
+until the load was gone.
+
+What remains is mostly the wait for the busiest escrow node to get a core and read the request. Workers already run
+at niceness 5, and the competitors are other nodes.
+
+**Why the holder need not wait for its workers.** The rule was that a holder answers only once they have exited.
+Bytes can leave an attempt only through its streams, which are still reset first, or through a delivery, which needs
+permits of its own. A worker has no network, and the output of a cancelled job is discarded. Route 2 has always closed
+a permit while the holder's workers ran on. The mutation `holder_answers_before_streams_are_reset` covers the remaining
+wait. Workers of earlier boots, which may hold sockets, are still awaited before a node serves.
+
+**A fault of the early start,** found in review: a node that had missed a revocation and its reinstatement could report
+`recorded` for generation 0 while its read stalled. Only the confirmed generation is reported now.
+
 ## Returning delivery permits through the escrow
 
 After a fetch, the gateway obtained the escrow's signed fence receipt and took it to every approver. A gateway
