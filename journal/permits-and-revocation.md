@@ -156,3 +156,10 @@ recorded only 3,993 receipts. The likely cause is a hedged request whose second 
 deleted, so the request is no longer hedged. A lost reply then still lost its receipts, so the escrow now stores each receipt in the
 write that closes the objects' records, and returns it to every retry. Blobs are deleted before that
 write, which lets a retry finish an interrupted deletion.
+
+## A backlog of open permits
+
+A benchmark left 12,858 old permits open, as a long outage could. The sweep started closing all of them at once on
+every node. The escrow's nodes then used 87% of a core and 3.2 GB each for minutes, and submissions timed out. A sweep now
+takes at most 256 permits, at random. They had been left open because a proposal that failed dropped the returns that it
+carried; those are now accepted first.

@@ -12,6 +12,7 @@ from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 
 _SWEEP_INTERVAL_SECONDS = 15.0
+_SWEEP_PERMIT_COUNT_MAX = 256  # After an outage, thousands may be due at once.
 
 
 class IssuedPermits:
@@ -32,9 +33,13 @@ class IssuedPermits:
                 self._resources.tasks.start(self._close_permits([permit]))
 
     async def _sweep_permits(self) -> None:
-        records = filter(self._is_due, self._resources.ledger.list_open_local(PERMIT_GROUP))
+        resources = self._resources
+        records = list(filter(self._is_due, resources.ledger.list_open_local(PERMIT_GROUP)))
+        if len(records) > _SWEEP_PERMIT_COUNT_MAX:
+            # At random, so that the nodes take different ones and no silent holder blocks the rest.
+            records = resources.environment.random.sample(records, _SWEEP_PERMIT_COUNT_MAX)
         for permits in iter_holder_batches(map(decode_permit, records)):
-            self._resources.tasks.start(self._close_ended(permits))
+            resources.tasks.start(self._close_ended(permits))
 
     def _is_due(self, record: Record) -> bool:
         """Each node has a turn, in an order that depends on the permit."""

@@ -109,10 +109,19 @@ class Permits:
         self._decisions = decisions
 
     def start(self) -> None:
-        self._resources.transport.register(RequestPermit, self.grant_permit)
+        self._resources.transport.register(RequestPermit, self._handle_request)
         self._resources.transport.register(
             ReturnPermits, lambda peer, request: self._accept_returns(peer, request.attempts)
         )
+
+    async def _handle_request(self, peer: Peer, request: RequestPermit) -> PermitGrant:
+        self.start_returns(peer, request)
+        return await self.grant_permit(peer, request)
+
+    def start_returns(self, peer: Peer, request: RequestPermit) -> None:
+        """Close the permits that travel with `request`, whatever its own outcome."""
+        if request.returns:
+            self._resources.tasks.start(self._accept_returns(peer, request.returns))
 
     async def _accept_returns(self, peer: Peer, returns: Sequence[FinishedAttempt]) -> None:
         resources = self._resources
@@ -136,8 +145,6 @@ class Permits:
     ) -> PermitGrant:
         """`write` is an append for this request that was started before the approval was final."""
         signer = self._resources.signer
-        if request.returns:
-            self._resources.tasks.start(self._accept_returns(peer, request.returns))
         attempt = request.attempt
         entry = await self._contracts.get_contract(attempt.contract_id)
         self.check_attempt(peer, attempt, entry.contract)

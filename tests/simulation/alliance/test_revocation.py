@@ -1,10 +1,12 @@
 """A revocation costs a call per peer, and a copy of its request undoes no reinstatement."""
 
 import asyncio
+from dataclasses import replace
 from unittest import mock
 
 import pytest
 
+from consentry.consent import issued
 from consentry.consent.attempts import Attempts
 from consentry.consent.closing import decode_permit
 from consentry.consent.messages import StopAttempts
@@ -15,7 +17,7 @@ from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_wor
 from tests.simulation.alliance.test_delegation import count_requests, submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import ESCROW, OWNERS
+from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS
 from tests.simulation.runner import run_simulation
 
 
@@ -109,5 +111,38 @@ def test_sweep_closes_the_ended_permits_of_a_holder_together(monkeypatch):
             [permit] = map(decode_permit, owner.ledger.list_open_local(PERMIT_GROUP))
             assert permit.attempt.run_id == running.status.run_id
             assert counts["StopAttempts"] == 2 * 3  # A probe and a stop by each approver
+
+    run_simulation(run_scenario())
+
+
+def test_sweep_takes_a_backlog_in_bounded_steps(monkeypatch):
+    monkeypatch.setattr(Attempts, "return_permits", lambda *_: None)
+    monkeypatch.setattr(issued, "_SWEEP_PERMIT_COUNT_MAX", 2)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.world.slow_work_probability = 0.0
+            for _ in range(5):
+                await workload.run_analysis(workload.create_draft(), 0)
+            [owner] = workload.world.list_machines(OWNERS[0])
+            open_counts = []
+            for _ in range(5):
+                open_counts.append(len(owner.ledger.list_open_local(PERMIT_GROUP)))
+                await asyncio.sleep(15)
+            assert open_counts == [5, 5, 3, 1, 0]
+
+    run_simulation(run_scenario())
+
+
+def test_permit_returned_with_a_failing_proposal_is_closed():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.world.slow_work_probability = 0.0
+            await workload.run_analysis(workload.create_draft(), 0)
+            await workload.officers[OWNERS[0]].apply_policy(replace(INITIAL_POLICY, purposes=()))
+            await submit_draft(workload)
+            await asyncio.sleep(3)
+            [owner] = workload.world.list_machines(OWNERS[0])
+            assert owner.ledger.list_open_local(PERMIT_GROUP) == []
 
     run_simulation(run_scenario())
