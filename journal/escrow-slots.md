@@ -24,3 +24,25 @@ shared machine's load average was 60 to 80, so the figures are noisy. Results we
 
 Seven of eight pairs were faster, by 11% and 26% in the medians. It was not measured on separate
 machines. The cost is that up to three jobs per worker wait for it in arrival order, not by member.
+
+## Long jobs on one node
+
+On [real machines](real-machines.md), the slowest analyses waited at one escrow. Runs meet on one node until it is
+full, and it counted as full only during a transfer larger than a slot's memory. Jobs somewhat below that size shared
+its two cores while the other nodes were idle, and two of them kept small jobs from any worker.
+
+An escrow of three nodes reproduced this on one machine, with each node pinned to 2 cores and limited to 2 jobs. It
+took 6 self-joins of 2 GB of tables at random times within 13 s, and 5 small analyses a second. The variants alternated, and
+each pair had the same arrivals. Results were not compared.
+
+| Variant | Slowest large analysis without, s | With, s |
+|---|---|---|
+| Every job avoids a node that computes a large one | 7.69, 5.37, 6.58 | 8.95, 3.96, 5.41 |
+| **A long job avoids a node that has one** | 7.84, 6.13, 5.51 | 5.98, 3.58, 4.62 |
+
+The first variant acts too late for jobs that are staged together. In the second, a job is long if three times the
+stored size of its columns exceeds a slot's memory. That is known after the permits and before any release, so a move costs
+one round of permits. The large analyses' medians fell from 6.5, 4.9 and 3.6 s to 4.3, 3.0 and 2.9 s.
+
+Small jobs avoid a node only once long jobs could occupy all its workers. Their p90 stayed at 0.11 to 0.19 s; the
+wait of 2 s appeared in two of the first variant's six runs, one with and one without it. Neither variant ran on separate machines.

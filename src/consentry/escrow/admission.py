@@ -90,15 +90,23 @@ class Reservation:
         # A large transfer fills the node's link, so a job with a choice goes elsewhere.
         if not self._may_queue and admission.large_transfers.is_in_use:
             raise OverloadedError("the escrow node is receiving a large job")
+        if not self._may_queue and len(admission.long_jobs) >= admission.worker_count:
+            raise OverloadedError("long jobs occupy all workers of the escrow node")
         # A short wait costs less than starting workers and connections on another node.
-        is_queue_short = admission.slots.waiter_count < admission.short_queue_size
+        is_queue_short = admission.slots.waiter_count < admission.worker_count
         await self._exchange(admission.slots, 1, self._may_queue or is_queue_short)
 
     async def reserve_transfer(self, stored_bytes: int) -> None:
         """If the inputs may be large, give the slot to small jobs and queue with the large."""
-        if stored_bytes > self._admission.slot_bytes:
-            self.release()
-            await self._exchange(self._admission.large_transfers, 1, self._may_queue)
+        admission = self._admission
+        if _MEMORY_PER_STAGED_BYTE_MIN * stored_bytes > admission.slot_bytes:
+            # Nothing is released yet, so moving to another node costs only a round of permits.
+            if admission.long_jobs and not self._may_queue:
+                raise OverloadedError("the escrow node is already running a long job")
+            admission.long_jobs.add(self)
+        if stored_bytes > admission.slot_bytes:
+            self._release_share()
+            await self._exchange(admission.large_transfers, 1, self._may_queue)
 
     async def reserve_link(self) -> None:
         """Wait until no other large job is being staged. A partition needs this, not a slot."""
@@ -117,6 +125,10 @@ class Reservation:
         return max(memory_bytes, admission.job_bytes_min)
 
     def release(self) -> None:
+        self._admission.long_jobs.discard(self)
+        self._release_share()
+
+    def _release_share(self) -> None:
         if self._held is not None:
             queue, weight = self._held
             self._held = None
@@ -124,7 +136,7 @@ class Reservation:
 
     async def _exchange(self, queue: FairQueue, weight: int, may_queue: bool) -> None:
         await queue.acquire(self._member, weight, may_queue=may_queue)
-        self.release()
+        self._release_share()
         self._held = queue, weight
 
 
@@ -137,7 +149,8 @@ class Admission:
         self.job_bytes_min = min(_JOB_MEMORY_BYTES_MIN, self.large_bytes)
         # A larger input would spill.
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
-        self.short_queue_size = limits.job_count
+        self.worker_count = limits.job_count
+        self.long_jobs: set[Reservation] = set()  # Each will probably use all cores for seconds
         self.slots = FairQueue(_SLOTS_PER_WORKER * limits.job_count)
         self.large_transfers = FairQueue(_LARGE_TRANSFER_COUNT)
         self.large_jobs = FairQueue(self.large_bytes)

@@ -1,4 +1,6 @@
 import asyncio
+from contextlib import suppress
+from dataclasses import replace
 
 import pytest
 
@@ -91,5 +93,26 @@ def test_selective_job_over_large_tables_does_not_wait_for_memory():
         ):
             await reserve(large, 100 * GIB, 100 * GIB)
             assert await reserve(selective, 100 * GIB, 1000) == GIB
+
+    asyncio.run(run())
+
+
+def test_jobs_with_a_choice_avoid_long_jobs():
+    async def run():
+        admission = Admission(replace(LIMITS, job_count=2))
+
+        async def is_admitted(stored_bytes):
+            with admission.create_reservation("b", may_queue=False) as reservation:
+                with suppress(OverloadedError):
+                    return bool(await reserve(reservation, stored_bytes, stored_bytes))
+                return False
+
+        with admission.create_reservation("a", may_queue=False) as first:
+            await reserve(first, GIB, GIB)
+            assert (await is_admitted(1), await is_admitted(GIB)) == (True, False)
+            with admission.create_reservation("a", may_queue=True) as second:
+                await reserve(second, GIB, GIB)
+                assert not await is_admitted(1)
+        assert await is_admitted(GIB)
 
     asyncio.run(run())
