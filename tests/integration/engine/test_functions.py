@@ -170,6 +170,19 @@ def test_sandbox_denies_the_network_other_files_and_other_processes(run_scenario
         assert outcomes == {name: ["denied"] for name in outcomes}
 
 
+def test_sandbox_shows_the_huge_page_size_that_duckdb_needs(run_scenario):
+    path = "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size"
+    if not os.path.exists(path):
+        pytest.skip("the kernel has no transparent huge pages")
+
+    @run_scenario()
+    async def _(escrow, owner):
+        result = await run_function(
+            escrow, owner, f"return {{'size': [int(open({path!r}).read())]}}"
+        )
+        assert result["size"][0] >= 1 << 20
+
+
 def test_result_holds_no_value_that_the_function_filtered_out(run_scenario):
     body = """
         frame = context.read().to_pandas().astype({"id": "category"})
