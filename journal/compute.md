@@ -86,7 +86,7 @@ written. The profile of the rest is flat apart from the page cache.
 **Reuse misses its factor of 10.** Recomputation became faster, and on one machine its job now takes
 0.38 s. Reuse needs 1.3 s of CPU, or 0.04 s of 32 cores, and takes 0.3 s. The gap is page faults, the
 remaining 40 GIL releases per group, and the few loading threads. Raw buffers in place of IPC streams, and
-widening integers in SQL, would remove more than half of those releases; neither is built.
+widening integers in SQL, are [built now](reuse-speed.md).
 
 ## Large joins and spilling
 
@@ -100,6 +100,55 @@ its whole input. The planner now inlines such CTEs. Page faults fell from 647,00
 
 The join's plan was otherwise the same as pooled DuckDB's, and sources already reported their row
 counts. The scan interface has no way to pass minimum and maximum values.
+
+## A warm worker for large jobs
+
+T4 took 2.34 times as long as pooled DuckDB. The best of twelve traced runs, at a load average of 85 to 96,
+spent 25 ms before staging, 549 ms on it, 1,167 ms in the job and 19 ms after it. Repeated in one process, the job
+took 1.14 to 1.20 s the first time and 0.69 to 0.75 s later. Pooled DuckDB is such a warm process, and the
+escrow killed its worker after every large job. Page faults were the difference: 780,000 against 170,000 to
+210,000, with 9 to 11 s of system time against 1.0 to 1.4.
+
+The self-join of 57 million rows ran twice in each new process, 2 s apart, with one change reverted at a
+time. Three alternated rounds at a load average of 26 to 44; wall times varied by a factor of two.
+
+| Reverted | First job: CPU s | Its faults | Second job: CPU s | Its faults |
+|---|---|---|---|---|
+| Nothing | 17.1, 14.9, 17.0 | 697,000 to 713,000 | **8.6, 8.8, 8.9** | 170,000 to 200,000 |
+| Huge pages | 11.9, 13.2, 14.6 | 968,000 to 984,000 | 10.2, 11.6, 11.4 | 147,000 to 209,000 |
+| The flush threshold | 15.3, 16.6, 16.1 | 781,000 to 797,000 | 9.8, 10.2, 10.3 | 241,000 to 290,000 |
+| No decay | 14.9, 12.7, 18.7 | 704,000 to 710,000 | 15.5, 12.2, 11.7 | 179,000 to 245,000 |
+
+- **The warm worker** gains the difference between the first job and the second. One worker per memory limit
+  waits 20 s, and is killed earlier if running jobs reserve its memory. A first job gains nothing.
+- **Huge pages.** The job took 300,000 more faults in the product than outside it. DuckDB asks for huge
+  pages for a hash table only if it can read their size from `/sys`, and Landlock denied that. On these
+  virtual machines they cost a first job about 3 s of CPU, since the host must supply them again.
+- **The flush threshold.** Before allocating the 1 GiB hash table, DuckDB called `malloc_trim`, and one
+  thread ran for 130 ms. The threshold is now a quarter of the memory limit. I had dismissed that setting
+  earlier, by wall time on a loaded machine. A CPU timeline showed the stall at once.
+- **No decay.** jemalloc returns an allocation of over 256 MiB at once, unless decay is off. Peak memory
+  of a spilling job did not change: 3,989 and 3,964 MiB under a limit of 2,000, with 1.5 GB of mapped input.
+- **Limits are powers of two**, 3 to 6 times the input. DuckDB returns all free memory when its limit
+  changes: a step from 8,863 to 8,729 MiB brought back 730,000 faults. For the same reason a job with
+  another limit gets another worker. In the large one it took 652 and 914 ms, against 316 to 437.
+
+With all of them, local runs after the second took 1.18 to 1.36 s beside pooled DuckDB's 1.01 to 1.39, at a
+load average of about 18. On an idle machine, with Trino between the runs, `27ea6b8` took 4.74, 3.6, 2.47, 1.91,
+1.64 and 1.84 s beside 0.89 s, so **the target was still missed there**. That run has no timeline, and I do not
+know why it warmed up so slowly. A pause of 10 s does not cool the worker.
+
+Staging is bound by the largest owner. It holds 26% of the rows, and its streams share one sender: they took
+300 to 450 ms each and ended last, while most others took 70 to 150 ms.
+
+| Not built | Why |
+|---|---|
+| Starting the join during the transfer | It could hide the hash table's build, about 0.15 s when warm. But the join order, the memory reservation and the decision to partition all need the input sizes |
+| Touching memory during the transfer | It would help a first job, but the input size does not say whether the query needs memory, so aggregations would pay for nothing |
+| Widening staged columns in SQL | One column of five is narrow in all segments. Even fully preloaded batches were no faster, at a load average of 120 |
+
+Keeping glibc's heaps mapped cut a repeated save from about 400,000 faults to 80,000. In the product it
+reached only 430,000, probably because DuckDB's idle threads trim the heaps between jobs. It was removed.
 
 ## Small jobs
 
