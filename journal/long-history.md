@@ -54,6 +54,30 @@ probably because batches are now 100 contracts instead of 1,000. No promise depe
 The inbox, the run list, revocation by table and a node's restart were expected to slow down. None did by
 more than a factor of 2.
 
+## Restart and catch-up
+
+`python -m bench.catch_up` times a node of a 3-node member from its launch until it serves, about 1 s of
+which is the start of Python. The month assumes 3,000 contracts a day at this bank: 90,000 contracts, 1.6
+million records and 1.9 GB per replica. The two sizes ran one after the other, at load averages of 35 to 55.
+
+| Seconds | 200 contracts | 90,000 contracts |
+|---|---|---|
+| One node was killed | 1.09, 1.16, 1.33 | 1.04, 1.08, 1.10 |
+| All nodes were killed | 1.41, 1.13, 1.19 | 1.56, 1.06, 1.11 |
+| It missed 50 analyses | 1.05, 1.22, 1.42 | 0.97, 1.14, 1.17 |
+| Its disk is 150 analyses old | 1.27 | 1.20 |
+| A peer restarts right after that | 1.19 | 1.38 |
+| Its disk is empty | 1.62 | 151 |
+| A peer restarts right after that | 1.27 | 0.84 |
+
+An earlier run had 2.61 s for one of the missed analyses' samples and 3.24 s for the old disk. Only an empty
+disk grows with the history, since a replica needs every record before it votes. It copies 13 MB/s, with
+its event loop at a full core, while the other nodes serve.
+
+**A fault that this found.** The history once copied two permits that were still open, 12,858 times in all.
+Every node's sweep then started closing all of them at once, and the member answered nothing for minutes. The
+benchmark now refuses such a template.
+
 ## Remaining gaps
 
 - The export (1.6 GB) takes about 50 s, and its verification 60 to 71 s. Both are linear, and half of the

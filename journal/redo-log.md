@@ -92,7 +92,7 @@ the redo log, and 22 to 38 MB once SQLite's two page caches were cut to 400 KiB.
 after 10,000 analyses at full rate, 85 MB against 40 MB before that cut. Fingerprints are part of it,
 and the rest is probably freed memory that the allocator keeps.
 
-A node started by itself still misses the idle target of 25 MB. Its imports alone take 34 MB of
+[idle-memory.md](idle-memory.md) separates the causes. A node started by itself still misses the idle target of 25 MB. Its imports alone take 34 MB of
 anonymous memory, of which aiohttp has 6.6 MB, cryptography 3.1 MB and no other package over 1.6 MB.
 
 ## History: not flat
@@ -113,8 +113,8 @@ Latency and restart do not grow. CPU grows by 20 to 40%, since each random key t
 its own. At full rate checkpoints probably fall behind; syncs then wait once the log reaches 16 MiB,
 which would explain the slow operations. That rate is over a thousand times a hot owner's average. On a
 million records, a page cache of 4 MB saved 0 to 9% of a checkpoint's CPU and an eight times larger WAL
-5 to 14%, so neither was kept. A real fix is an index that is written sequentially. A month of history
-was not measured.
+5 to 14%, so neither was kept. [An index in digest order](key-index.md) has since reduced the growth, and
+[long-history.md](long-history.md#restart-and-catch-up) measures a month of history.
 
 An empty replica used to fetch its history from all four peers at once. Now one peer sends each page.
 That [shortens a catch-up by 12%](ablations.md).
