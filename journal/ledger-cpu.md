@@ -47,10 +47,10 @@ wake-ups then cost the most.
 
 | Attempt | Result |
 |---|---|
-| One probe of SQLite per new digest, cached until the next checkpoint | Fewer statements, but 5% of the replica steps at best, and nothing in an alliance. The first statement after a wake-up is the expensive one |
+| One probe of SQLite per new digest, cached until the next checkpoint | Fewer statements, but 8% of the replica steps at best, and nothing in an alliance. The first statement after a wake-up is the expensive one |
 | Inline syncs up to 20 ms for every loop | 3 to 11% less CPU in waves, but a hot owner on a busy disk fell from 597, 701 and 724 to 399, 402 and 571 approvals a second |
 | The same only if the loop used under 2 ms of CPU between syncs | No gain. Coordinators in a wave use more than that |
-| One batch in flight per peer instead of two | With lingering: 24.5, 24.2, 24.5, 24.5 against 25.4, 23.8, 26.0, 24.7, and 4 to 14% fewer approvals a second |
+| One batch in flight per peer instead of two | With lingering: 24.5, 24.2, 24.5, 24.5 against 25.4, 23.8, 26.0, 24.7, and 6 to 14% fewer approvals a second |
 | Cached statements, a kept page cache, or a smaller WAL for checkpoints | Within the spread |
 
 ## What remains

@@ -76,7 +76,7 @@ its event loop at a full core, while the other nodes serve.
 
 **A fault that this found.** The history once copied two permits that were still open, 12,858 times in all.
 Every node's sweep then started closing all of them at once, and the member answered nothing for minutes. The
-benchmark now refuses such a template.
+sweep is now bounded, and the benchmark refuses such a template.
 
 ## Remaining gaps
 
