@@ -103,7 +103,7 @@ counts. The scan interface has no way to pass minimum and maximum values.
 
 ## A warm worker for large jobs
 
-T4 took 2.34 times as long as pooled DuckDB. The best of twelve traced runs, at a load average of 85 to 96,
+T4 took 2.34 times as long as pooled DuckDB. The best of seven traced runs, at a load average of 85 to 96,
 spent 25 ms before staging, 549 ms on it, 1,167 ms in the job and 19 ms after it. Repeated in one process, the job
 took 1.14 to 1.20 s the first time and 0.69 to 0.75 s later. Pooled DuckDB is such a warm process, and the
 escrow killed its worker after every large job. Page faults were the difference: 780,000 against 170,000 to
@@ -131,9 +131,10 @@ time. Three alternated rounds at a load average of 26 to 44; wall times varied b
   of a spilling job did not change: 3,989 and 3,964 MiB under a limit of 2,000, with 1.5 GB of mapped input.
 - **Limits are powers of two**, 3 to 6 times the input. DuckDB returns all free memory when its limit
   changes: a step from 8,863 to 8,729 MiB brought back 730,000 faults. For the same reason a job with
-  another limit gets another worker. In the large one it took 652 and 914 ms, against 316 to 437.
+  another limit gets another worker. In the large one it took 652 and 914 ms, against 317 to 437.
 
-With all of them, local runs after the second took 1.18 to 1.36 s beside pooled DuckDB's 1.01 to 1.39, at a
+With all of them, faster senders and the glibc setting that is described below, local runs after the
+second took 1.18 to 1.36 s beside pooled DuckDB's 1.01 to 1.39, at a
 load average of about 18. On an idle machine, with Trino between the runs, `27ea6b8` took 4.74, 3.6, 2.47, 1.91,
 1.64 and 1.84 s beside 0.89 s, so **the target was still missed there**. That run has no timeline, and I do not
 know why it warmed up so slowly. A pause of 10 s does not cool the worker.

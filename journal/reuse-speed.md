@@ -50,13 +50,14 @@ alternated rounds at a load average of 25 to 43.
 
 Back to back, the job went from 237 and 252 ms to 149 and 168 ms in a new worker, and to 108 and 125 ms in a
 warm one. On an idle machine `27ea6b8` took 862 ms to recompute, 2.55 s to save and 306 ms to reuse: 2.8 times
-faster. Partial outputs keep the IPC layout and their checksum, because other nodes read them.
+faster. A fault of that commit, since fixed, probably slowed the recomputation and so raised the ratio.
+Partial outputs keep the IPC layout and their checksum, because other nodes read them.
 
 ## Saving is still expensive
 
 It costs 1.7 s more than recomputation and each reuse gains 0.56 s, so on one machine a step pays after three or
 four reuses. Of one save's 1.8 s, 0.2 s built the hash table, 1.2 s joined and wrote, and 0.3 s ran the query.
-Without the writers the whole job takes 0.65 s. They make 7,000 of its 21,000 GIL releases.
+The join and its export alone take 0.65 s. The writers make 7,000 of its 21,000 GIL releases.
 
 ## Tried without gain
 
