@@ -31,6 +31,8 @@ _PROPOSAL_CONCURRENCY = 64
 _FLOOD_CONCURRENCY = 128
 _FLOOD_DRAIN_SECONDS = 2.0
 _PAUSED_REPEAT_COUNT = 5
+# For 5 s after a wave, gateways admit the next one so slowly that few of its runs overlap.
+_CONGESTION_RECOVERY_SECONDS = 5.5
 
 
 async def measure_revocation(settings: Settings, flow_count: int, repeat_count: int) -> Report:
@@ -45,8 +47,9 @@ async def measure_revocation(settings: Settings, flow_count: int, repeat_count: 
         report = {}
         for name, (count, *arguments) in variants.items():
             log_progress(f"Timing {count} revocations ({name})")
-            seconds = [await _time_revocation(testbed, workload, *arguments) for _ in range(count)]
-            report[name] = {**summarize_seconds(seconds), "runs": seconds}
+            samples = [await _time_revocation(testbed, workload, *arguments) for _ in range(count)]
+            seconds, run_counts = map(list, zip(*samples, strict=True))
+            report[name] = {**summarize_seconds(seconds), "runs": seconds, "unfinished": run_counts}
         for name in ("p50", "p99"):
             loaded, idle = (report[variant][f"{name}_seconds"] for variant in ("loaded", "idle"))
             report[f"{name}_loaded_over_idle"] = loaded / idle
@@ -55,25 +58,33 @@ async def measure_revocation(settings: Settings, flow_count: int, repeat_count: 
 
 async def _time_revocation(
     testbed: Testbed, workload: Workload, flow_count: int, is_escrow_paused: bool
-) -> float:
-    """Start `flow_count` runs, and revoke their purpose once the first tenth of them is ready."""
+) -> tuple[float, int]:
+    """Start `flow_count` runs, and revoke their purpose once the first tenth of them is ready.
+
+    Return the seconds until the acknowledgment, and how many runs were recorded and unfinished.
+    """
+    if flow_count > 1:
+        await asyncio.sleep(_CONGESTION_RECOVERY_SECONDS)
+    runs: list[AsyncRun] = []
     purpose = f"fraud_revocation_{time.time_ns()}"
     escrow = testbed.banks[-1]
 
-    async def submit_analysis(analysis: Analysis) -> AsyncRun:
+    async def run_analysis(analysis: Analysis) -> None:
         owners = {HOT_OWNER, *analysis.contract["owners"][1:]}
         contract = {**analysis.contract, "purpose": purpose}
         if is_escrow_paused:
             owners.discard(escrow)
             contract["escrows"] = [escrow]
         analyst = testbed.get_client(max(owners))
-        return await analyst.submit({**contract, "owners": sorted(owners)})
+        run = await analyst.submit({**contract, "owners": sorted(owners)})
+        runs.append(run)
+        await run.wait(driver.ANALYSIS_TIMEOUT_SECONDS)
 
     officer = testbed.get_client(HOT_OWNER, "officer")
-    runs = await asyncio.gather(*map(submit_analysis, workload.draw_analyses(flow_count)))
-    tasks = [asyncio.create_task(run.wait(driver.ANALYSIS_TIMEOUT_SECONDS)) for run in runs]
+    tasks = [asyncio.create_task(run_analysis(a)) for a in workload.draw_analyses(flow_count)]
     for finished in islice(asyncio.as_completed(tasks), max(1, flow_count // 10)):
         await finished
+    unfinished_count = len(runs) - sum(task.done() for task in tasks)
     paused_indexes = [
         n.index for n in testbed.alliance.nodes if n.member == escrow and is_escrow_paused
     ]
@@ -88,7 +99,7 @@ async def _time_revocation(
             testbed.alliance.resume_node(escrow, index)
     await asyncio.gather(*tasks)
     await asyncio.gather(*map(check_fetch_refused, runs))
-    return seconds
+    return seconds, unfinished_count
 
 
 async def measure_hot_owner(
