@@ -80,9 +80,8 @@ class _PartReader(io.RawIOBase):
         self._mount = mount
         self._position = 0
         self._blocks_offset = 0
-        self._blocks = memoryview(
-            b""
-        )  # The last verified range, in which the next read often starts
+        # The last verified range, in which the next read often starts
+        self._blocks = memoryview(b"")
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
         assert whence == os.SEEK_SET
