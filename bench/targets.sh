@@ -29,7 +29,8 @@ run_step() (
     t3-0.2) measure t3 --scale 0.2 ;;
     t4)
         start_alliance --banks 25 --nodes-per-bank 1
-        measure t4 --gigabytes 5 --repeats 5
+        TRINO_HOME= measure t4 --gigabytes 5 --repeats 7
+        measure t4 --gigabytes 5 --repeats 3
         measure t7 --scale 1
         measure t9 --scale 1
         ;;
