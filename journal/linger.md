@@ -41,12 +41,25 @@ The machine's load average was 80 to 125. Each row is compared with the unchange
 | 8 times that, at most 0.2 s | -53% | -15, -25, -16, -10% |
 | 8 times the lateness of timers | -26% | -9, -10, -5% |
 | 20 times that | -30% | -2, -9, -10% |
-| **6 times the duration of rounds above 12 ms, at most 0.16 s, only after a late timer** | -53% | -14, -13, -20% |
+| 6 times the duration of rounds above 12 ms, at most 0.16 s, only after a late timer | -53% | -14, -13, -20% |
 
 Reply times alone would also delay a member with slow disks, which has CPU time to spare. The lateness of timers
 excludes disks and networks, but is too weak a measure, since the scheduler favors a process that has slept. So the
 last row uses one for the amount and the other as a condition. With it, syncs fell from 55 to 34, decisions that
 fell back to classic rounds to a quarter, and the waves' medians by 5 to 19%.
+
+### The cost below saturation
+
+That setting also engaged at steady load, and there it lengthened the tail, which matters most. Two simultaneous
+alliances, one without lingering, took 10 random arrivals a second each, roughly half of their capacity in waves. Each
+entry is one pass of 150 analyses or one wave of 90, at load average 35 to 42.
+
+| Setting | Steady: 98th percentile | Steady: node CPU | Waves: node CPU |
+|---|---|---|---|
+| 6 times the duration above 12 ms | +35, +37, +9, +21% | -3, -4, -3, -2% | -17, -4, -10% |
+| **8 times the duration above 40 ms, averaged over twice as many batches** | -4, +13, +22, -9% | +1, -2, +2, 0% | -2, -10, -6% |
+
+The second is kept. It gives up about half of the gain in waves for a tail that is within the noise.
 
 A round never waits if no other is open, if 32 are waiting, or while the node records a revocation or its fences.
 
@@ -59,5 +72,5 @@ Pings were left alone. Fewer would delay the detection of a paused node, and the
 
 ## The wrong guess
 
-Half the batches are only a sixth of the CPU time: about 1.2 ms each, of 260 on that busy machine. The rest is flat.
+Half the batches were only a sixth of the CPU time: about 1.2 ms each, of 260 on that busy machine. The rest is flat.
 A profile by CPU time put a quarter in storage threads, a tenth in storing records, and no handler above 6%.

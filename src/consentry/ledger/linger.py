@@ -3,9 +3,9 @@
 import math
 
 _LINGER_SECONDS_MAX = 0.16
-_PROMPT_ROUND_SECONDS = 0.012
-_LINGER_FACTOR = 6  # On the mean duration of a round beyond `_PROMPT_ROUND_SECONDS`
-_ROUND_SECONDS_MAX = 0.08  # Bounds the effect of one pause
+_PROMPT_ROUND_SECONDS = 0.04
+_LINGER_FACTOR = 8  # On the mean duration of a round beyond `_PROMPT_ROUND_SECONDS`
+_ROUND_SECONDS_MAX = 0.1  # Bounds the effect of one pause
 _LATE_TIMER_SECONDS = 0.004
 _SHORTAGE_SECONDS = 2.0  # How long a late timer indicates a shortage of CPU time
 
@@ -22,7 +22,7 @@ class LingerPolicy:
         if send_time > self._sampled_send_time:  # One sample per batch
             self._sampled_send_time = send_time
             seconds = min(now - send_time, _ROUND_SECONDS_MAX)
-            self._mean_round_seconds += (seconds - self._mean_round_seconds) / 4
+            self._mean_round_seconds += (seconds - self._mean_round_seconds) / 8
 
     def observe_timer(self, deadline: float, now: float) -> None:
         if now - deadline > _LATE_TIMER_SECONDS:

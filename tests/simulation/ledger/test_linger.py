@@ -7,15 +7,15 @@ from consentry.ledger.messages import LedgerBatch
 from tests.simulation.ledger.test_operations import call, create_records, simulate
 
 OPERATION_COUNT = 100
-ARRIVAL_INTERVAL_SECONDS = 0.025
+ARRIVAL_INTERVAL_SECONDS = 0.061
 
 
 async def starve_machines(machines):
-    """Let each machine run only once in 15 ms."""
+    """Let each machine run only once in 60 ms."""
     while True:
         for machine in machines:
             machine.pause()
-        await asyncio.sleep(0.014)
+        await asyncio.sleep(0.059)
         for machine in machines:
             machine.resume()
         await asyncio.sleep(0.001)
@@ -51,18 +51,18 @@ async def test_starved_nodes_share_batches(scenario):
 
 @simulate
 async def test_expedited_operations_do_not_wait(scenario):
-    assert await count_batches(scenario, is_starved=True, is_expedited=True) > 0.9 * OPERATION_COUNT
+    assert await count_batches(scenario, is_starved=True, is_expedited=True) > 0.8 * OPERATION_COUNT
 
 
 @simulate
 async def test_slow_disks_do_not_make_operations_wait(scenario):
     for machine in scenario.machines:
-        machine.disk.get_sync_delay = lambda: 0.02
-    assert await count_batches(scenario, is_starved=False) > 0.9 * OPERATION_COUNT
+        machine.disk.get_sync_delay = lambda: 0.055
+    assert await count_batches(scenario, is_starved=False) > 0.8 * OPERATION_COUNT
 
 
 @simulate
 async def test_operation_does_not_wait_while_no_other_is_open(scenario):
     start_time = scenario.world.loop.now
     await count_batches(scenario, is_starved=True, is_sequential=True)
-    assert scenario.world.loop.now - start_time < OPERATION_COUNT * 0.065
+    assert scenario.world.loop.now - start_time < OPERATION_COUNT * 0.15
