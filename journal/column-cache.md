@@ -44,7 +44,7 @@ functions, list parameters, aggregates, partitions and join keys always use Duck
 
 ## What is cached, and when
 
-A key is a column of one version of a part's file. The cache has 1/16 of the node's `memory_bytes`, at
+A key is a column of a part, and only [parts that can match](part-pruning.md) are loaded. The cache has 1/16 of the node's `memory_bytes`, at
 most 4 GiB. A column leaves after five minutes without use, and an idle node's sender exits anyway.
 
 The first version loaded every missing column during the scan. For large parts a miss then cost 175 to
@@ -68,6 +68,6 @@ Every result was still correct, so no test had noticed. `clear_null_slots` now r
 has NULLs. Arrow's `take` has no kernel for view types, which DuckDB exports cleanly, so nested types
 are rebuilt child by child.
 
-For the same reason the cache keeps plain strings, not dictionaries, and no view types: filtering either
-keeps the excluded values in a shared buffer. A batch is sliced only after its filter, because the IPC
+For the same reason the cache keeps no view types, and at first kept no [dictionaries](large-streams.md):
+filtering either keeps the excluded values in a shared buffer. A batch is sliced only after its filter, because the IPC
 writer pads a slice with the values that follow it.

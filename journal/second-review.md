@@ -69,7 +69,7 @@ the work of a slow run again and again. An output that is deleted before the mer
 | Join keys leave after an acknowledgment | A closed workspace refuses pulls, and a release closes only once its connection is reset or answered |
 | Conditions tighten after a partition scheme is pinned | A query without a group measurement counts each row as a group of 1, and is refused |
 | A quota or the window delays a revocation | Revocations, fences and closures pass neither |
-| The column cache serves a dropped table | A scan identifies each part's file first. Idle columns leave memory within 375 s |
+| The column cache serves a dropped table | A scan names only the parts of its snapshot. Idle columns leave memory within 375 s |
 
 ## Left as it is
 

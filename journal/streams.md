@@ -138,6 +138,7 @@ narrowed row and saves 12.6 of its 25 bytes, so it pays while one stream gets le
 job has 12 streams at once, which puts the limit near 18 Gbit/s if the owners have idle cores. A rule
 based on measured throughput would also compress on an overloaded machine, where streams are slow for
 lack of CPU. It was not built, and a single stream on a 10 Gbit/s link probably loses time.
+[Byte planes](large-streams.md) have since improved the ratio.
 
 ## Saved steps
 
@@ -181,7 +182,6 @@ Not built:
 - Kernel TLS, which this kernel does not have.
 - One request for all of an owner's fragments. Their release records already share one ledger write, and
   each needs its own byte count and abort.
-- Pruning parts by their minimum and maximum. DuckDB already skips row groups, from cached footers.
 - One scan that feeds all partitions. Each partition scans for itself, so that it can fail and be
   repeated alone. On equal cores, five partitions of 5 million rows took the time of one node and 41% more
   CPU. The [prototype](partitioned-joins.md) with a shared scan took 9 to 12% more, on a larger input.

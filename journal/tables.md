@@ -31,8 +31,8 @@ results must be.
 Hashing before every scan would cost a pass over the table per analysis, and never rehashing misses later
 corruption. A verification is reused while inode, size and times are unchanged, for at most 15 minutes.
 File times have the resolution of a kernel tick, so a write just after the check could go unnoticed; the
-modification time is set to zero first, which any write changes. What remains: a media error within those
-15 minutes, on a page that has also left the cache, is seen only if the Parquet decoder trips on it.
+modification time is set to zero first, which any write changes. That now applies only to results, whose
+encryption detects damage. A part is [verified whenever it is read](verified-reads.md).
 
 A part without any good copy used to be retried until the contract expired. A run is now refused once
 every node has answered that its copy is missing or corrupt. A silent node or any other storage error is
@@ -87,5 +87,5 @@ small parts had the same window, and would have given the damage a valid checksu
 | Require the zero modification time that verification sets | A concurrent, failing verification sets it too |
 | **Pass the verified fingerprint to the reader** | Chosen. It compares before the first read, and again before it reports success or a failure of the data |
 
-The cost is a few `stat` calls per part. A media error changes no fingerprint, so it can still go
-unnoticed for the 15 minutes that a verification lasts.
+The cost was a few `stat` calls per part. A media error changes no fingerprint, so it could still go
+unnoticed for 15 minutes. [Verified reads](verified-reads.md) have replaced this mechanism.
