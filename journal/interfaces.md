@@ -1,0 +1,53 @@
+# Each kind of analysis through each interface
+
+## Method
+
+[long-history.md](long-history.md) timed the commands on one small analysis. Join keys, partitions, reuse,
+functions and large results had been timed only through the Python client. `python -m bench.features` times
+each from its submission to its last row, on 4 banks of 3 nodes, and compares the row counts. The console's
+column opens the run's page and downloads the CSV file.
+
+## First measurement
+
+Median milliseconds of 3 runs, with 3 million payments per bank. The machine had a load of 30 to 110, and
+Python was not allowed to cache the project's bytecode, which slows every command.
+
+| Analysis | Client | HTTP | Command, Parquet | Command, CSV | Console, CSV |
+|---|--:|--:|--:|--:|--:|
+| Join with a watchlist | 261 | 215 | 965 | 939 | 395 |
+| The same with shared join keys | 135 | 153 | 898 | 897 | 389 |
+| Reuse of a saved join | 201 | 209 | 955 | 965 | 469 |
+| Self-join | 686 | 794 | 1,565 | 1,417 | 970 |
+| Python function | 837 | 824 | 1,540 | 1,583 | 998 |
+| A result of 3 million rows, 249 MB | 3,707 | 3,812 | 6,476 | 5,744 | **29,060** |
+
+## The console's CSV download
+
+Timestamps took 1.5 s of 3.5 for 500,000 rows of 8 columns: each passed through `toISOString`, a regular
+expression and a dozen BigInt operations. The same modules were timed in Node.js 20, alternately, and wrote
+equal bytes.
+
+| Version | Milliseconds |
+|---|---|
+| Before | 3,605, 3,859, 3,421 |
+| Dates and clocks formatted from numbers | 2,787, 2,915, 2,630 |
+| Also `toArray` instead of the column's generator, and no replacement in text that needs none | 1,811, 1,815, 1,875 |
+
+## A command's start
+
+A command adds about 0.7 s of imports. Arrow imports NumPy, whose BLAS starts a spinning thread per core. With
+one thread, `consentry run` used 0.94 to 1.07 s of CPU instead of 2.9 to 3.4 on 32 cores. Its wall time did not
+improve: 1.07 to 1.29 s against 0.93 to 1.18. aiohttp takes 0.2 s, a third of it to load the system's
+certificates at import. A second HTTP client for the commands would duplicate the failover logic.
+
+## Left as it is
+
+- A result is delivered at about 140 MB/s over loopback, with one chunk in flight. More chunks would widen
+  what a gateway can still read after a revocation.
+- A function costs about 0.4 s for its new process.
+
+## A stall found on the way
+
+`python -m bench.interfaces` timed out. Its history had 12,858 old open permits, by a mistake of the benchmark,
+and the issuers' sweep started to close all of them at once. Each escrow node then used a core and 3 GB for
+minutes. An outage could leave the same backlog, so a sweep now takes at most 256 permits.
