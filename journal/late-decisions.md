@@ -30,9 +30,20 @@ never change, such as an earlier rejection.
 It costs one Paxos round for each decision of an officer, and nothing for a rule's.
 All three cases of `tests/faults/test_late_decisions.py` fail without the agreement.
 
-## Left as it is
+## Late copies of a submission
 
-A submission that one node refuses, for example because its catalog lacks a table that has just been
-loaded, can still be accepted by a node that was silent. The run is the one that the analyst asked for,
-appears in their list, and needs every approval. Agreeing on that error would use up the analyst's own
-idempotency key on a typing mistake.
+A submission that one node refused could still be accepted by a node that had been silent. At first this
+was left: agreeing on the error seemed to use up the analyst's own idempotency key on a typing mistake.
+Then the short fault run failed on two cores. A bank had lost its majority and was removing a member. One
+copy had passed the roster check before that, and recorded the run. Another answered `invalid_contract`.
+
+| Option | Verdict |
+|---|---|
+| Read the run's key before reporting an error | Misses a copy that records the run afterwards |
+| Agree under a key of the request, as for decisions | A second Paxos round for every accepted submission |
+| A marker that guards the run's `append` | The driver starts before that `append`, and a takeover would not see the marker |
+| **Decide the refusal under the run's own key** | Chosen. An accepted submission costs what it did |
+
+The refusal carries the client's random `request_id`. A copy that finds its own id raises that error. Any
+other request derives the next run id from the idempotency key, so a corrected contract can reuse the key.
+A refusal now costs one Paxos round.

@@ -113,7 +113,10 @@ class RunMethods(ClientBase):
         The same `idempotency_key` returns the same run, also after a `TimeoutError`.
         """
         content = encode_contract(contract)
-        return await self._create_run("/v1/runs", content, idempotency_key, timeout_seconds)
+        request_id = secrets.token_hex(16)
+        return await self._create_run(
+            "/v1/runs", content, idempotency_key, timeout_seconds, request_id
+        )
 
     async def start_run(
         self,
@@ -131,13 +134,14 @@ class RunMethods(ClientBase):
         content: bytes | None,
         idempotency_key: str | None,
         timeout_seconds: float | None,
+        request_id: str | None = None,
     ) -> AsyncRun:
         key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
         status = await self._session.request(
             "POST",
             path,
             RunStatus,
-            query={"idempotency_key": key},
+            query={"idempotency_key": key, "request_id": request_id},
             content=content,
             timeout_seconds=timeout_seconds,
         )

@@ -38,6 +38,13 @@ class RunRecord(Struct, frozen=True):
     submitted_at: float
 
 
+class RefusedSubmission(Struct, frozen=True):
+    """Stored instead of a `RunRecord`, outside the group of runs. No run has that id."""
+
+    request_id: str | None
+    error: ErrorInfo
+
+
 class ResultReference(Struct, frozen=True):
     """Names a stored result by a random id, since a digest would disclose its content."""
 

@@ -165,7 +165,7 @@ class Coordinator:
         if (driver := self.get_driver(run_id)) is not None:
             return driver.run
         record = await self._resources.find_record(get_run_key(run_id))
-        if record is None:
+        if record is None or record.group != RUN_GROUP:
             raise NotFoundError(f"run {run_id!r} does not exist")
         return decode(record.value, RunRecord)
 

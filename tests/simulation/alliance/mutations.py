@@ -140,7 +140,7 @@ MUTATIONS = {
         ],
         submission_not_decided=[
             Edit(
-                "runs.gateway:Gateway._decide_run",
+                "runs.submissions:Submissions._decide_run",
                 "await resources.ledger.decide([record],",
                 "[record]; await resources.ledger.append(",
             )

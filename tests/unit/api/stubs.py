@@ -149,7 +149,7 @@ class StubNode:
             self._thread.join()
             self.loop.close()
 
-    async def submit(self, user, draft, idempotency_key):
+    async def submit(self, user, draft, idempotency_key, request_id):
         self.submit_count += 1
         await self.member.before_submit(self)
         self.member.drafts[idempotency_key] = draft

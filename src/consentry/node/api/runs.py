@@ -31,15 +31,17 @@ async def submit_contract(
     call: Call,
     body: ContractDraft,
     idempotency_key: Name | None = None,
+    request_id: Name | None = None,
     wait_seconds: WaitSeconds = 0,
 ) -> RunStatus:
     """Propose a contract and start its first run.
 
-    A repeated `idempotency_key` returns the same run. The response waits up to `wait_seconds` for
-    the run to be ready or refused.
+    A repeated `idempotency_key` returns the same run. A refused request stays refused under the
+    same key and `request_id`. The response waits up to `wait_seconds` for the run to be ready or
+    refused.
     """
     gateway = call.context.services.gateway
-    status = await gateway.submit(call.user, body, _get_key(call, idempotency_key))
+    status = await gateway.submit(call.user, body, _get_key(call, idempotency_key), request_id)
     if wait_seconds:
         return await gateway.get_status(call.user, status.run_id, wait_seconds)
     return status

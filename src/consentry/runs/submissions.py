@@ -1,0 +1,128 @@
+"""Records one run for each idempotency key, and one answer for all copies of a request.
+
+A client sends copies of a request to several nodes, whose rosters and catalogs may differ. So a
+refusal is decided under the same ledger key as a run, and a later request with that idempotency
+key moves on to the next run id. See journal/late-decisions.md.
+"""
+
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import AsyncExitStack
+
+from msgspec import Struct
+
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.resources import Resources
+from consentry.ledger.interface import Record
+from consentry.model.encoding import compute_digest, decode, encode
+from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
+from consentry.model.identity import User
+from consentry.model.runs import RefusedSubmission, RunRecord, get_run_key
+from consentry.model.views import RunStatus
+from consentry.runs.coordination import RUN_GROUP, Coordinator
+
+RUN_TOPIC = "run"
+REFUSAL_COUNT_MAX = 100  # Per idempotency key, since each request reads all earlier refusals
+
+
+class Submission(Struct, frozen=True):
+    user: User
+    idempotency_key: str
+    request_digest: str
+    request_id: str | None = None  # Equal in the copies of one request
+
+
+class Submissions:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, coordinator: Coordinator
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._coordinator = coordinator
+
+    async def start_run(
+        self, submission: Submission, get_contract: Callable[[], Awaitable[SignedContract]]
+    ) -> RunStatus:
+        """Return the status of the key's run, or raise the request's refusal."""
+        record, is_new = await self._record_run(submission, get_contract)
+        run = decode(record.value, RunRecord)
+        if run.request_digest != submission.request_digest:
+            raise ConflictError(
+                f"the idempotency key was already used for another contract (run {run.run_id})"
+            )
+        self._drive_own_run(run)
+        # Other nodes must find the run, and take it over, if this node fails after answering.
+        await self._resources.ledger.append([record])
+        # No node can have reported the outcome of a new run, so none is read.
+        get_report = self._coordinator.wait_for_run if is_new else self._coordinator.get_report
+        return (await get_report(run.run_id, run.user, 0.0)).status
+
+    async def _record_run(
+        self, submission: Submission, get_contract: Callable[[], Awaitable[SignedContract]]
+    ) -> tuple[Record, bool]:
+        """Return the run's record, and whether this call has created it."""
+        proposal: SignedContract | RefusedSubmission | None = None
+        async with AsyncExitStack() as stack:
+            for run_id in self._iter_run_ids(submission):
+                record, is_new = self._resources.ledger.get_local(get_run_key(run_id)), False
+                if record is None:
+                    if proposal is None:
+                        await stack.enter_async_context(self._coordinator.admit_run())
+                        proposal = await _create_proposal(submission, get_contract)
+                    record, is_new = await self._decide_run(submission, run_id, proposal)
+                if record.group == RUN_GROUP:
+                    return record, is_new
+                refusal = decode(record.value, RefusedSubmission)
+                if is_new or (refusal.request_id and refusal.request_id == submission.request_id):
+                    raise ConsentryError.from_info(refusal.error)
+        raise ConflictError(
+            f"{REFUSAL_COUNT_MAX} submissions with this idempotency key were refused; use a new key"
+        )
+
+    def _iter_run_ids(self, submission: Submission) -> Iterator[str]:
+        member = self._resources.member
+        identity = (member, submission.user.name, submission.idempotency_key)
+        for index in range(REFUSAL_COUNT_MAX):
+            yield f"{member}.{compute_digest((*identity, index) if index else identity)[:24]}"
+
+    async def _decide_run(
+        self, submission: Submission, run_id: str, proposal: SignedContract | RefusedSubmission
+    ) -> tuple[Record, bool]:
+        """Return the record that is chosen for `run_id`, and whether it is that of `proposal`."""
+        resources, key, user_name = self._resources, get_run_key(run_id), submission.user.name
+        if isinstance(proposal, RefusedSubmission):
+            record = resources.create_record(key, proposal)
+            (chosen,) = await resources.ledger.decide([record])
+            return chosen, chosen == record
+        run = RunRecord(
+            run_id,
+            proposal.contract_id,
+            proposal.contract.title,
+            user_name,
+            proposal.contract.recipients,
+            submission.request_digest,
+            resources.environment.node.index,
+            resources.environment.get_time(),
+        )
+        record = Record(key, encode(run), run.submitted_at, RUN_GROUP, RUN_TOPIC, user_name)
+        contract_record = self._contracts.create_record(proposal)
+        (chosen,) = await resources.ledger.decide([record], [contract_record])
+        self._contracts.cache_contract(proposal)
+        if chosen.group == RUN_GROUP:
+            # Within the admission, so that the window counts the run without a gap.
+            self._drive_own_run(decode(chosen.value, RunRecord))
+        return chosen, chosen == record
+
+    def _drive_own_run(self, run: RunRecord) -> None:
+        if run.gateway_index == self._resources.environment.node.index:
+            self._coordinator.drive_run(run)
+
+
+async def _create_proposal(
+    submission: Submission, get_contract: Callable[[], Awaitable[SignedContract]]
+) -> SignedContract | RefusedSubmission:
+    try:
+        return await get_contract()
+    except UnavailableError:
+        raise
+    except ConsentryError as error:
+        return RefusedSubmission(submission.request_id, error.to_info())
