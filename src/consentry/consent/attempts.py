@@ -194,7 +194,8 @@ class Attempts:
 
     def return_permits(self, attempt_id: str, permits: Iterable[tuple[NodeId, str]]) -> None:
         """Tell each issuer that an attempt has ended for good. They sweep what this misses."""
-        assert attempt_id not in self._attempts
+        if attempt_id in self._attempts:  # A gateway's message names the attempt of a delivery.
+            raise PermissionDeniedError(f"this node still holds attempt {attempt_id}")
         for issuer, variant in permits:
             self._unreturned.setdefault(issuer, []).append(FinishedAttempt(attempt_id, variant))
         if not self._is_return_scheduled:
