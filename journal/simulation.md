@@ -98,3 +98,9 @@ their author checked each change.
 The consent behind each release is still checked against the officers' own calls.
 The same 100,000 seeds then ran without a failure at eb95399, in 1,399 s on 20 cores. They included 46,174
 partitions, 64,484 releases of join keys, 48,827 revocations and 74,339 dishonest actions.
+
+## 100,000 schedules after the escrow began to return delivery permits
+
+`run --count 100000 --first-seed 3000000` at 93be7fa had one failure, in the product. In seed 3022837 a
+dishonest node was both gateway and escrow, and ended a delivery that it still held. That reached an
+assertion. No permit was returned, but a message must get a refusal and not an internal error.
