@@ -231,7 +231,7 @@ beforehand, and passed without the fix at five amounts of free space: the attemp
 retryably. `test_function_whose_disk_fills_up_runs_on_another_node` fills it while the function sleeps,
 and fails without the fix.
 
-## The last check
+## The check of release 0.2.0
 
 ### One machine
 
@@ -283,6 +283,64 @@ P5 as `unknown`. No relay observes these runs, so P1 and P2 rest on audit trails
 
 The check that a finished run is never reported as unfinished was added afterwards. The stored histories
 of seeds 601, 9102, 9201 and 9202 meet it.
+
+## The check of release 0.3.0
+
+### What the load lacked
+
+The [list of promises](promises.md) was drawn up again and compared with the load.
+
+| Gap | Why it mattered |
+|---|---|
+| The recipient was always the requester | A gateway that approves nothing closes its permits by other calls, and is a counterparty |
+| No owner was the escrow | Such a member sends to itself, and is fenced in two roles |
+| Every contract had one run | The run limit hid whether a revoked contract could start another |
+| Only parts were corrupted, and only by a write | A write changes the file's times, which a node noticed. A media error does not |
+| No table reached the 4 MiB from which an owner prunes parts | Pruning was new |
+| Nodes were never idle | They checkpoint, and free caches and workers, only then |
+| Nothing checked deletions | |
+
+**Silent corruption needs no block device.** On ext4, the first write to a clean mapped page changes
+the file's times. On a tmpfs, a write to a mapped page that was read before changes none. On 2c6e7b7,
+`test_silently_corrupted_part_is_not_used` gave **a wrong aggregate as a complete result**, and a final
+refusal for a selection. Its first version passed for the selection, because the column cache held the
+part; it now appends a new part before each run. Both cases pass since 1d64af3, which
+[verifies every block](streams.md) that is read.
+
+Four defects were put into one copy of 147f7ac, for a run of 450 seconds with seed 706:
+
+| Defect | Verdict | Violations reported |
+|---|---|---|
+| Pruning excludes a part whose minimum equals the constant | P4 invalid | 51 wrong results of the pruned template |
+| No block is verified | P4 invalid | 7 wrong results of other templates; 78 analyses not delivered |
+| An escrow deletes nothing | operations invalid | 647 |
+| A recipient is no counterparty | **Not detected** | 0 |
+
+None of that run's 19 random pairs of banks exposed the last defect. The load now aims a counterparty's
+revocation at the latest bank that is only a recipient, and a run of 90 seconds with that defect alone
+(seed 707) made P2 invalid, with 4 violations.
+
+### Review of the changes
+
+Each change to the product since 2c6e7b7 was read by someone other than its author.
+
+| Finding | Fix |
+|---|---|
+| 392a17e starts generation 0 of a scope before it reads the scope. If the read then stalled on a lagging node, the officer was told `recorded`, although a later generation was still in force. No run had shown it | 753d97c |
+| After 5ef5c1f, a sorted dictionary told the escrow that a part's excluded rows held no further value | 35d5c11 |
+
+### Short runs while the product changed
+
+| Seed | Product | Seconds | Delivered | Verdict |
+|---|---|---|---|---|
+| 701 | 2c6e7b7 | 150 | 546 of 546 | Passed, without silent corruption and pruning |
+| 702 | 773dc4a | 345 | 1,077 of 1,077 | Passed, without silent corruption and pruning |
+| 703 | 46c11b4 | 180 | 985 of 985 | Passed |
+| 704 | 27ea6b8 | 200 | 685 of 685 | Passed |
+| 705 | e38f42e | 345 | 984 of 984 | Passed |
+| 708 | 68d83e8 | 240 | 1,050 of 1,050 | Passed |
+
+Seeds 701 to 703 ran with changes to the harness that were committed afterwards.
 
 ## Changes to the tests after a failure
 
