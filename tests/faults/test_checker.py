@@ -66,6 +66,12 @@ def add_transfer_during_a_removal(script):
     script.add_transfer(44, 45).update(receiver="a/0")
 
 
+def add_late_run(script, outcome):
+    terms = {**script.reusing["terms"], "step": "unused"}
+    script.add_call("submit", 100, bank="a", key="late", terms=terms, outcome=outcome)
+    script.add_status("status", "late", 200, "refused", "expired")
+
+
 def add_holding(script, key, time):
     script.add_call("list_holdings", time, bank="b", contract_ids=[f"contract_{key}"])
 
@@ -167,6 +173,7 @@ VIOLATIONS = {
         "recomputed": lambda s: s.add_fetch("first", 42)["result"].update(nonces=["1"]),
         "unreadable": lambda s: s.first["fetch"].update(result={"error": "truncated"}),
         "two_runs": lambda s: s.add_status("status", "first", 42, "ready", run_id="other"),
+        "run_of_a_failed_submission": lambda s: add_late_run(s, "failed"),
         "running_again": lambda s: s.add_status("status", "first", 42, "running"),
         "two_outcomes": lambda s: s.add_status("status", "first", 70, "refused", "revoked"),
     },
@@ -234,6 +241,7 @@ PERMITTED = {
         s, 100.5, "e", outcome="failed", code="conflict"
     ),
     "removal_that_a_faulty_node_missed": lambda s: add_fetch_during_a_removal(s, "b/0"),
+    "run_of_a_timed_out_submission": lambda s: add_late_run(s, "unknown"),
     "deletion_is_pending": lambda s: add_holding(s, "first", 100),
     "officers_approve_in_time": lambda s: s.add_reviewed_analysis("approve", 100),
     "buffered_bytes_read_late": lambda s: s.add_fetch("first", 45, 70, last_arrival_after=46),

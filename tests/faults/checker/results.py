@@ -15,6 +15,7 @@ def check_results(history):
     loads = history.list_effective("load")
     pooled = PooledTables(loads)
     loads_by_table = history.group_entries(loads, "bank", "table")
+    _check_failed_submissions(history, verdict)
     first_results = {}
     for analysis in history.analyses.values():
         key, statuses = analysis.key, analysis.statuses
@@ -51,6 +52,16 @@ def check_results(history):
             verdict.violations += violations
     verdict.require_evidence("results compared with pooled DuckDB")
     return verdict
+
+
+def _check_failed_submissions(history, verdict):
+    """No copy of a `submit` that reported a failure may record a run, however late it arrives."""
+    effective_keys = {entry["key"] for entry in history.list_effective("submit")}
+    for key, analysis in history.analyses.items():
+        if key not in effective_keys:
+            verdict.evidence["failed submissions"] += 1
+            if analysis.statuses:
+                verdict.violations.append(f"{key}: every submission failed, but a run exists")
 
 
 def _check_result(pooled, loads_by_table, analysis, result):
