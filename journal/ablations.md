@@ -81,7 +81,7 @@ records, against its parent.
 | No timer after a finished round | 13.8 to 17.5 | 13.9 to 17.3 | -0.6% | +0.2% | 4 and 1 |
 | One key lookup per batch | 13.1 to 16.0 | 13.0 to 16.0 | +0.2% | -0.3% | 1 and 5 |
 
-The phase at 20 a second ends before the first round of anti-entropy, so it cannot show the fingerprints.
+The key lookup and the cache of loaded records were [then removed](ledger-cpu.md). The phase at 20 a second ends before the first round of anti-entropy, so it cannot show the fingerprints.
 
 With `--history 8000`, an empty replica that takes each page from one peer was active after 5.4, 6.2, 5.4
 and 6.4 s. Taking them from all four, it needed 6.4, 6.7, 6.4 and 6.9 s: a gain of 12%.

@@ -77,16 +77,17 @@ export TRINO_HOME=/tmp/trino
 
 `python -m bench COMMAND` starts a temporary alliance of 40 banks of 5 nodes, or uses a running one
 with `--alliance DIRECTORY`. Seeds are new for each run, and printed. `--json` prints one object.
+`bench/targets.sh` runs the commands with the published options.
 
 | Command | Measures | Limits of the method |
 |---|---|---|
-| `run` | Open-loop arrivals, then a wave of 300 | |
+| `run` | Passes of open-loop arrivals, then as many waves of 300 | |
 | `t1` | The same arrivals with and without 1% of nodes paused, in alternating order, pooled over the repeats | Reuse is off. A second pass has other amount thresholds, but the same owners and periods |
 | `t2` | 25 banks of 100,000 rows, alternating with both baselines | One query, repeated, so plans are memoized |
 | `t3` | Analyses per core-hour in waves, without reuse, alternating with both baselines | Baselines run one query per core at a time |
-| `t4` | A self-join, or a join to accounts, that releases every row, and both baselines | With `--check-windows`, no baseline is timed. Set the escrow's memory with `cluster up --node-memory-mib` |
-| `t5` | Revoking a purpose with 200 runs, once a tenth are ready; idle; with the escrow paused | The 200 runs are the only load, and none is being fetched |
-| `t6` | One owner's approvals per second on one core per node, before and after 100,000 contracts; other members' latency during a flood | The approvals are proposed with the other members' keys, without their gateways, and no run follows |
+| `t4` | A self-join, or a join to accounts, that releases every row, and both baselines, after three warm-up runs | With `--check-windows`, no baseline is timed. Set the escrow's memory with `cluster up --node-memory-mib` |
+| `t5` | Revoking a purpose with 200 runs, once a tenth are ready, and idle, 30 times each; with the escrow paused | The 200 runs are the only load, and none is being fetched. The p99 of 30 is their maximum |
+| `t6` | One owner's approvals per second on one core per node, before and after 100,000 contracts; other members' latency during a flood | The approvals are proposed with the other members' keys, without their gateways, and no run follows. The three runs before store 30,000 contracts themselves |
 | `t7` | In turn: an analysis, another that saves a join, and the first one reusing it | |
 | `t8` | The same rate and mean input on 40 and on 200 banks; PSS and CPU per idle node | The two sizes run one after the other, with different arrivals |
 | `t9` | Released bytes over the Arrow size of the rows and columns needed | One analysis, whose needs are stated by hand |

@@ -131,7 +131,7 @@ Other changes, such as packed segments, lie between the two columns. The self-jo
 abandoned attempt, 16 s on the transfer and 20 s on the computation.
 
 The 38.9 s run released 6.85 GB and the other 6.03 GB, so part of it was probably repeated. Its logs
-were not kept, and the cause is unknown. Reading the code for it showed that a node's partition was
+were not kept; [later runs](real-machines.md#why-one-run-released-14-more) point to repeated sampling. Reading the code for it showed that a node's partition was
 given up after 4 s of silence even if the node then finished first. Now the first output counts.
 
 ## Repeated work

@@ -74,6 +74,24 @@ high too. The comparison is not like for like. Five nodes shared each pair of co
 had the limits of the 32-core machine on which the alliance was prepared (32 threads and 6 jobs each),
 while a node that is alone on its host sizes itself.
 
+### With the right limits
+
+`start-host` now sizes nodes to its own machine. The repeat, at 147f7ac, used 40 machines of 8 cores in 8 sites, since 200 were
+not available. Each held 25 nodes of different banks, with 8 threads, 2 jobs and 4.2 GB each. The 200-node alliance ran
+on the same machines, at the same rate. Its faults were pauses of 0.6% of nodes, and one machine cut off for 7 s.
+
+| Nodes | Pass | Delivered | Small p50 | Small p99 | Medium p99 | Slowest large |
+|---|---|--:|--:|--:|--:|--:|
+| 200 | No faults | 1,110 of 1,110 | 0.421 s | 0.727 s | 0.869 s | 5.43 s |
+| 200 | Faults | 1,241 of 1,241 | 0.440 s | 0.813 s | 1.01 s | 5.85 s |
+| 1,000 | First | 819 of 819 | 0.440 s | 0.806 s | 1.16 s | 3.48 s |
+| 1,000 | Second | 780 of 780 | 0.453 s | 0.706 s | 0.969 s | 3.54 s |
+| 1,000 | Third | 851 of 851 | 0.431 s | 0.776 s | 1.08 s | 2.90 s |
+
+The median pass has 1.07 times the small p99 of 200 nodes and 1.24 times the medium one, against a single reference pass.
+Waves of 300 took 3.8, 6.2 and 3.3 s on 200 nodes with faults, and 3.7, 3.4 and 9.1 s on 1,000, and all were delivered. The
+machines and the code changed too, so this does not show how much the wrong limits had cost.
+
 ## 50 GB over 25 banks
 
 568 million transactions, or 50 GB as Arrow and 22 GB as Parquet. `bank_26` was the escrow, in a site
@@ -94,12 +112,33 @@ python -m bench t4 --alliance DIR --escrow bank_26 --join self --check-windows 1
 | | 50d8a18 | **25.6, 25.2, 25.7** | 6.10, 6.09, 5.85 |
 
 Every result was correct. Samples every 4 s showed at most 8.9 GB of memory in use on an escrow machine,
-and 1.4 GB of disk (at ce1f26a). Each of the five ran one partition. The 38.9 s run probably repeated
-one; its logs were not kept, and the six later runs logged no moved partition.
+and 1.4 GB of disk (at ce1f26a). Each of the five ran one partition. The six runs at 50d8a18 logged no moved partition.
 
 The self-join at ce1f26a spent 3 s on the abandoned first attempt, 16 s on the transfer at 95 MB/s per
 node, and 20 s on the computation. The first 12 s of that were 70 to 85% system time, while memory grew
 to 8 GB. Transfer and computation do not overlap, since each node has only one partition.
+
+### Why one run released 14% more
+
+The 38.9 s run released 0.82 GB more than its twin, and its logs were not kept. The benchmark now attributes the released bytes.
+At 147f7ac, with the owners on 35 machines of 8 cores and no faults, every result was correct:
+
+| Join | Seconds | Released GB | Attempts beyond the 5 partitions | Their GB | Incomplete streams of partitions, GB |
+|---|--:|--:|--:|--:|--:|
+| Self-join | 37.2 | 7.15 | 1 | 0.30 | 0.03 |
+| | 29.1 | 7.35 | 1 | 0.39 | 0.13 |
+| | 28.9 | 7.70 | 2 | 0.74 | 0.13 |
+| To accounts | 23.0 | 6.10 | 2 | 0.63 | 0.15 |
+| | 22.0 | 6.40 | 3 | 0.89 | 0.19 |
+| | 29.1 | 6.20 | 2 | 0.71 | 0.17 |
+
+**The abandoned first attempt, which samples the input size, often runs two or three times,** at about 0.3 GB each and without a
+log line. Hedged streams add up to 0.2 GB. Together they varied by 0.75 GB here, so they are the likeliest cause. Why the attempt is
+repeated was not traced; a guess is the driver's hedge while the link is saturated. Two other causes remain possible for that run:
+
+- A repeated partition, the first guess, adds about 1.1 GB and 12 s. None of twelve later runs showed one.
+- Ten partitions instead of five. A simulation of the size estimate gave 3.3 to 5.5 GB per partition for a true 4.4, and
+  13% of its runs exceeded the limit of 4.7. But five more broadcasts of the accounts add only about 0.34 GB.
 
 ## Before partitioning: two faults
 

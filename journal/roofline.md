@@ -27,22 +27,24 @@ member. With 30 ms between members, 3 ms within one, and two client calls of 30 
 
 ## CPU per analysis
 
-The reference workload has 14 owners on average. Measured figures are means over waves of 300.
+The reference workload has 14 owners on average. Measured figures are means over three waves of 300 at `93be7fa`.
 
 | Part | Unit cost | Floor | Scale 0.02 | Scale 0.1 |
 |---|---|--:|--:|--:|
 | [Ledger](redo-log.md) | Per owner: 4 ms for a bare loop that syncs, 6.5 ms batched, 18 to 22 ms cold | 56 ms | | |
 | [Permits](permit-macs.md) | 87 µs per signature and 3 µs per tag | 5 ms | | |
-| [Calls](transport.md) between members, 4.5 per owner | 90 µs between busy processes; 1.2 ms when a process wakes for one | 6 ms | | |
-| **Node processes** | | **67 ms** | **409 ms** | **510 ms** |
-| [Planning](planner.md), and worker start | 14 to 47 ms per template, then cached; workers stay for 120 s | 0 | 23 ms | 29 ms |
-| [Streams](streams.md), about 25 | 1.5 ms each, and 390 MB/s | 38 ms and bytes | 100 ms | 226 ms |
-| [The escrow's job](compute.md) | 8 ms and the query | | 25 ms | 69 ms |
-| **All, with workers that exited** | | | **557 ms** | **866 ms** |
-| Pooled DuckDB | | | 81 ms | 202 ms |
+| [Calls](transport.md) between members, 4.5 per owner | 90 µs between busy processes; 0.44 ms when a process wakes for one, against a floor of 0.16 | 6 ms | | |
+| **Node processes** | | **67 ms** | **351 ms** | **371 ms** |
+| [Planning](planner.md), and worker start | 14 to 47 ms per template, then cached; workers stay for 120 s | 0 | 25 ms | 26 ms |
+| [Streams](streams.md), about 25 | 1.5 ms each, and 390 MB/s | 38 ms and bytes | 113 ms | 154 ms |
+| [The escrow's job](compute.md) | 8 ms and the query | | 29 ms | 47 ms |
+| **All** | | | **519 ms** | **600 ms** |
+| Pooled DuckDB | | | 87 ms | 203 ms |
+| Trino | | | 864 ms | 1,297 ms |
 
 The node floor assumes that messages arrive in batches. A bank sees a few operations per analysis, so
-most wake a process with cold CPU caches, and the ledger alone then costs about 280 ms.
+most wake a process with cold CPU caches. [Two thirds of a lone batch](ledger-cpu.md) is cache misses, and
+[lingering](linger.md) only halves the number of batches in a wave.
 
 ## Bytes per core
 
@@ -53,7 +55,7 @@ most wake a process with cold CPU caches, and the ledger alone then costs about 
 | BLAKE3 | 6 GB/s at each end | The same |
 | Staging | 2.5 GB/s | The same |
 | All of these in series | 270 MB/s; measured 195 MB/s, and 390 MB/s with cached, narrowed columns | The same |
-| Pooled DuckDB's self-join | 5 GB of tables in 0.94 s on 32 cores: at least 166 MB/s of tables | `python -m bench t4 --gigabytes 5` |
+| Pooled DuckDB's self-join | 5 GB of tables in 0.85 s on 32 cores: at least 184 MB/s of tables | `python -m bench t4 --gigabytes 5` |
 
 ## The link
 
@@ -69,5 +71,5 @@ writes, and a wave about 18,000 a second. Not all of them are syncs, but the dis
 
 ## Waves
 
-At scale 0.02, 300 analyses need 5.2 s of 32 cores. They take 6.6 s, with 26 cores busy in the alliance and
+At scale 0.02, 300 analyses need 4.9 s of 32 cores. They take 5.5 to 6.6 s, with 25 cores busy in the alliance and
 under one in the clients.

@@ -10,119 +10,116 @@ Commit 93516e8 on an idle machine at scale 0.05, three runs each:
 | Load | Finding | Led to |
 |---|---|---|
 | 12 analyses a second | Nodes used 520 to 770 ms of CPU per analysis, senders 110 to 130, and all else under 100 | [A redo log](redo-log.md), [a fast quorum](fast-quorum.md), [delegated approval](delegated-approval.md), [MACs](permit-macs.md), [a column cache](column-cache.md) |
-| A wave | 22 to 31 s with 15 to 18 cores busy. Node CPU doubled, and the slowest runs were approved after 16 to 25 s. The guess was the shared disk | The redo log. Waves now keep 20 to 26 cores busy, and take 11 to 12.5 s on twice the data |
-| 1% paused | One analysis waited 8 s, the whole pause of an owner's node | [Completing its decision](paused-approver.md). The slowest small analysis of 561 now takes 0.58 s |
-| 3 times capacity | Throughput fell to 0.23 to 0.27 of capacity, with timeouts and no retryable answer | [A congestion window](overload.md): 0.72 and 0.86, and no timeout |
+| A wave | 22 to 31 s with 15 to 18 cores busy. Node CPU doubled, and the slowest runs were approved after 16 to 25 s. The guess was the shared disk | The redo log. Waves now keep 21 to 26 cores busy, and take 6.7 to 9.0 s on twice the data |
+| 1% paused | One analysis waited 8 s, the whole pause of an owner's node | [Completing its decision](paused-approver.md). The slowest small analysis of 1,267 now takes 0.64 s |
+| 3 times capacity | Throughput fell to 0.23 to 0.27 of capacity, with timeouts and no retryable answer | [A congestion window](overload.md): 0.64 to 0.93, and one timeout |
 
-Each linked entry says what its change gained by itself, or that it was not timed alone.
+Each linked entry, or [ablations.md](ablations.md), says what its change gained by itself. *Before* means release
+0.2.0, whose figures are from other hosts and were not alternated with the current ones.
 
-## T1: met when pooled
+## T1 and T2: met
 
-The small p99 of single passes was 404, 410 and 492 ms with pauses, and 218, 370 and 307 ms without. A pass
-has about 190 small analyses, so its p99 is its second slowest. The four slowest took 0.46 to 0.58 s. In three of
-them, a node of the requester or node 0 of an owner was paused. On
-[real machines](real-machines.md) the ratios were 1.24, 1.29 and 1.74, and the tail is a wait at the escrow.
+T1's medium class missed in one pair of passes (1.70), where the p99 of 95 analyses is their maximum. The slowest
+small analyses of two passes with faults, 0.53 and 0.64 s, spent 0.32 and 0.23 s before the run was recorded. In the second,
+node 0 of the requester was paused. T2's margin is thin: 0.46, and 0.47 on another host at `27ea6b8`.
 
 ## T3: CPU per analysis
 
-**Gap.** At scale 0.02, four times Trino's efficiency allows about 200 ms and half of pooled DuckDB's 160 ms.
-An analysis uses 557 ms. At scale 0.1 the limits are 730 and 400 ms, and it uses 866. Both ratios improve with
-the input, and no larger scale was run.
+**Gap.** At scale 0.02, four times Trino's efficiency allows 216 ms and half of pooled DuckDB's 174 ms. An analysis
+uses 519 ms (557 before). At scale 0.1 the limits are 324 and 406 ms, and it uses 600 (866 before). The ratio
+to Trino at 0.1 still fell, from 3.29 to 2.19: Trino needed 1.3 s per analysis here, and 3.2 s in the earlier run,
+with the same configuration. Why it differed is not known.
 
-**Profile.** Node processes are 73% and 59% of that. Their profile is flat: the interpreter has 42%, and
-syncs 13% ([redo-log.md](redo-log.md)).
+**Profile.** Node processes are 68% and 62% of that. In a wave their event loops spend 37% in the ledger and 33% in
+the transport, and no function has over 5% ([ledger-cpu.md](ledger-cpu.md)). Senders and receivers are 22% and 26%
+([large-streams.md](large-streams.md)).
 
-**Roofline.** About 67 ms in nodes, if their messages came in batches. Even then, with the workers as they
-are, scale 0.02 would cost 215 ms.
+**Roofline.** About 67 ms in nodes, if their messages came in batches. With the workers as they are, scale 0.02 would
+then cost 235 ms and still miss both limits. Scale 0.1 would cost 296 ms and meet both.
 
-**Tried.** The changes above. Against the first version, CPU per analysis is about half.
-
-**Next.** Fewer ledger operations per owner, since each costs a wake-up on three replicas.
-
-## T2: borderline
-
-The one run beside Trino gave 0.49 on a contended host, which may have favored either system. The quiet
-median of 103 ms would be 0.45 of the 229 ms that Trino took in an earlier run, but not side by side.
+**Tried.** [Lingering](linger.md) halves a wave's batches and saves a sixth of node CPU. [Cheaper ledger
+operations](ledger-cpu.md) save 5 to 14%, and [cheaper wake-ups](transport.md#a-call-that-wakes-its-process) about 4%
+of an event loop. Three ways to remove one of an owner's four ledger rounds are unsafe ([linger.md](linger.md)).
 
 ## T4: a large join
 
-**Gap.** 2.34 times pooled DuckDB at 5 GB, down from 2.7. The target allows 1.41 s, and it takes 2.21.
+**Gap.** 1.79 times pooled DuckDB at 5 GB (2.34 before, after one warm-up run instead of three). The target allows 1.28 s,
+and it takes 1.53. A cold first run takes 2.64 s. With Trino's runs in between the ratio is 2.30, and the
+receivers use 7.8 s of CPU instead of 3.0. A guess is that staging then touches memory that the host must supply again.
 
-**Profile.** At best, the escrow's job alone takes 1.06 s ([compute.md](compute.md)). Staging took 0.3 s for
-3 GB ([streams.md](streams.md)), and does not overlap with the job, because every input is verified first.
+**Profile.** 18.4 s of CPU: 10.6 in the job, 4.4 in senders, 3.0 in receivers and 0.5 in nodes. Staging does not overlap
+with the job, and ends with the largest owner, which has 26% of the rows ([compute.md](compute.md#a-warm-worker-for-large-jobs)).
 
-**Roofline.** Pooled DuckDB's 0.94 s, 0.1 s of fixed cost, and 2.3 GB through both ends of the streams at
-390 MB/s per core, which is 0.2 s: 1.3 times.
+**Roofline.** Pooled DuckDB's 0.85 s, 0.1 s of fixed cost, and 7.4 s of stream CPU on 32 cores, which is 0.23 s: 1.4 times.
 
-**Tried.** A receiver per stream, the column cache, narrowed columns, inlined CTEs, and loading segments in
-groups. Huge pages failed. [Partitioning](partitioned-joins.md) gains nothing on equal cores.
+**Tried.** A warm worker, huge pages and allocator settings, which halve a repeated job's CPU time; [faster
+senders](large-streams.md); and earlier the column cache, narrowed columns and inlined CTEs.
+[Partitioning](partitioned-joins.md) gains nothing on equal cores.
 
 ## T5: revocation at peak
 
-**Gap.** 63 times an idle revocation, on a contended host. It did not improve on the earlier 60.
+**Gap.** The slowest of 30 took 31 times the slowest idle one, and the medians differ by 34. It is within the guide of 1 s. In
+29 samples 179 or 180 runs were unfinished. The earlier 63 came from a benchmark whose later samples may have had little load.
 
-**Profile.** No step dominates. Each of six takes 1 to 4 ms when idle, and up to 800 ms while the node waits
-for a core or the disk ([permits-and-revocation.md](permits-and-revocation.md)).
+**Profile.** The 200 runs saturate the machine, and the revocation waits for the busiest escrow node to get a core
+([permits-and-revocation.md](permits-and-revocation.md#revocation-at-peak-second-attempt)).
 
-**Roofline.** One synced write, one round trip to the holders, and one write to close the permits. On real
-machines, revocations of one analysis during waves took at most 0.83 s.
+**Roofline.** One synced write, one round trip to the holders, and one write to close the permits: the idle 15 ms. With
+cores to spare, on 40 machines, revocations of one analysis took at most 0.41 s in waves and 0.27 s under steady load.
 
-**Tried.** Three ways of ordering work within a node, without a measurable gain. All were removed.
+**Tried.** One call per peer, a start at a spare node, and no wait for killed workers each lowered the median by 29 to 55%
+on a shared machine. Three ways of ordering work within a node gained nothing, and were removed.
 
 ## T6: a hot owner
 
-**Gap.** An approval costs the owner 4.0 ms of CPU, and 2,000 a second on five cores allow 2.5. After 100,000
-contracts it cost 7.5 ms. That is one run on a contended host, so part of the rise may be the host's.
+**Gap.** 1,654 approvals a second (1,057 before). An approval costs 2.4 to 2.5 ms of CPU, at which five cores would reach 2,000,
+but only about four are busy. After 100,000 more contracts it costs 3.2 to 3.7 ms, and takes 1.45 times as long
+(1.74 before). Simultaneous runs on a shared machine had shown only 1.15 to 1.20 in CPU time, so that estimate was too low.
 
-**Profile.** The approval handler was 5% of a node, anti-entropy 36% and checkpoints 25%
-([control-plane.md](control-plane.md)). In a large ledger each random key dirties a page of its own.
+**Profile.** The ledger has 47% of the event loops, the transport 28% and the approval 24%. The growth is in checkpoints,
+since an approval dirties two random index pages ([key-index.md](key-index.md)).
 
-**Roofline.** Rules take 50 µs and a signature check 87 µs. The rest is storing each record five times.
+**Roofline.** Rules take 50 µs and a signature check 87 µs. The rest is storing each record five times. Without any index in
+random order, SQLite's share would be flat, at 40 µs per replica against today's 90 to 150.
 
-**Tried.** Anti-entropy left the profile. A larger page cache and a larger WAL saved at most 14% of a
-checkpoint ([redo-log.md](redo-log.md)). The fix would be an index that is written sequentially.
+**Tried.** An index in digest order halved SQLite's time, and a filter of stored digests saves about 5%. Larger caches, pages and logs gained little.
 
 ## T7: reuse
 
-**Gap.** 1.66 times at 5 GB, down from 3.0: recomputation fell from 1.42 s to 711 ms, and reuse only from 472 to
-430 ms. **Reuse has regressed** since commit 6ed4f84, where it took 0.30 s. It took 0.46 s once segments were
-loaded in groups, and the smaller prefetch window did not restore it. The cause is not confirmed. The final run
-shared its machine with T8's 1,000 idle nodes.
+**Gap.** 2.82 times at 5 GB (1.66 before). Reuse fell from 430 to 331 ms. Part of the better ratio is no gain:
+recomputation took 934 ms against 711 on the earlier host, and the cause was not examined.
 
-**Roofline.** Ten times would be about 100 ms, which is the fixed cost of any 25-bank analysis. On one machine
-the target is therefore out of reach even if the query were free. Over a 1 Gbit/s link, recomputation
-would also have to transfer its input; that was not measured.
+**Roofline.** The query over preloaded batches, consent and delivery take about 115 ms, which is 8 times. On one machine
+the target is out of reach. Over a link, recomputation would also transfer its input; that was not measured.
 
-**Profile and tried.** The reusing job needs 1.3 s of CPU but is limited by page faults and the GIL. Stripes,
-packing and groups are timed in [compute.md](compute.md).
+**Profile and tried.** The job is limited by page faults and GIL handoffs. [reuse-speed.md](reuse-speed.md) times each change,
+and finds that the regression that was suspected earlier was not in the job.
 
 ## T8: 1,000 nodes
 
-**Gap.** p99 ratios of 1.51, 1.80 and 1.32, in one run of three passes per size. The small median is 134 ms
-against 111. On [real machines](real-machines.md) the small ratio was 1.5 and 4.3.
+**Gap.** p99 ratios of 1.51, 1.80 and 1.32 before, and 28.8 MB per idle node.
 
-**Profile.** An analysis costs 680 to 790 ms of CPU against 604 to 664. Planners account for 33 to 48 ms of that
-against 5 to 8, and nodes for 554 to 641 against 505 to 561. So a rarely used bank still plans templates that it
-has not seen, and probably opens new connections.
+**Profile.** The slowest analyses are a rare requester's, whose gateway opens a TLS connection to each owner, or wait
+for an owner's first plan of a template ([cold-members.md](cold-members.md)). [idle-memory.md](idle-memory.md) splits a node's memory.
 
-**Idle memory is now missed too:** 28.8 MB per node, where an earlier version had 21.7 MB after about a fifth
-of the analyses. The [redo log](redo-log.md) keeps more memory after load; the two causes were not separated.
+**Roofline.** A ratio of 1, once every pair of members has met.
 
-**Roofline.** A ratio of 1, since an analysis involves only its own members.
-
-**Tried.** One TLS context for all members, and data connections that open while permits are requested.
-Neither was timed against this target.
+**Tried.** Four changes to a first analysis save 55 ms on loopback and 170 ms at a 30 ms round trip. Two
+[earlier ones](ablations.md#cold-members-for-t8) do not move the p99 on one machine.
 
 ## Three times capacity
 
-Throughput is 0.72 and 0.86 of capacity, and accepted analyses have a median of 6 to 9 s. Arrivals are accepted
-until the first slow approval is seen, and refused clients retry on the same cores
-([overload.md](overload.md)). In the arrivals that followed, the small median was back at 0.15 and 0.25 s.
+Throughput was 0.64 of capacity in the first pass, and 0.90 and 0.93 in the next two. Accepted analyses had medians of 9.3, 6.1
+and 5.7 s. Arrivals are accepted until the first slow approval is seen, and refused clients retry on the same cores
+([overload.md](overload.md)). One submission of the first pass had no answer within 5 s. Revocations took at most 0.17 s,
+and afterwards the small median was back at 0.14 to 0.20 s.
 
 ## Benchmark mistakes
 
 - The first alternated comparison measured a commit in which no worker could start, and was repeated.
-- The host of the final comparison became contended: in one run, the virtual CPUs waited 2,244 s in all, against
+- The host of release 0.2.0's comparison became contended: in one run, the virtual CPUs waited 2,244 s in all, against
   8 s in the first. T3 and a 10 GB T4 then hit their 240 s limits, and were repeated on another machine, T4 at
   5 GB. That left time for scale 0.1 and not the planned 0.2, and none to repeat T2, T5 and T6.
 - An earlier T4 ratio of 1.57 was flattered by other load, which slowed DuckDB more than the product.
+- T5 waited for all submissions, which the congestion window of the previous sample spread until the load was gone.
+- One warm-up run left both Trino and the product about twice as slow in T4's first timed run.
