@@ -1,4 +1,4 @@
-"""P1: a paused node holds a copy of an officer's request that another node has refused."""
+"""P1, P4: a paused node holds a copy of a request that another node has refused."""
 
 import json
 import ssl
@@ -7,13 +7,16 @@ import urllib.request
 from urllib.error import HTTPError
 
 import pytest
+from msgspec.structs import replace
 
 from consentry import connect
 from consentry.client.profile import load_profile
-from consentry.model.errors import NotFoundError
+from consentry.ledger.paxos import ABANDONED_SECONDS
+from consentry.model.errors import InvalidContractError, NotFoundError
 from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.users import repeat_call
 from tests.faults.scenarios import (
+    ESCROW,
     OWNERS,
     REQUESTER,
     STALL_SECONDS,
@@ -81,3 +84,26 @@ def test_approval_refused_in_a_revoked_scope_does_not_follow_the_reinstatement(t
     with pytest.raises(HTTPError, match="403"):
         post_approval(profile, 1, proposal.run.contract_id, "key")
     assert_undecided(testbed, users, proposal)
+
+
+def test_submission_refused_after_a_roster_change_starts_no_run(testbed, users, executor):
+    """Node 0 accepts its copy and votes for the run. It reaches its peers after the refusal."""
+    proposal = users.create_proposal(REQUESTER, OWNERS, [ESCROW])
+    first_node, *peers = testbed.list_nodes(REQUESTER)
+    profile = load_profile(testbed.alliance.get_profile_path(REQUESTER, "admin"))
+    with (
+        connect(replace(profile, urls=profile.urls[1:])) as admin,
+        connect(testbed.alliance.get_profile_path(REQUESTER)) as analyst,
+    ):
+        entries = [entry for entry in admin.get_roster().entries if entry.member.name == OWNER]
+        analyst.explain(proposal.create_contract())  # Node 0 caches the catalogs
+        analyst.list_runs()  # and renews the token's lease.
+        with testbed.stall_traffic([first_node], peers), testbed.stall_traffic(peers, [first_node]):
+            removal = executor.submit(admin.remove_member, OWNER)  # It outlasts the lease
+            wait_until(lambda: entries[0] not in admin.get_roster().entries, "the removal")
+            with pytest.raises(InvalidContractError, match="not in the roster"):
+                analyst.submit(proposal.create_contract())
+            removal.result()
+        admin.add_members(entries)
+        time.sleep(2 * ABANDONED_SECONDS + STALL_SECONDS)  # Node 0 completes its decision
+        assert proposal.key not in [run.status.title for run in analyst.list_runs()]
