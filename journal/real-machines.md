@@ -56,6 +56,19 @@ It is why the small p99 misses the guide of 1 s.
 Three waves of 300 ran under the same faults. All 900 were delivered, in 7.96, 6.72 and 7.96 s, with
 small medians of 4.0 to 4.6 s. Eight of their nine slowest small analyses had `bank_04` as their escrow.
 
+### Release 0.3.0
+
+The same commands ran at 93be7fa, with passes of 36 s in the order: one without faults, three with, the waves, two without. One
+machine was cut off for 9 s in every 11. [Performance](../docs/performance.md#real-machines) has the figures. T1's ratios between
+the median passes are 0.86, 1.00 and 0.44, so the faults are lost in the spread.
+
+**The wait at the escrow remains,** although [long jobs now spread](escrow-slots.md#long-jobs-on-one-node). In five of six passes
+the three slowest small analyses shared an escrow, and waited there for 0.8 to 2.2 s. The slowest large analyses without
+faults took 11 to 15 s, against 5 to 9 s above; the cause was not examined. On machines of 8 cores (below) the small p99 was 0.73 s.
+
+The 50 GB self-join released 5.3 to 5.6 GB, and the join to accounts 4.0 to 4.3, which is a quarter to a third less than before
+[byte planes](large-streams.md). Two of the three self-joins chose ten partitions. Three of the six runs sampled twice.
+
 ## 1,000 nodes
 
 200 banks of 5 nodes on the same 200 machines, five nodes of different banks on each. The commit and
@@ -136,7 +149,7 @@ At 147f7ac, with the owners on 35 machines of 8 cores and no faults, every resul
 log line. Hedged streams add up to 0.2 GB. Together they varied by 0.75 GB here, so they are the likeliest cause. Why the attempt is
 repeated was not traced; a guess is the driver's hedge while the link is saturated. Two other causes remain possible for that run:
 
-- A repeated partition, the first guess, adds about 1.1 GB and 12 s. None of twelve later runs showed one.
+- A repeated partition, the first guess, adds about 1.1 GB and 12 s. None of eighteen later runs showed one.
 - Ten partitions instead of five. A simulation of the size estimate gave 3.3 to 5.5 GB per partition for a true 4.4, and
   13% of its runs exceeded the limit of 4.7. But five more broadcasts of the accounts add only about 0.34 GB.
 

@@ -23,7 +23,7 @@ work in parallel, so the counts do not depend on their number.
 
 It was 6 and 9 before approval and permit shared a call. Each synced write is also a round trip within a
 member. With 30 ms between members, 3 ms within one, and two client calls of 30 ms, the floor is about
-235 ms. The median on real machines is 440 to 480 ms, with scans, transfers and computation.
+235 ms. The median on real machines is 450 to 460 ms, with scans, transfers and computation.
 
 ## CPU per analysis
 
@@ -59,9 +59,9 @@ most wake a process with cold CPU caches. [Two thirds of a lone batch](ledger-cp
 
 ## The link
 
-The 50 GB self-join releases 7.2 GB. One escrow node would need 58 s for that at 1 Gbit/s. Five need
-11.6 s, and took 16 s. Their computation took 20 s more on 4 cores each, so with perfect overlap the
-join would take about 20 s, against the measured 37.
+The 50 GB self-join releases 5.3 GB. One escrow node would need 42 s for that at 1 Gbit/s, and five need
+8.5 s. Their computation took 20 s on 4 cores each when it was last timed, so with perfect overlap the
+join would take about 20 s, against the measured 29 to 43.
 
 ## The disk
 

@@ -97,7 +97,9 @@ and finds that the regression that was suspected earlier was not in the job.
 
 ## T8: 1,000 nodes
 
-**Gap.** p99 ratios of 1.51, 1.80 and 1.32 before, and 28.8 MB per idle node.
+**Gap.** At half of capacity, about 30 analyses a second, the ratios between the median passes were 0.96, 0.94 and 1.08. That is weak
+evidence: passes varied by a factor of two, and the 200 nodes had a small median of 174 to 280 ms. At 10 a second the ratios were 1.51, 1.80
+and 1.32 before, with 28.8 MB per idle node.
 
 **Profile.** The slowest analyses are a rare requester's, whose gateway opens a TLS connection to each owner, or wait
 for an owner's first plan of a template ([cold-members.md](cold-members.md)). [idle-memory.md](idle-memory.md) splits a node's memory.
@@ -123,3 +125,5 @@ and afterwards the small median was back at 0.14 to 0.20 s.
 - An earlier T4 ratio of 1.57 was flattered by other load, which slowed DuckDB more than the product.
 - T5 waited for all submissions, which the congestion window of the previous sample spread until the load was gone.
 - One warm-up run left both Trino and the product about twice as slow in T4's first timed run.
+- T8 at half of capacity was stopped by its time limit in the idle phase, before it printed its pooled percentiles.
+- T3 at scale 0.2 did not fit into the time.
