@@ -305,7 +305,7 @@ the file's times. On a tmpfs, a write to a mapped page that was read before chan
 `test_silently_corrupted_part_is_not_used` gave **a wrong aggregate as a complete result**, and a final
 refusal for a selection. Its first version passed for the selection, because the column cache held the
 part; it now appends a new part before each run. Both cases pass since 1d64af3, which
-[verifies every block](streams.md) that is read.
+[verifies every block](verified-reads.md) that is read.
 
 Four defects were put into one copy of 147f7ac, for a run of 450 seconds with seed 706:
 
@@ -341,6 +341,75 @@ Each change to the product since 2c6e7b7 was read by someone other than its auth
 | 708 | 68d83e8 | 240 | 1,050 of 1,050 | Passed |
 
 Seeds 701 to 703 ran with changes to the harness that were committed afterwards.
+
+### A refused submission had a run
+
+On 93be7fa, `test_promises_hold_under_random_faults` **failed** on two cores, with P4 `unknown`: a run
+was still pending, although its `submit` had answered `invalid_contract`. One node had accepted its copy
+of the request before a roster change, and another had refused its copy afterwards. d50818e makes the
+[copies agree](late-decisions.md).
+
+The checker saw this only because that run needed an officer. One that a rule approved finished, and
+looked like any other. P4 now requires that a key whose submissions all failed has no run. Under that
+check, the failed test's history has two violations. **Seed 9401 below, first reported as passed, has
+three**, and one of those runs released data and became ready. Its bank was removing a member while it
+restarted after a power loss. The histories of release 0.2.0 were not checked again, but its code has
+the same race.
+
+Random runs hit the race rarely. With a roster change every 2 s, seed 709 passed for 180 s both before
+and after the fix, with 55 and 56 failed submissions, so it says nothing about the fix.
+`test_submission_refused_after_a_roster_change_starts_no_run` holds the accepting node behind a
+partition. It fails on 93be7fa, and passes on c1a9405.
+
+### One machine
+
+6 banks of 5 nodes for 30 minutes each, beside other work. c1a9405 is the final source. Seed 9302 was
+started twice by mistake, and the two runs shared the machine.
+
+| | Seed 9301 | Seed 9302 | Seed 9302, second run |
+|---|---|---|---|
+| Product | 93be7fa | c1a9405 | c1a9405 |
+| Analyses; most at once | 11,646; 321 | 11,498; 315 | 11,423; 321 |
+| Faults; of these, outages of a bank and silent corruptions | 728; 37, 131 | 754; 38, 133 | 758; 38, 131 |
+| Acknowledged revocations | 1,763 | 1,629 | 1,582 |
+| Transfers matched with records | 46,324 | 45,529 | 43,945 |
+| Results equal to pooled DuckDB | 7,719 | 7,563 | 7,481 |
+| Of these: reuses, functions, partitioned, with join keys | 939, 453, 331, 401 | 935, 444, 354, 392 | 886, 446, 341, 355 |
+| Of these: prunable, for another bank, at an owner's escrow | 375, 963, 624 | 343, 886, 575 | 365, 910, 604 |
+| Console downloads | 1,013 | 1,017 | 1,037 |
+| Roster changes | 78 | 68 | 66 |
+| Failed submissions; those with a run | 115; 0 | 61; 0 | 44; 0 |
+| Approvable analyses delivered | 6,162 of 6,162 | 5,758 of 5,758 | 6,139 of 6,139 |
+| Median and p99 to delivery | 0.55 s, 13.5 s | 0.74 s, 14.1 s | 1.05 s, 16.1 s |
+| Verdict | Passed | Passed | Passed |
+
+For the first and the last column, failed submissions were checked afterwards, in the stored history.
+
+### Separate machines
+
+The machines and round trips were those of release 0.2.0. Both runs took 525 s, with one schedule: 24
+power losses (3 of one node, 9 of two nodes of a bank, 12 of a whole bank), 2 kills, 4 partitions and 4
+pauses. After three of the power losses the nodes restarted with empty disks, and after one with disks
+that were 76 s old. One bank lost power while its disks were limited to 300 operations per second, and
+one while the load was idle. Only these runs compress streams, which a loopback connection does not.
+
+| | Seed 9401 | Seed 9402 |
+|---|---|---|
+| Product | 93be7fa | c1a9405 |
+| Analyses; most at once | 3,426; 308 | 3,391; 305 |
+| Acknowledged revocations | 522 | 504 |
+| Results equal to pooled DuckDB | 2,291 | 2,318 |
+| Of these: reuses, functions, partitioned, with join keys | 245, 136, 121, 105 | 268, 139, 120, 123 |
+| Console downloads | 299 | 278 |
+| Roster changes | 8 | 18 |
+| Calls during an outage | 310 | 424 |
+| Failed submissions; those with a run | 9; **3** | 15; 0 |
+| Approvable analyses delivered | 1,811 of 1,811 | 1,667 of 1,667 |
+| The same with no exemption for outages | 2,128 of 2,128 | 2,060 of 2,060 |
+| From a whole bank's restart until all its nodes served | 3.1 to 4.8 s | 3.2 to 4.6 s |
+| Verdict | **P4 invalid**, the others valid | Passed |
+
+Each verdict is that of `--check` with the outages' times.
 
 ## Changes to the tests after a failure
 

@@ -28,6 +28,7 @@ made. Those marked ‡ were added when it was drawn up again, for release 0.3.0.
 | Acknowledged approvals, rejections, revocations, loads† and policies† survive a minority, also with old or empty disks | P3 | `test_disk_faults.py` |
 | They survive the crash of a whole bank | P3; syncing only on real machines | `test_disk_faults.py` |
 | One run per idempotency key, with one outcome, also against a cancellation† | P4 | `test_peer_faults.py` |
+| A refused submission starts no run‡ | P4 | `test_late_decisions.py` |
 | A finished run is never reported as unfinished† | P4 | |
 | A part that is corrupted at any time before or during its scan is not used† | P4 | `test_disk_faults.py` |
 | The same if the file's size and times do not change‡, also in a merge | P4 | `test_disk_faults.py` |
