@@ -98,8 +98,11 @@ and finds that the regression that was suspected earlier was not in the job.
 ## T8: 1,000 nodes
 
 **Gap.** At half of capacity, about 30 analyses a second, the ratios between the median passes were 0.96, 0.94 and 1.08. That is weak
-evidence: passes varied by a factor of two, and the 200 nodes had a small median of 174 to 280 ms. At 10 a second the ratios were 1.51, 1.80
-and 1.32 before, with 28.8 MB per idle node.
+evidence: passes varied by a factor of two, and the 200 nodes had a small median of 174 to 280 ms.
+
+At 10 a second they were 1.30, 0.96 and 1.62, with three large analyses per pass. Pooled, they were 0.50, 0.90 and 1.20 (1.51, 1.80 and
+1.32 before), but only because the first pass of the 200 nodes had a small p99 of 664 ms, against 170 and 181. The small median was
+132 ms against 110, and nodes used 449 to 484 ms of CPU per analysis against 369 to 409. An idle node has 21.7 MB (28.8 before).
 
 **Profile.** The slowest analyses are a rare requester's, whose gateway opens a TLS connection to each owner, or wait
 for an owner's first plan of a template ([cold-members.md](cold-members.md)). [idle-memory.md](idle-memory.md) splits a node's memory.
