@@ -51,3 +51,22 @@ certificates at import. A second HTTP client for the commands would duplicate th
 `python -m bench.interfaces` timed out. Its history had 12,858 old open permits, by a mistake of the benchmark,
 and the issuers' sweep started to close all of them at once. Each escrow node then used a core and 3 GB for
 minutes. An outage could leave the same backlog, so a sweep now takes at most 256 permits.
+
+## After the changes
+
+Median milliseconds of 3 runs at c1a9405, on a mostly idle machine and with cached bytecode. The first run is cold.
+
+| Analysis | Rows per bank | Result rows | First run | Client | HTTP | Command, Parquet | Command, CSV | Console, CSV |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Join with a watchlist | 10,000 | 8 | 306 | 63 | 60 | 807 | 975 | 272 |
+| The same with shared join keys | 10,000 | 13 | 162 | 85 | 88 | 791 | 851 | 246 |
+| Reuse of a saved join | 10,000 | 20 | 192 | 95 | 109 | 748 | 872 | 254 |
+| Self-join, partitioned if large | 10,000 | 5 | 161 | 74 | 70 | 828 | 878 | 261 |
+| Python function | 10,000 | 5 | 409 | 416 | 387 | 946 | 1,065 | 968 |
+| All payments of one bank | 10,000 | 9,918 | 127 | 78 | 87 | 817 | 992 | 398 |
+| Join with a watchlist | 3,000,000 | 1,000 | 613 | 237 | 158 | 815 | 850 | 381 |
+| The same with shared join keys | 3,000,000 | 2,767 | 254 | 149 | 159 | 855 | 932 | 391 |
+| Reuse of a saved join | 3,000,000 | 1,000 | 380 | 176 | 210 | 786 | 909 | 379 |
+| Self-join, partitioned if large | 3,000,000 | 5 | 1,192 | 666 | 668 | 1,149 | 1,186 | 953 |
+| Python function | 3,000,000 | 5 | 1,031 | 872 | 768 | 1,340 | 1,552 | 982 |
+| All payments of one bank | 3,000,000 | 2,972,134 | 4,657 | 4,259 | 4,347 | 6,147 | 5,345 | 18,266 |
