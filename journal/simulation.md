@@ -104,3 +104,4 @@ partitions, 64,484 releases of join keys, 48,827 revocations and 74,339 dishones
 `run --count 100000 --first-seed 3000000` at 93be7fa had one failure, in the product. In seed 3022837 a
 dishonest node was both gateway and escrow, and ended a delivery that it still held. That reached an
 assertion. No permit was returned, but a message must get a refusal and not an internal error.
+With that refusal, the same 100,000 seeds ran without a failure at c1a9405, in 1,653 s on 16 cores.
