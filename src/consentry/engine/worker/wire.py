@@ -22,7 +22,7 @@ from consentry.model.errors import ConsentryError, DiskWriteError, ErrorInfo, Un
 from consentry.model.identity import NodeId
 from consentry.transport.tls import TlsIdentity
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 MESSAGE_BYTES_MAX = 16 << 20
 SEGMENT_BYTES_MAX = 256 << 20
 
