@@ -158,7 +158,9 @@ class Disturbances:
                 await asyncio.sleep(self._random.uniform(0, 0.3))
                 started_at = time.monotonic()
                 await officer.revoke(
-                    contract_id=run.contract_id, timeout_seconds=REVOCATION_TIMEOUT_SECONDS
+                    contract_id=run.contract_id,
+                    timeout_seconds=REVOCATION_TIMEOUT_SECONDS,
+                    in_advance=True,
                 )
                 self._revocation_seconds.append(time.monotonic() - started_at)
                 await check_fetch_refused(run)

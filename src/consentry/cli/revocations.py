@@ -52,8 +52,11 @@ def _select_scope(arguments: dict[str, str | None]) -> dict[str, str]:
 @_add_scope_options
 @click.option("--reason", default="", help="Recorded in the audit trail.")
 @click.option("--preview", "is_preview", is_flag=True, help="Only show what would be stopped.")
+@click.option("--in-advance", is_flag=True, help="Accept a scope that matches nothing yet.")
 @timeout_option(30.0)
-def revoke(reason: str, is_preview: bool, timeout_seconds: float, **scope: Any) -> None:
+def revoke(
+    reason: str, is_preview: bool, in_advance: bool, timeout_seconds: float, **scope: Any
+) -> None:
     """Withdraw this member's approvals in one scope.
 
     Exits with 0 only once the revocation is acknowledged. After exit code 4, repeat the command to
@@ -66,7 +69,9 @@ def revoke(reason: str, is_preview: bool, timeout_seconds: float, **scope: Any) 
         print_result(preview, lambda: _print_preview(preview))
         return
     with get_console(stderr=True).status("Closing open permits"):
-        status = client.revoke(reason=reason, timeout_seconds=timeout_seconds, **scope)
+        status = client.revoke(
+            reason=reason, timeout_seconds=timeout_seconds, in_advance=in_advance, **scope
+        )
     print_result(status, lambda: _print_status(status))
 
 
@@ -128,10 +133,19 @@ def _print_status(status: "RevocationStatus") -> None:
             "Acknowledged": format_time(status.acknowledged_at),
         }
     )
+    if status.covered is not None:
+        print_line()
+        _print_preview(status.covered)
 
 
 def _print_preview(preview: "RevocationPreview") -> None:
-    print_fields({"Contracts": preview.contract_count, "Open permits": preview.open_permit_count})
-    if preview.contracts:
+    print_fields(
+        {
+            "Approved contracts": preview.contract_count,
+            "Pending contracts": preview.pending_count,
+            "Open permits": preview.open_permit_count,
+        }
+    )
+    if contracts := preview.contracts + preview.pending_contracts:
         print_line()
-        print_table(("Contract", "Title"), preview.contracts)
+        print_table(("Contract", "Title"), contracts)

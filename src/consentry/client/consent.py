@@ -97,11 +97,14 @@ class ConsentMethods(ClientBase):
         *,
         reason: str = "",
         timeout_seconds: float | None = 30.0,
+        in_advance: bool = False,
         **scope: Unpack[ScopeArguments],
     ) -> RevocationStatus:
         """Revoke this member's approvals in a scope, and return once that is acknowledged.
 
-        Otherwise raises `RevocationPendingError`. Calling again continues the wait.
+        Otherwise raises `RevocationPendingError`. Calling again continues the wait. The status
+        lists what was `covered`. A scope that matches no contract, rule or template raises
+        `NotFoundError`, unless `in_advance` is set.
         """
         target = _create_scope(scope)
         key = secrets.token_hex(16)
@@ -114,7 +117,9 @@ class ConsentMethods(ClientBase):
             nonlocal pending
             while True:
                 wait_seconds = min(deadline.get_wait_seconds(), REVOKE_WAIT_SECONDS_MAX)
-                body = RevokeRequest(target.kind, target.name, reason, wait_seconds, key)
+                body = RevokeRequest(
+                    target.kind, target.name, reason, wait_seconds, key, in_advance
+                )
                 try:
                     return await endpoint.request(
                         "POST", "/v1/revocations", RevocationStatus, body=body

@@ -92,7 +92,7 @@ class Decisions:
     async def assess_contract(
         self, entry: SignedContract, *, is_by_officer: bool = False
     ) -> Assessment:
-        """Evaluate the contract. With `is_by_officer`, no rule approves or rejects it."""
+        """Evaluate the contract. With `is_by_officer`, a `review` outcome is an approval."""
         member = self._resources.member
         evaluate = evaluate_review if is_by_officer else evaluate_contract
         decision_prefix = get_decision_prefix(entry.contract_id)
@@ -196,6 +196,10 @@ class Decisions:
     async def _reevaluate(self, entry: SignedContract, decision: DecisionRecord) -> DecisionRecord:
         member = self._resources.member
         assessment = await self.assess_contract(entry, is_by_officer=bool(decision.officers))
+        required_count, note = assessment.policy.required_officers, ""
+        if 0 < len(decision.officers) < required_count and assessment.proposal.is_approved:
+            note = f"required_officers is now {required_count}, and "
+            assessment = await self.assess_contract(entry)  # Only a rule can still approve it
         proposal = assessment.proposal
         if assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
@@ -206,7 +210,7 @@ class Decisions:
                 else RefusalReason.POLICY_VIOLATION,
                 member,
                 f"the policy of {member} has changed and no longer approves the contract: "
-                f"{proposal.message}. Submit a new contract.",
+                f"{note}{proposal.message}. Submit a new contract.",
             )
         # Scopes and conditions only accumulate, so no earlier revocation is escaped.
         scopes: dict[ScopeGeneration, None] = dict.fromkeys(decision.scopes + proposal.scopes)

@@ -4,14 +4,17 @@ import asyncio
 import re
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from consentry.consent.closing import OpenPermit, PermitCloser, decode_permit
 from consentry.consent.contracts import Contracts
-from consentry.consent.holdings import Holdings, list_covered_contracts
+from consentry.consent.coverage import Coverage
+from consentry.consent.holdings import Holdings
 from consentry.consent.permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation, is_covered
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
+from consentry.model.consent import Scope
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
     ConflictError,
@@ -32,7 +35,7 @@ from consentry.model.views import RevocationPreview, RevocationStatus
 REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
 _RESUME_DELAY_SECONDS = 1.0
-_PREVIEW_CONTRACT_COUNT = 100
+_COVERAGE_TIMEOUT_SECONDS = 1.0  # How long the report may delay an acknowledgment
 _LIST_LIMIT = 1000
 
 
@@ -40,6 +43,7 @@ _LIST_LIMIT = 1000
 class _Progress:
     task: asyncio.Task[None] = field(init=False)
     closer: PermitCloser | None = None  # Set once the revocation is recorded
+    permit_count: int = 0  # The open permits that it covered
 
     @property
     def has_failed(self) -> bool:
@@ -47,10 +51,13 @@ class _Progress:
 
 
 class Revocations:
-    def __init__(self, resources: Resources, contracts: Contracts, holdings: Holdings) -> None:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, holdings: Holdings, coverage: Coverage
+    ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._holdings = holdings
+        self._coverage = coverage
         self._progress: dict[str, _Progress] = {}
 
     def start(self) -> None:
@@ -66,10 +73,13 @@ class Revocations:
         reason: str = "",
         timeout_seconds: float = 30.0,
         idempotency_key: str | None = None,
+        *,
+        is_in_advance: bool = False,
     ) -> RevocationStatus:
         """Return once acknowledged. On a timeout the revocation continues in the background.
 
-        All requests with one `idempotency_key` revoke the same generation of the scope.
+        All requests with one `idempotency_key` revoke the same generation of the scope. A scope
+        that matches nothing raises `NotFoundError`, unless `is_in_advance` is set.
         """
         user.require_role("officer")
         scope = _normalize_scope(scope)
@@ -87,7 +97,7 @@ class Revocations:
             return started[target]
 
         async def choose_target() -> tuple[ScopeGeneration, Record | None]:
-            await self._check_scope(scope)
+            await self._coverage.check_scope(scope, is_in_advance=is_in_advance)
             if resources.ledger.get_last_local(get_scope_prefix(scope)) is None:
                 # Generation 0 is either the current one or already revoked, so no read precedes.
                 start_revocation(ScopeGeneration(scope, 0), None)
@@ -107,10 +117,16 @@ class Revocations:
             if target not in started or started[target][1].has_failed:
                 start_revocation(target, last_record)
             record, progress = started[target]
+            report = resources.tasks.start(self._coverage.describe_coverage(target))
             await asyncio.shield(progress.task)
             if last_record is not None and last_record.key == record.key:
                 record = last_record  # It may be an earlier request's, which this node had missed.
-            return await self._describe(record)
+            status = await self._describe(record)
+            await asyncio.wait([report], timeout=_COVERAGE_TIMEOUT_SECONDS)
+            if not report.done() or report.exception() is not None:
+                return status
+            covered = replace(report.result(), open_permit_count=progress.permit_count)
+            return replace(status, covered=covered)
 
         task = resources.tasks.start(
             retry_while_unavailable(resources.environment.random, record_and_wait)
@@ -156,27 +172,8 @@ class Revocations:
     async def preview(self, user: User, scope: Scope) -> RevocationPreview:
         user.require_role("officer", "auditor")
         target, _ = await self._read_scope(_normalize_scope(scope))
-        covered = await list_covered_contracts(self._resources, target)
         permits = await self._resources.ledger.list_open(PERMIT_GROUP)
-        return RevocationPreview(
-            len(covered),
-            tuple((item.contract_id, item.title) for item in covered[:_PREVIEW_CONTRACT_COUNT]),
-            len(_select_covered(permits, target)),
-        )
-
-    async def _check_scope(self, scope: Scope) -> None:
-        """Refuse a misspelled member or table, whose revocation would succeed and stop nothing."""
-        resources = self._resources
-        if scope.kind in MEMBER_SCOPE_KINDS:
-            is_known = scope.name in resources.environment.roster
-        else:
-            is_known = scope.kind != "table" or scope.name in await resources.tables.list_tables()
-        if scope == Scope("counterparty", resources.member):
-            raise InvalidRequestError(f"{resources.member} is not a counterparty of itself")
-        if not is_known:
-            target, _ = await self._read_scope(scope)
-            if not await list_covered_contracts(resources, target):
-                raise NotFoundError(f"{resources.member} knows no {scope}; nothing was revoked")
+        return await self._coverage.describe_coverage(target, len(_select_covered(permits, target)))
 
     async def _pin_target(self, current: ScopeGeneration, idempotency_key: str) -> ScopeGeneration:
         """Keep a delayed copy of a request from undoing a later reinstatement."""
@@ -255,6 +252,7 @@ class Revocations:
                 random, lambda: ledger.revoke(record, PERMIT_GROUP)
             )
         covered = _select_covered(permits, value.target)
+        progress.permit_count = len(covered)
         progress.closer = PermitCloser(resources, self._contracts, covered)
         records = await progress.closer.close_permits()
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)

@@ -49,6 +49,7 @@ class RevokeRequest(Struct, frozen=True, forbid_unknown_fields=True):
     reason: Reason = ""
     wait_seconds: WaitSeconds = 30.0
     idempotency_key: Name | None = None  # Keeps a delayed copy from undoing a reinstatement
+    in_advance: bool = False  # Accepts a scope that matches no contract, rule or template yet
 
 
 class ReinstateRequest(Struct, frozen=True, forbid_unknown_fields=True):

@@ -106,6 +106,16 @@ class ContractInfo(Struct, frozen=True, kw_only=True):
     contract: Contract
 
 
+class RevocationPreview(Struct, frozen=True):
+    """What a revocation of a scope would stop now, or has stopped."""
+
+    contract_count: int  # Approved contracts that are neither expired nor otherwise revoked
+    contracts: tuple[tuple[str, str], ...]  # Up to 100 (contract id, title) pairs
+    open_permit_count: int
+    pending_count: int = 0  # Contracts that wait for an officer of this member
+    pending_contracts: tuple[tuple[str, str], ...] = ()  # Up to 100 pairs
+
+
 class RevocationStatus(Struct, frozen=True, kw_only=True):
     scope: Scope
     generation: int
@@ -116,14 +126,8 @@ class RevocationStatus(Struct, frozen=True, kw_only=True):
     acknowledged_at: float | None = None
     open_permit_count: int = 0
     waiting_for: tuple[str, ...] = ()  # Nodes ("bank_04/2") or members
-
-
-class RevocationPreview(Struct, frozen=True):
-    """What a revocation of a scope would stop now."""
-
-    contract_count: int  # Unexpired approved contracts
-    contracts: tuple[tuple[str, str], ...]  # Up to 100 (contract id, title) pairs
-    open_permit_count: int
+    # Only in the reply to a revocation. None if the count would have delayed that by over 1 s.
+    covered: RevocationPreview | None = None
 
 
 class Holding(Struct, frozen=True):

@@ -7,6 +7,7 @@ from consentry.consent.approvals import Approvals
 from consentry.consent.attempts import Attempts
 from consentry.consent.catalog import CatalogPublisher
 from consentry.consent.contracts import Contracts
+from consentry.consent.coverage import Coverage
 from consentry.consent.decisions import Decisions
 from consentry.consent.holdings import Holdings
 from consentry.consent.issued import IssuedPermits
@@ -62,7 +63,8 @@ class Services:
         self.catalog = CatalogPublisher(resources, self.policies)
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
-        self.revocations = Revocations(resources, contracts, self.holdings)
+        coverage = Coverage(resources, contracts, self.policies)
+        self.revocations = Revocations(resources, contracts, self.holdings, coverage)
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self._start_functions: list[Callable[[], None]] = [

@@ -63,6 +63,11 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     rules: tuple[Rule, ...] = ()
     templates: tuple[Template, ...] = ()
 
+    @property
+    def entries(self) -> tuple[Rule | Template, ...]:
+        """The rules and templates, in order of evaluation."""
+        return (*self.rules, *self.templates)
+
     def get_subject(self, table: str) -> str | None:
         limits = self.tables.get(table.lower())
         return None if limits is None else limits.subject
@@ -86,8 +91,7 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
 
     def list_postconditions(self) -> tuple[str, ...]:
         """Return the SQL conditions, which `parse_policy` cannot check without DuckDB."""
-        entries: list[Rule | Template] = [*self.rules, *self.templates]
-        return tuple(statement for entry in entries for statement in entry.conditions.post)
+        return tuple(statement for entry in self.entries for statement in entry.conditions.post)
 
     def _find_limits(self, table: str) -> list[TableLimits]:
         return [self.tables[name] for name in (table.lower(), WILDCARD) if name in self.tables]

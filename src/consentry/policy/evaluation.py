@@ -82,12 +82,14 @@ def evaluate_contract(contract: Contract, member: str, policy: Policy) -> Evalua
 
 
 def evaluate_review(contract: Contract, member: str, policy: Policy) -> Evaluation:
-    """Apply what binds an officer: the limits, and the conditions of a matching `review` rule."""
-    limits = evaluate_limits(contract, member, policy)
+    """Apply what binds an officer: the limits, and the first matching rule or template.
+
+    A `reject` rule rejects the contract. Any other entry adds its conditions.
+    """
     evaluation = evaluate_contract(contract, member, policy)
-    if evaluation.action != "review":
-        return limits
-    return replace(limits, conditions=evaluation.conditions)
+    if evaluation.action == "reject":
+        return evaluation
+    return replace(evaluate_limits(contract, member, policy), conditions=evaluation.conditions)
 
 
 def _apply_entry(entry: Rule | Template, member: str, limits: Evaluation) -> Evaluation:

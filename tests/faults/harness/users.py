@@ -161,6 +161,8 @@ class Users:
 
     def call_scope(self, op, bank, kind, name, **options):
         """`op` is `revoke`, `reinstate` or `get_revocation`."""
+        if op == "revoke":
+            options["in_advance"] = True  # A fault can delay the proposal that the scope names
         with self.recorder.record_call(op, bank=bank, kind=kind, name=name) as entry:
             method = getattr(self._connect(bank, "officer"), op)
             status = method(**{_SCOPE_ARGUMENTS.get(kind, kind): name}, **options)

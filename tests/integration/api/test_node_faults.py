@@ -49,7 +49,7 @@ def test_member_without_a_majority_reports_an_unrecorded_revocation(alliance):
         alliance.pause_node("bank_03", index)
     try:
         with pytest.raises(consentry.RevocationPendingError) as exception_info:
-            officer.revoke(purpose="study", timeout_seconds=1)
+            officer.revoke(purpose="study", timeout_seconds=1, in_advance=True)
         urls = (alliance.get_node("bank_03", 0).api_url,)
         with consentry.connect(msgspec.structs.replace(profile, urls=urls)) as client:
             (health,) = client.get_health(probe_peers=True)
@@ -58,7 +58,7 @@ def test_member_without_a_majority_reports_an_unrecorded_revocation(alliance):
             alliance.resume_node("bank_03", index)
     assert not exception_info.value.recorded
     assert health.state == "no_quorum"
-    assert officer.revoke(purpose="study").state == "acknowledged"
+    assert officer.revoke(purpose="study", in_advance=True).state == "acknowledged"
 
 
 def test_stale_policy_version_is_refused(alliance):

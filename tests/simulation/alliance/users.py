@@ -71,7 +71,7 @@ class Officer:
         world.counts["revocations"] += 1
 
         async def revoke_at_node(node):
-            status = await node.revocations.revoke(OFFICER, scope, "", 3.0)
+            status = await node.revocations.revoke(OFFICER, scope, "", 3.0, is_in_advance=True)
             world.loop.trace(self._member, "acknowledges", scope, status.generation)
             generation = self._consents.generations[scope, status.generation]
             generation.acknowledged_step = min(generation.acknowledged_step, world.loop.step_count)

@@ -13,10 +13,16 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
     """Revoke this member's approvals in a scope.
 
     Succeeds only once the revocation is acknowledged. After `wait_seconds` it fails with the code
-    `revocation_pending`; the revocation continues, and the same request waits again.
+    `revocation_pending`; the revocation continues, and the same request waits again. A scope that
+    matches no contract, rule or template fails with `not_found`, unless `in_advance` is true.
     """
     status = await call.context.services.revocations.revoke(
-        call.user, Scope(body.kind, body.name), body.reason, body.wait_seconds, body.idempotency_key
+        call.user,
+        Scope(body.kind, body.name),
+        body.reason,
+        body.wait_seconds,
+        body.idempotency_key,
+        is_in_advance=body.in_advance,
     )
     return await _announce_change(call, status)
 

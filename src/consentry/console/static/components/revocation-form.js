@@ -8,7 +8,7 @@ import { createField, createForm, createSelect } from "./forms.js";
 import { createNotice } from "./notices.js";
 import { createBulletList, createCard, createContractLink, createStatistics } from "./widgets.js";
 
-const { button, code, datalist, div, h3, input, option, p, textarea } = tags;
+const { button, code, datalist, div, h3, input, label, option, p, textarea } = tags;
 
 const SCOPE_LABELS = {
   contract: "One contract",
@@ -32,23 +32,25 @@ async function listScopeNames(kind) {
 }
 
 function createPreview(scope, preview) {
-  const hiddenCount = preview.contract_count - preview.contracts.length;
+  const contracts = [...preview.contracts, ...preview.pending_contracts];
+  const hiddenCount = preview.contract_count + preview.pending_count - contracts.length;
   return [
     h3(`Revoking ${scope.kind} `, code(scope.name), " would stop"),
     createStatistics({
       "Approved contracts": formatNumber(preview.contract_count),
+      "Pending contracts": formatNumber(preview.pending_count),
       "Open permits (work in flight)": formatNumber(preview.open_permit_count),
     }),
-    preview.contract_count === 0
+    contracts.length === 0
       ? createNotice(
           "warning",
-          "No unexpired approval matches. Check the spelling.",
-          "The revocation would still block new approvals in this scope.",
+          "No approved or pending contract matches. Check the spelling.",
+          "To block future contracts in a scope that we do not know yet, revoke it in advance.",
         )
       : div(
           { class: "scroll-box" },
           createBulletList([
-            ...preview.contracts.map(([id, title]) => createContractLink(id, title)),
+            ...contracts.map(([id, title]) => createContractLink(id, title)),
             ...(hiddenCount ? [`and ${formatNumber(hiddenCount)} more`] : []),
           ]),
         ),
@@ -57,6 +59,12 @@ function createPreview(scope, preview) {
       `Once it is acknowledged, no covered data leaves ${session.member} and no result derived from it is delivered. Covered approvals never come back, even after a reinstatement.`,
     ),
   ];
+}
+
+function describeCoverage(covered) {
+  if (!covered) return "";
+  const counts = [covered.contract_count, covered.pending_count].map(formatNumber);
+  return ` It covered ${counts[0]} approved and ${counts[1]} pending contracts.`;
 }
 
 /** `onChange` is called once a revocation is recorded. */
@@ -72,17 +80,17 @@ export async function createRevocationCard(initialScope, signal, onChange) {
     value: initialScope.name,
   });
 
-  async function revokeScope(scope, reason) {
-    const body = { ...scope, reason, wait_seconds: 1, idempotency_key: createRandomId() };
+  async function revokeScope(scope, fields) {
+    const body = { ...scope, ...fields, wait_seconds: 1, idempotency_key: createRandomId() };
     while (!signal.aborted) {
       try {
-        await callApi("POST", "revocations", { body });
+        const { covered } = await callApi("POST", "revocations", { body });
         setChildren(
           outcome,
           createNotice(
             "success",
             "The revocation is acknowledged.",
-            `Nothing covered by ${scope.kind} ${scope.name} is released or delivered any more.`,
+            `Nothing covered by ${scope.kind} ${scope.name} is released or delivered any more.${describeCoverage(covered)}`,
           ),
         );
         return onChange();
@@ -116,7 +124,9 @@ export async function createRevocationCard(initialScope, signal, onChange) {
       createPreview(scope, preview),
       hasRole("officer") &&
         createForm(
-          ({ reason }) => revokeScope(scope, reason),
+          ({ reason, in_advance }) => revokeScope(scope, { reason, in_advance: !!in_advance }),
+          preview.contract_count + preview.pending_count === 0 &&
+            label(input({ type: "checkbox", name: "in_advance" }), " Revoke in advance"),
           div({ class: "filters" }, reasonField, button({ class: "destructive" }, "Revoke now")),
         ),
     );

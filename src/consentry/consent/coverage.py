@@ -1,0 +1,147 @@
+"""What a revocation scope matches, so that a misspelled one is not acknowledged."""
+
+import asyncio
+from collections.abc import AsyncIterator, Collection
+
+from consentry.consent.approvals import REVIEW_GROUP
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.decisions import get_decision_prefix
+from consentry.consent.holdings import list_covered_contracts
+from consentry.consent.policies import Policies
+from consentry.consent.resources import Resources
+from consentry.consent.scopes import get_generation, list_scopes
+from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
+from consentry.model.conversion import suggest_name
+from consentry.model.encoding import decode
+from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.records import (
+    COVERAGE_TOPIC,
+    CoverageRecord,
+    ScopeGeneration,
+    get_scope_prefix,
+)
+from consentry.model.views import RevocationPreview
+from consentry.policy.document import Policy
+from consentry.policy.evaluation import Evaluation
+from consentry.policy.expressions import list_string_literals
+
+_LISTED_CONTRACT_COUNT_MAX = 100
+# `submit` returns before the proposal reaches the approvers. The sum is below the time after which
+# a client repeats an unrecorded revocation at another node.
+_ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.6)
+
+
+class Coverage:
+    def __init__(self, resources: Resources, contracts: Contracts, policies: Policies) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._policies = policies
+
+    async def check_scope(self, scope: Scope, *, is_in_advance: bool) -> None:
+        """Raise `NotFoundError` if `scope` matches nothing, unless `is_in_advance` is set."""
+        member = self._resources.member
+        if scope == Scope("counterparty", member):
+            raise InvalidRequestError(f"{member} is not a counterparty of itself")
+        if is_in_advance or await self._is_known(scope):
+            return
+        if scope.kind in ("contract", "purpose"):
+            for delay_seconds in _ARRIVAL_DELAYS_SECONDS:
+                await asyncio.sleep(delay_seconds)
+                if await self._is_known(scope):
+                    return
+        names = await self._list_declared_names(scope)
+        hint = f" ({suggest_name(scope.name, names)})" if names else ""
+        raise NotFoundError(
+            f"{scope} matches no contract, rule or template of {member}{hint}; nothing was "
+            "revoked. To block its future use, revoke it in advance (in_advance, --in-advance)"
+        )
+
+    async def describe_coverage(
+        self, target: ScopeGeneration, open_permit_count: int = 0
+    ) -> RevocationPreview:
+        """Return the approved and the pending contracts that a revocation of `target` ends."""
+        ledger = self._resources.ledger
+        pending = [entry async for entry in self._iter_pending(target.scope)]
+        approved = [
+            item
+            for item in await list_covered_contracts(self._resources, target)
+            if not any(s != target and ledger.get_local(s.revocation_key) for s in item.scopes)
+        ]
+        limit = _LISTED_CONTRACT_COUNT_MAX
+        return RevocationPreview(
+            len(approved),
+            tuple((item.contract_id, item.title) for item in approved[:limit]),
+            open_permit_count,
+            len(pending),
+            tuple((entry.contract_id, entry.contract.title) for entry in pending[:limit]),
+        )
+
+    async def _is_known(self, scope: Scope) -> bool:
+        resources = self._resources
+        if scope.name in _list_policy_names(self._policies.get_known_policy().policy, scope):
+            return True
+        if scope.kind == "contract" and await self._is_approver(scope.name):
+            return True
+        if scope.name in await self._list_declared_names(scope):
+            return True
+        prefix = get_scope_prefix(scope)
+        record = (await resources.ledger.read_last([prefix])).get(prefix)
+        if get_generation(scope, record)[1]:  # A repeated request continues the wait
+            return True
+        if scope.kind == "contract":
+            return False
+        cursor = (resources.environment.get_time(), "")
+        async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
+            approvals = (decode(record.value, CoverageRecord) for record in page)
+            if any(item.scope == scope for approval in approvals for item in approval.scopes):
+                return True
+        return await anext(self._iter_pending(scope), None) is not None
+
+    async def _is_approver(self, contract_id: str) -> bool:
+        """A member that only hosts a contract issues no permit that a revocation could stop."""
+        try:
+            entry = await self._contracts.get_contract(contract_id)
+        except NotFoundError:
+            return False
+        return self._resources.member in entry.contract.approvers
+
+    async def _list_declared_names(self, scope: Scope) -> Collection[str]:
+        """Return the names of the kind of `scope` in the roster, the catalog or the policy."""
+        if scope.kind == "contract":
+            return ()
+        if scope.kind in MEMBER_SCOPE_KINDS:
+            return [member.name for member in self._resources.environment.roster]
+        if scope.kind == "table":
+            return await self._resources.tables.list_tables()
+        return _list_policy_names((await self._policies.get_policy()).policy, scope)
+
+    async def _iter_pending(self, scope: Scope) -> AsyncIterator[SignedContract]:
+        """Yield the unexpired contracts in `scope` that wait for an officer."""
+        resources = self._resources
+        reviews = await resources.ledger.list_open(REVIEW_GROUP)
+        for contract_id in dict.fromkeys(record.key.split("/")[1] for record in reviews):
+            if scope.kind == "contract" and scope.name != contract_id:
+                continue
+            if resources.ledger.get_last_local(get_decision_prefix(contract_id)) is not None:
+                continue
+            entry = await self._contracts.get_contract(contract_id)
+            contract = entry.contract
+            evaluation = Evaluation("review", "", escrows=contract.escrows)
+            scopes = list_scopes(contract_id, contract, resources.member, evaluation)
+            if scope in scopes and contract.expires_at > resources.environment.get_time():
+                yield entry
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop
+
+
+def _list_policy_names(policy: Policy, scope: Scope) -> list[str]:
+    if scope.kind == "rule":
+        return [entry.name for entry in policy.entries]
+    if scope.kind != "purpose":
+        return []
+    expressions = (entry.when or "" for entry in policy.entries)
+    return [
+        literal
+        for expression in expressions
+        if "purpose" in expression
+        for literal in list_string_literals(expression)
+    ]
