@@ -24,7 +24,8 @@ async def create_scan(
         for schema in contract.computation.tables
         if (schema.owner, schema.table) == (fragment.owner, fragment.table)
     )
-    return Scan(fragment, contract.parameters, columns, parts)
+    requester = f"{contract.requester}/{contract.requester_user}"
+    return Scan(fragment, contract.parameters, columns, parts, requester=requester)
 
 
 async def enforce_preconditions(

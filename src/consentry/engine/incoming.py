@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import socket
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from typing import Any, cast
 
@@ -22,11 +22,13 @@ from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError, ErrorInfo, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId, Roster
 from consentry.transport.addresses import split_address
+from consentry.transport.resolution import connect_socket
 
 _RECEIVER_COUNT_MAX = 16
 _SMALL_RECEIVER_COUNT = 2
 _STREAMS_PER_SMALL_RECEIVER = 16
 _IDLE_CONNECTIONS_PER_NODE = 8
+_PROGRESS_INTERVAL_SECONDS = 0.05
 
 _PullReply = tuple[SegmentFile | None, ErrorInfo | None]
 
@@ -39,6 +41,30 @@ class _Connection:
     tcp_socket: socket.socket
     receiver: SharedWorker
     idle_timer: asyncio.TimerHandle | None = None
+
+
+@contextlib.contextmanager
+def _poll_progress(connection: _Connection, on_progress: Callable[[int], None]) -> Iterator[None]:
+    """A stream that ends within the first interval costs only a timer."""
+
+    polling: asyncio.TimerHandle | asyncio.Task[None]
+
+    async def poll_receiver() -> None:
+        with contextlib.suppress(ConsentryError):  # The pull fails too
+            while (worker := connection.receiver.worker) is not None:
+                arguments = (connection.connection_id,)
+                on_progress(await worker.call("receiver:get_staged_bytes", arguments, int))
+                await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
+
+    def start_polling() -> None:
+        nonlocal polling
+        polling = asyncio.create_task(poll_receiver())
+
+    polling = asyncio.get_running_loop().call_later(_PROGRESS_INTERVAL_SECONDS, start_polling)
+    try:
+        yield
+    finally:
+        polling.cancel()
 
 
 class StreamClient:
@@ -71,15 +97,23 @@ class StreamClient:
         for task in tasks:
             task.add_done_callback(tasks.discard)
 
-    async def pull(self, node: NodeId, request: bytes, is_large: bool) -> SegmentFile:
-        """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more."""
+    async def pull(
+        self, node: NodeId, request: bytes, is_large: bool, on_progress: Callable[[int], None]
+    ) -> SegmentFile:
+        """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more.
+
+        Meanwhile `on_progress` is called at intervals with the number of staged bytes.
+        """
         connection = self._take_idle_connection(node, is_large)
         while connection is None and not is_large and (tasks := self._preconnects.get(node)):
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             connection = self._take_idle_connection(node, is_large)
         connection = connection or await self._open_connection(node, is_large)
         arguments = (connection.connection_id, request, self._spill_directory)
-        data, error = await self._call_receiver(connection, "receiver:pull", arguments, _PullReply)
+        with _poll_progress(connection, on_progress):
+            data, error = await self._call_receiver(
+                connection, "receiver:pull", arguments, _PullReply
+            )
         self._release(connection)
         if data is None:
             raise ConsentryError.from_info(error)
@@ -121,7 +155,7 @@ class StreamClient:
     async def _open_connection(self, node: NodeId, is_large: bool) -> _Connection:
         try:
             tcp_socket = await self._connect_socket(node)
-        except OSError as error:
+        except (OSError, UnicodeError) as error:
             raise UnavailableError(f"cannot reach the data port of {node}: {error!r}") from error
         receiver = self._receivers[is_large].acquire()
         connection = _Connection(next(self._connection_ids), node, is_large, tcp_socket, receiver)
@@ -136,19 +170,8 @@ class StreamClient:
             address = self._roster.get_member(node.member).nodes[node.index].data_address
         except (NotFoundError, IndexError):
             raise UnavailableError(f"node {node} is not in the roster") from None
-        host, port = split_address(address)
-        loop = asyncio.get_running_loop()
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-            candidates = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-            family, _, _, _, socket_address = candidates[0]
-            tcp_socket = socket.socket(family)
-            try:
-                configure_socket(tcp_socket)
-                await loop.sock_connect(tcp_socket, socket_address)
-            except BaseException:
-                tcp_socket.close()
-                raise
-        return tcp_socket
+            return await connect_socket(*split_address(address), configure_socket)
 
     def _take_idle_connection(self, node: NodeId, is_large: bool) -> _Connection | None:
         while idle := self._idle.get((node, is_large)):

@@ -55,6 +55,7 @@ class Scan(Struct, frozen=True):
     parts: tuple[PartFile, ...]  # May be empty. A damaged one raises `CorruptPartError`
     partition: RowPartition | None = None
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
+    requester: str = ""  # "member/user". Requesters share the workers fairly
 
 
 class StagedPart(Struct, frozen=True):
@@ -83,6 +84,7 @@ class Job(Struct, frozen=True, kw_only=True):
     is_partial: bool = False
     # Outputs of partial jobs, in the node's blob directory. Their union is the plan's one fragment.
     partials: tuple[Blob, ...] = ()
+    requester: str = ""  # "member/user". Requesters share the workers fairly
 
 
 class JobOutput(Struct, frozen=True):
@@ -121,8 +123,8 @@ class Workspace(Protocol):
 
         `is_large` says that the stream may be long enough to merit a worker of its own.
         Raises the `ConsentryError` of the owner's handler, `DiskWriteError` if this node cannot
-        store the stream, or `UnavailableError` for a broken stream. Cancellation resets the
-        connection and discards the partial data.
+        store the stream, `RefusedError` past the job's disk or time limit, or `UnavailableError`
+        for a broken stream. Cancellation resets the connection and discards the partial data.
         """
 
     async def compute(self, job: Job) -> JobOutput:
@@ -198,7 +200,8 @@ class Engine(Protocol):
         Returns whether it was started. It stops again if no worker is needed.
         """
 
-    def create_workspace(self) -> Workspace: ...
+    def create_workspace(self) -> Workspace:
+        """Raises `UnavailableError` if this node has no sandbox."""
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         """Decrypt one chunk (at most 1 MiB) of a local result. Return it and whether it is last."""

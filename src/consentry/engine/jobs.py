@@ -3,9 +3,8 @@
 import asyncio
 import contextlib
 import io
-import os
 import tempfile
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -13,10 +12,12 @@ from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig
 from consentry.engine.interface import Job, JobOutput, JoinKeys
+from consentry.engine.linux import create_memory_file
 from consentry.engine.messages import (
     ComputeRequest,
     FunctionOutcome,
     InputPart,
+    LimitError,
     MemoryLimitError,
     ObjectFile,
     ObjectSummary,
@@ -25,8 +26,8 @@ from consentry.engine.messages import (
 from consentry.engine.object_files import open_object_files
 from consentry.engine.pools import ExclusivePool
 from consentry.engine.spawner import Spawner
-from consentry.engine.workers import Worker
-from consentry.model.contract import Function
+from consentry.engine.supervisor import Activity, Supervisor, format_size
+from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, Worker, WorkerFailedError
 from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.storage import Blob
@@ -36,13 +37,21 @@ ResultT = TypeVar("ResultT")
 _LOAD_ERROR_LENGTH_MAX = 500
 _STRIPE_BYTES = 16 << 20
 _STRIPE_COUNT_MAX = 8
+_WORKER_BASE_BYTES = 256 << 20  # The interpreter, the libraries and the batches in transit
 
 
 class JobRunner:
-    def __init__(self, environment: Environment, config: EngineConfig, spawner: Spawner) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        config: EngineConfig,
+        spawner: Spawner,
+        supervisor: Supervisor,
+    ) -> None:
         self._environment = environment
         self._config = config
         self._spawner = spawner
+        self._supervisor = supervisor
         self.pool = ExclusivePool(
             self._create_compute_worker,
             config.job_count,
@@ -57,21 +66,40 @@ class JobRunner:
     async def collect_keys(self, job: Job, inputs: list[InputPart]) -> JoinKeys | None:
         return await self._run_with_limits(job, partial(self._collect_keys, inputs))
 
+    @contextlib.contextmanager
+    def refuse_past_limits(self) -> Iterator[None]:
+        try:
+            yield
+        except MemoryLimitError:
+            size = format_size(self._config.memory_bytes)
+            message = f"the job exceeded the memory limit of {size} (limits.memory_bytes)"
+        except LimitError as error:
+            message = f"the job exceeded {error}"
+        else:
+            return
+        raise self._create_refusal(
+            f"{message} at {self._environment.member}. "
+            "Check the join conditions and recursions, and filter or aggregate earlier."
+        )
+
     async def _run_with_limits(
         self, job: Job, run_job: Callable[[Job], Awaitable[ResultT]]
     ) -> ResultT:
-        try:
-            async with asyncio.timeout(self._config.job_timeout_seconds):
-                return await self._run_with_retry(job, run_job)
-        except TimeoutError:
-            seconds = self._config.job_timeout_seconds
-            raise self._create_refusal(f"the job exceeded its limit of {seconds:g} s") from None
-        except MemoryLimitError:
-            raise self._create_refusal("the job exceeded the escrow's memory limit") from None
-        except RefusedError as error:
-            raise RefusedError(error.reason, self._environment.member, str(error)) from None
-        except OSError as error:
-            raise UnavailableError(f"cannot open the job's files: {error.strerror}") from error
+        with self.refuse_past_limits():
+            for _ in range(WORKER_FAILURE_COUNT_MAX):
+                try:
+                    return await self._run_with_retry(job, run_job)
+                except WorkerFailedError:
+                    continue  # The inputs are still staged, so no owner releases them again
+                except RefusedError as error:
+                    raise RefusedError(error.reason, self._environment.member, str(error)) from None
+                except OSError as error:
+                    message = f"cannot open the job's files: {error.strerror}"
+                    raise UnavailableError(message) from error
+        raise self._create_refusal(
+            f"the job's worker process ended abnormally {WORKER_FAILURE_COUNT_MAX} times, "
+            "probably for lack of memory. Filter or aggregate earlier."
+        )
 
     async def _run_with_retry(
         self, job: Job, run_job: Callable[[Job], Awaitable[ResultT]]
@@ -85,9 +113,33 @@ class JobRunner:
         async with self._oversized_job_lock:
             return await run_job(replace(job, memory_bytes=self._config.memory_bytes))
 
+    @contextlib.asynccontextmanager
+    async def _acquire_worker(
+        self,
+        job: Job,
+        inputs: list[InputPart],
+        files: Sequence[io.FileIO] = (),
+        result_file: io.FileIO | None = None,
+    ) -> AsyncIterator[Worker]:
+        """Yield a supervised worker. The wait for it does not count against the time limit."""
+        staged_bytes = sum(part.data.byte_count for part in inputs)
+        # DuckDB keeps to `job.memory_bytes` only in what it accounts for.
+        memory_bytes = min(2 * job.memory_bytes, self._config.memory_bytes * 5 // 4)
+        async with self.pool.acquire(job.memory_bytes, job.requester) as worker:
+            activity = Activity(
+                requester=job.requester,
+                worker=worker,
+                memory_bytes_max=memory_bytes + _WORKER_BASE_BYTES,
+                files=files,
+                result_file=result_file,
+                get_staged_bytes=lambda: staged_bytes,
+            )
+            async with self._supervisor.supervise(activity):
+                yield worker
+
     async def _collect_keys(self, inputs: list[InputPart], job: Job) -> JoinKeys | None:
         request = _create_request(job, inputs)
-        async with self.pool.acquire(job.memory_bytes) as worker:
+        async with self._acquire_worker(job, inputs) as worker:
             return await worker.call("compute:collect_keys", (request,), JoinKeys | None)  # type: ignore[arg-type]
 
     async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
@@ -96,7 +148,7 @@ class JobRunner:
             step.name: self._environment.create_id() for step in job.plan.steps if step.is_storable
         }
         stripe_count = self._choose_stripe_count(job)
-        with open_object_files(self._config) as files:
+        with open_object_files(self._config) as files, contextlib.ExitStack() as temporary_files:
             request = replace(
                 _create_request(job, inputs),
                 intermediates={
@@ -110,7 +162,16 @@ class JobRunner:
                 partials=tuple(files.open_partial(blob.blob_id, "r") for blob in job.partials),
             )
             target = (files.open_partial if job.is_partial else files.open_result)(result_id, "x+")
-            async with self.pool.acquire(job.memory_bytes) as worker:
+            query_files = {
+                query.name: temporary_files.enter_context(
+                    tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
+                )
+                for query in (job.plan.queries if job.function else ())
+            }
+            outputs = [stripe.file for stripes in request.steps.values() for stripe in stripes]
+            outputs += [target.file, *query_files.values()]
+            result_file = None if job.is_partial else target.file
+            async with self._acquire_worker(job, inputs, outputs, result_file) as worker:
                 if job.function is None:
                     result, steps = await worker.call(
                         "compute:compute_partial" if job.is_partial else "compute:compute_result",
@@ -119,7 +180,7 @@ class JobRunner:
                     )
                 else:
                     result, steps = await self._run_function_job(
-                        worker, job.function, request, target
+                        worker, job, request, query_files, target
                     )
         return JobOutput(
             Blob(result_id, result.byte_count, result.checksum),
@@ -133,21 +194,17 @@ class JobRunner:
         return min(1 + input_bytes // _STRIPE_BYTES, self._config.thread_count, _STRIPE_COUNT_MAX)
 
     async def _run_function_job(
-        self, worker: Worker, function: Function, request: ComputeRequest, target: ObjectFile
+        self,
+        worker: Worker,
+        job: Job,
+        request: ComputeRequest,
+        query_files: dict[str, io.FileIO],
+        target: ObjectFile,
     ) -> tuple[ObjectSummary, StepSummaries]:
-        with contextlib.ExitStack() as files:
-            query_files = {
-                query.name: files.enter_context(
-                    tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
-                )
-                for query in request.plan.queries
-            }
-            steps = await worker.call(
-                "compute:export_queries", (request, query_files), StepSummaries
-            )
-            # In memory, since an untrusted process could not be believed that the disk is full.
-            output_file = files.enter_context(io.FileIO(os.memfd_create("output"), "r+"))
-            await self._run_function(function, request, query_files, output_file)
+        steps = await worker.call("compute:export_queries", (request, query_files), StepSummaries)
+        # In memory, since an untrusted process could not be believed that the disk is full.
+        with create_memory_file("output") as output_file:
+            await self._run_function(job, query_files, output_file)
             # The function's process is gone, so it cannot change the output after it is checked.
             result = await worker.call(
                 "compute:store_function_output",
@@ -157,25 +214,27 @@ class JobRunner:
         return result, steps
 
     async def _run_function(
-        self,
-        function: Function,
-        request: ComputeRequest,
-        query_files: dict[str, io.FileIO],
-        output_file: io.FileIO,
+        self, job: Job, query_files: dict[str, io.FileIO], output_file: io.FileIO
     ) -> None:
-        memory_bytes = max(request.memory_bytes, self._config.function_memory_bytes)
+        memory_bytes = max(job.memory_bytes, self._config.function_memory_bytes)
         timeout_seconds = self._config.function_timeout_seconds
         worker = await self._spawner.spawn("function")
         try:
-            await worker.call("function:prepare", (memory_bytes, self._get_private_paths()), None)
+            settings = (memory_bytes, self._get_private_paths())
+            await self._spawner.prepare_worker(worker, "function:prepare", settings)
             worker.is_trusted = False
-            async with asyncio.timeout(timeout_seconds):
+            activity = Activity(
+                requester=job.requester,
+                worker=worker,
+                memory_bytes_max=memory_bytes + _WORKER_BASE_BYTES,
+            )
+            async with asyncio.timeout(timeout_seconds), self._supervisor.supervise(activity):
                 # Until it receives `query_files`, the process has no data that a text could leak.
-                error = await _call_untrusted(worker, "function:load", (function,), str | None)
+                error = await _call_untrusted(worker, "function:load", (job.function,), str | None)
                 if error is not None:
                     error = str(error)[:_LOAD_ERROR_LENGTH_MAX]
                     raise self._create_refusal(f"the function cannot be loaded: {error!r}")
-                arguments = (request.parameters, query_files, output_file)
+                arguments = (job.parameters, query_files, output_file)
                 outcome = await _call_untrusted(worker, "function:run", arguments, FunctionOutcome)
         except TimeoutError:
             raise self._create_refusal(
@@ -190,7 +249,7 @@ class JobRunner:
         worker = await self._spawner.spawn("compute")
         directory = str(self._spawner.create_spill_directory(worker))
         arguments = (directory, self._config.thread_count, self._get_private_paths())
-        return await worker.prepare("compute:prepare", arguments)
+        return await self._spawner.prepare_worker(worker, "compute:prepare", arguments)
 
     def _get_private_paths(self) -> list[str]:
         config = self._config

@@ -11,8 +11,14 @@ from consentry.model.identity import MemberInfo
 from consentry.model.plan import Parameter, Plan
 
 
-class MemoryLimitError(ConsentryError):
-    """An operator that cannot spill exceeded `ComputeRequest.memory_bytes`."""
+class LimitError(ConsentryError):
+    """A job exceeded the limit that the message names, as in "the time limit of 5 s"."""
+
+    code = "job_limit"
+
+
+class MemoryLimitError(LimitError):
+    """The supervisor killed the worker, or an operator that cannot spill ran out of memory."""
 
     code = "memory_limit"
 
@@ -52,6 +58,10 @@ class SegmentFile(Struct, frozen=True):
 
     file: io.FileIO
     segments: list[Segment]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(segment.padded_byte_count for segment in self.segments)
 
 
 class InputPart(Struct, frozen=True):

@@ -5,7 +5,6 @@ import contextlib
 import io
 import logging
 import mmap
-import os
 import socket
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from dataclasses import dataclass
@@ -13,6 +12,7 @@ from dataclasses import dataclass
 from consentry.engine.channel import Message
 from consentry.engine.config import EngineConfig
 from consentry.engine.interface import OutgoingStream, Scan
+from consentry.engine.linux import create_memory_file
 from consentry.engine.pools import SharedPool
 from consentry.engine.sockets import STALL_TIMEOUT_SECONDS, configure_socket, reset_connection
 from consentry.engine.workers import Worker
@@ -24,6 +24,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
+from consentry.transport.resolution import create_listeners
 
 StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
 
@@ -103,7 +104,7 @@ class StreamServer:
     ) -> None:
         self.handler: StreamHandler | None = None
         self._config = config
-        self._counter_file = io.FileIO(os.memfd_create("stream-counters"), "r+")
+        self._counter_file = create_memory_file("stream-counters")
         self._counter_file.truncate(8 * _CONNECTION_COUNT_MAX)
         self._counters = memoryview(mmap.mmap(self._counter_file.fileno(), 0)).cast("Q")
         self.senders = SharedPool(lambda: create_worker(self._counter_file), 1, _STREAM_COUNT_MAX)
@@ -114,10 +115,9 @@ class StreamServer:
 
     def start(self, host: str, port: int) -> int:
         """Listen, and return the port."""
-        family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        listener = socket.create_server(address[:2], family=family, backlog=1024)
-        listener.setblocking(False)
-        self._start_task(self._accept_connections(listener))
+        for listener in create_listeners(host, port, backlog=1024):
+            listener.setblocking(False)
+            self._start_task(self._accept_connections(listener))
         return int(listener.getsockname()[1])
 
     async def stop(self) -> None:

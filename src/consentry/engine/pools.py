@@ -5,10 +5,10 @@ import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
+from consentry.engine.fair_queue import FairQueue
 from consentry.engine.workers import Worker
-from consentry.model.errors import ConsentryError, OverloadedError
+from consentry.model.errors import ConsentryError
 
-_QUEUE_SIZE_MAX = 1024
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
 _LARGE_IDLE_TIMEOUT_SECONDS = 20.0
 
@@ -16,7 +16,7 @@ WorkerFactory = Callable[[], Awaitable[Worker]]
 
 
 class ExclusivePool:
-    """Workers that run one call at a time.
+    """Workers that run one call at a time. One requester's calls cannot make all others wait.
 
     A worker's allocator keeps freed memory, which the node counts as available. So a large worker
     is idle only briefly, and only while it fits in `memory_bytes` beside the running calls. It
@@ -34,7 +34,7 @@ class ExclusivePool:
         self._create_worker = create_worker
         self._size_max = size_max
         self._idle_timeout_seconds = idle_timeout_seconds
-        self._slots = asyncio.Semaphore(size_max)
+        self._slots = FairQueue(size_max, is_elastic=True)
         self._user_count = 0
         self._available_bytes = memory_bytes
         self._idle: dict[Worker, asyncio.TimerHandle] = {}
@@ -47,26 +47,25 @@ class ExclusivePool:
             self._prestart = asyncio.create_task(self._add_idle_worker())
 
     @contextlib.asynccontextmanager
-    async def acquire(self, memory_bytes: int = 0) -> AsyncIterator[Worker]:
+    async def acquire(self, memory_bytes: int = 0, requester: str = "") -> AsyncIterator[Worker]:
         """Yield a worker for a call that has reserved `memory_bytes`.
 
         If the body fails or is cancelled, this returns only after the worker has exited.
         """
-        if self._user_count >= self._size_max + _QUEUE_SIZE_MAX:
-            raise OverloadedError(f"more than {_QUEUE_SIZE_MAX} calls are waiting for a worker")
+        await self._slots.acquire(requester, 1)
         self._user_count += 1
         try:
-            async with self._slots:
-                with self._reserve_memory(memory_bytes):
-                    worker = self._take_large_worker(memory_bytes) or await self._take_worker()
-                    try:
-                        yield worker
-                    except BaseException:
-                        await worker.stop()
-                        raise
-                self._release(worker, memory_bytes)
+            with self._reserve_memory(memory_bytes):
+                worker = self._take_large_worker(memory_bytes) or await self._take_worker()
+                try:
+                    yield worker
+                except BaseException:
+                    await worker.stop()
+                    raise
+            self._release(worker, memory_bytes)
         finally:
             self._user_count -= 1
+            self._slots.release(requester, 1)
 
     @contextlib.contextmanager
     def _reserve_memory(self, memory_bytes: int) -> Iterator[None]:
@@ -113,6 +112,8 @@ class ExclusivePool:
             self._prestart = None
 
     def _release(self, worker: Worker, memory_bytes: int) -> None:
+        if worker.is_demoted:
+            worker.kill()
         if not worker.is_alive:
             return
         loop, resident_bytes = asyncio.get_running_loop(), worker.get_resident_bytes()

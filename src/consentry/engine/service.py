@@ -4,6 +4,7 @@ import asyncio
 import io
 import resource
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, TypeVar, cast
 
 from consentry.engine.config import EngineConfig
@@ -15,22 +16,22 @@ from consentry.engine.memo import Memo
 from consentry.engine.messages import StreamSettings
 from consentry.engine.object_files import delete_intermediate, open_object_files
 from consentry.engine.outgoing import StreamServer
+from consentry.engine.planners import Planners
 from consentry.engine.pools import ExclusivePool
 from consentry.engine.spawner import Spawner
+from consentry.engine.supervisor import Supervisor
 from consentry.engine.template import Template
 from consentry.engine.workers import Worker
 from consentry.engine.workspace import AttemptWorkspace
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
-from consentry.model.errors import InvalidContractError, InvalidRequestError, UnavailableError
+from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.plan import Column, PartitionPlan, Plan, PlanRequest, ReuseRequest
 from consentry.model.storage import Blob
 
 ResultT = TypeVar("ResultT")
 
-_PLANNER_COUNT = 2
-_PLANNER_CPU_SECONDS_MAX = 20
 _PLAN_CACHE_BYTES = 4 << 20
 _SENDER_MEMORY_BYTES_MIN = 512 << 20
 _COLUMN_CACHE_BYTES_MAX = 4 << 30
@@ -46,16 +47,15 @@ class WorkerEngine:
         self._environment = environment
         self._config = config
         self._spawner = Spawner(config, template)
-        self._planners = ExclusivePool(
-            self._create_planner, _PLANNER_COUNT, config.idle_timeout_seconds
-        )
+        self._supervisor = Supervisor(config)
+        self._planners = Planners(self._create_planner, config.idle_timeout_seconds)
         self._task_workers = ExclusivePool(
             lambda: self._spawner.spawn("task"), _TASK_WORKER_COUNT, _TASK_IDLE_TIMEOUT_SECONDS
         )
         self._plans = Memo(_PLAN_CACHE_BYTES)
         self._server = StreamServer(config, self._create_sender)
         self._client = StreamClient(config, environment.roster, self._create_receiver)
-        self._runner = JobRunner(environment, config, self._spawner)
+        self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
         self._members = tuple(environment.roster)
         environment.roster.add_listener(self._apply_roster)
 
@@ -70,6 +70,11 @@ class WorkerEngine:
         await self._server.stop()
         self._client.stop()
         await self._spawner.stop()
+
+    def get_sandbox_error(self) -> str | None:
+        """Return why this node can run no plan, scan or job, if that is so."""
+        error = self._spawner.sandbox_error
+        return None if error is None else str(error)
 
     def reload_certificate(self) -> None:
         """Make the stream workers use the current certificate and roster for new connections."""
@@ -126,8 +131,9 @@ class WorkerEngine:
         return self._spawner.prestart_template()
 
     def create_workspace(self) -> Workspace:
+        self._spawner.check_sandbox()
         self._runner.pool.prestart()
-        return AttemptWorkspace(self._client, self._runner)
+        return AttemptWorkspace(self._client, self._runner, self._supervisor)
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         try:
@@ -146,31 +152,20 @@ class WorkerEngine:
         await asyncio.to_thread(delete_intermediate, self._config, intermediate.blob_id)
 
     async def _plan(self, name: str, arguments: tuple[object, ...], result_type: Any) -> Any:
-        async def call_planner() -> Any:
-            async with self._planners.acquire() as worker:
-                # CPU time, so that a pause or an overload does not make a contract invalid.
-                deadline = worker.get_cpu_seconds() + _PLANNER_CPU_SECONDS_MAX
-                reply = worker.call(f"consentry.planner.api:{name}", arguments, result_type)
-                try:
-                    while not reply.done():
-                        if worker.get_cpu_seconds() > deadline:
-                            raise InvalidContractError(
-                                f"planning the SQL takes more than {_PLANNER_CPU_SECONDS_MAX} s"
-                            )
-                        await asyncio.wait((reply,), timeout=1.0)
-                    return reply.result()
-                finally:
-                    reply.cancel()
-
+        function = f"consentry.planner.api:{name}"
+        call_planner = partial(self._planners.call, function, arguments, result_type)
         return await self._plans.get(encode((name, arguments)), call_planner)
 
     async def _create_planner(self) -> Worker:
+        self._spawner.check_sandbox()
         worker = await self._spawner.spawn("planner")
-        return await worker.prepare("main:prepare_planner", ())
+        return await self._spawner.prepare_worker(worker, "main:prepare_planner", ())
 
     async def _create_sender(self, counter_file: io.FileIO) -> Worker:
+        self._spawner.check_sandbox()
         worker = await self._spawner.spawn("sender", is_concurrent=True)
-        await worker.prepare(
+        await self._spawner.prepare_worker(
+            worker,
             "sender:prepare",
             (
                 str(self._spawner.create_spill_directory(worker)),

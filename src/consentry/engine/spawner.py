@@ -10,8 +10,9 @@ import tempfile
 from pathlib import Path
 
 from consentry.engine.config import EngineConfig
+from consentry.engine.linux import SandboxUnavailableError, get_landlock_version
 from consentry.engine.template import Template, start_template
-from consentry.engine.workers import Worker
+from consentry.engine.workers import Worker, WorkerFailedError
 from consentry.model.errors import UnavailableError
 
 _START_TIMEOUT_SECONDS = 30.0
@@ -29,6 +30,7 @@ class Spawner:
         self._template_timer: asyncio.TimerHandle | None = None
         self._lock_file: io.FileIO | None = None
         self._workers: set[Worker] = set()
+        self.sandbox_error: SandboxUnavailableError | None = None  # Lasts until the next start
 
     async def start(self) -> None:
         """Wait until the workers of earlier boots have exited, then delete their files."""
@@ -50,6 +52,14 @@ class Spawner:
             if directory.exists():
                 shutil.rmtree(directory)
             directory.mkdir(mode=0o700)
+        try:
+            get_landlock_version()
+        except SandboxUnavailableError as error:
+            self._record_sandbox_error(error)
+
+    def check_sandbox(self) -> None:
+        if self.sandbox_error is not None:
+            raise SandboxUnavailableError(str(self.sandbox_error))
 
     async def stop(self) -> None:
         lock_file, self._lock_file = self._lock_file, None
@@ -74,6 +84,21 @@ class Spawner:
         assert self._own_template is not None
         return await self._fork(self._own_template, role, is_concurrent)
 
+    async def prepare_worker(
+        self, worker: Worker, function: str, arguments: tuple[object, ...]
+    ) -> Worker:
+        """Make the call that gives `worker` its role. It is killed if the call fails."""
+        try:
+            await worker.call(function, arguments, None)
+        except BaseException as error:
+            worker.kill()
+            if isinstance(error, SandboxUnavailableError):
+                self._record_sandbox_error(error)
+            if isinstance(error, WorkerFailedError):  # No job is the cause
+                raise UnavailableError(f"cannot prepare a worker: {error}") from None
+            raise
+        return worker
+
     def prestart_template(self) -> bool:
         """Start the node's own template if a `spawn` would have to. Return whether it did."""
         if self._shared_template is not None or self._lock_file is None:
@@ -87,7 +112,9 @@ class Spawner:
 
     def create_spill_directory(self, worker: Worker) -> Path:
         """Return a new private directory that is deleted when `worker` exits."""
-        directory = Path(tempfile.mkdtemp(dir=self._config.spill_directory))
+        directory = worker.spill_directory = Path(
+            tempfile.mkdtemp(dir=self._config.spill_directory)
+        )
         loop = asyncio.get_running_loop()
         worker.exited.add_done_callback(
             lambda _: loop.run_in_executor(None, shutil.rmtree, directory, True)
@@ -113,10 +140,15 @@ class Spawner:
                 await worker.call("main:join_node", (role, self._lock_file), None)
         except BaseException as error:
             worker.kill()
-            if isinstance(error, OSError):
+            if isinstance(error, OSError | WorkerFailedError):
                 raise UnavailableError(f"cannot start a worker: {error!r}") from error
             raise
         return worker
+
+    def _record_sandbox_error(self, error: SandboxUnavailableError) -> None:
+        if self.sandbox_error is None:
+            _logger.error("this node leaves all plans, scans and jobs to other nodes: %s", error)
+        self.sandbox_error = error
 
     def _remove_worker(self, worker: Worker) -> None:
         self._workers.discard(worker)

@@ -6,7 +6,6 @@ import io
 import logging
 import mmap
 import os
-import signal
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -15,11 +14,19 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from consentry.engine.channel import Channel, Kind, Message
+from consentry.engine.linux import kill_process
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 
 ResultT = TypeVar("ResultT")
 
+WORKER_FAILURE_COUNT_MAX = 3  # Of one job. A further attempt would probably fail too
+_DEMOTED_NICENESS = 19
+
 _logger = logging.getLogger(__name__)
+
+
+class WorkerFailedError(UnavailableError):
+    """The worker exited or had an internal error during a call, which may be the cause."""
 
 
 class Worker:
@@ -35,6 +42,8 @@ class Worker:
         self._process_id = 0
         self._last_call_id = 0
         self.is_trusted = True  # If false, the process runs contract code: its text is not logged
+        self.is_demoted = False
+        self.spill_directory: Path | None = None
         self.exited: asyncio.Future[None] = self._loop.create_future()
         self._channel.attach(self._handle_reply, self.kill)
 
@@ -45,6 +54,30 @@ class Worker:
     def get_resident_bytes(self) -> int:
         return self._read_statistics()[23] * mmap.PAGESIZE
 
+    def get_private_bytes(self) -> int:
+        """Return the resident memory that is not a mapped file, and so cannot be reclaimed."""
+        try:
+            fields = Path(f"/proc/{self._process_id}/statm").read_text().split()
+        except (FileNotFoundError, ProcessLookupError):
+            return 0
+        return (int(fields[1]) - int(fields[2])) * mmap.PAGESIZE
+
+    def get_spill_bytes(self) -> int:
+        byte_count = 0
+        with contextlib.suppress(FileNotFoundError):  # The worker deletes files meanwhile
+            for path in self.spill_directory.iterdir() if self.spill_directory else ():
+                byte_count += path.stat().st_size
+        return byte_count
+
+    def demote(self) -> None:
+        """Give all threads the lowest CPU priority. Only a privileged process could undo this."""
+        if self.is_alive and not self.is_demoted:
+            self.is_demoted = True
+            with contextlib.suppress(FileNotFoundError):
+                for thread_id in os.listdir(f"/proc/{self._process_id}/task"):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.setpriority(os.PRIO_PROCESS, int(thread_id), _DEMOTED_NICENESS)
+
     def get_cpu_seconds(self) -> float:
         return sum(self._read_statistics()[13:15]) / os.sysconf("SC_CLK_TCK")
 
@@ -53,15 +86,6 @@ class Worker:
             "main:identify_process", (), tuple[int, io.FileIO]
         )
         self._loop.add_reader(self._process_file.fileno(), self._handle_exit)
-
-    async def prepare(self, function: str, arguments: tuple[object, ...]) -> "Worker":
-        """Make a call that gives the worker its role. The worker is killed if the call fails."""
-        try:
-            await self.call(function, arguments, None)
-        except BaseException:
-            self.kill()
-            raise
-        return self
 
     def call(
         self, function: str, arguments: tuple[object, ...], result_type: type[ResultT] | None
@@ -72,7 +96,7 @@ class Worker:
         """
         future = self._loop.create_future()
         if not self.is_alive:
-            future.set_exception(UnavailableError("the worker process has exited"))
+            future.set_exception(WorkerFailedError("the worker process has exited"))
             return future
         self._last_call_id += 1
         try:
@@ -103,11 +127,11 @@ class Worker:
             self.exited.set_result(None)  # It was given no work
         else:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._process_file.fileno(), signal.SIGKILL)
+                kill_process(self._process_file)
         calls, self._calls = self._calls, {}
         for future, _ in calls.values():
             if not future.done():
-                future.set_exception(UnavailableError("the worker process has exited"))
+                future.set_exception(WorkerFailedError("the worker process has exited"))
 
     async def stop(self) -> None:
         """Kill the process and return once it has exited. Cancellation also waits for that."""
@@ -155,7 +179,7 @@ class Worker:
                 future.set_exception(ConsentryError.from_info(message.decode(ErrorInfo)))
             else:
                 _logger.error("a worker call failed:\n%s", message.decode(str))
-                future.set_exception(UnavailableError("internal error in a worker process"))
+                future.set_exception(WorkerFailedError("internal error in a worker process"))
         except (msgspec.DecodeError, RecursionError):
             self.kill()
         self._calls.pop(message.call_id, None)

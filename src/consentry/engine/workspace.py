@@ -8,6 +8,7 @@ from consentry.engine.incoming import StreamClient
 from consentry.engine.interface import Job, JobOutput, JoinKeys, StagedPart
 from consentry.engine.jobs import JobRunner
 from consentry.engine.messages import InputPart, SegmentFile
+from consentry.engine.supervisor import Activity, Supervisor
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 
@@ -15,9 +16,11 @@ ResultT = TypeVar("ResultT")
 
 
 class AttemptWorkspace:
-    def __init__(self, client: StreamClient, runner: JobRunner) -> None:
+    def __init__(self, client: StreamClient, runner: JobRunner, supervisor: Supervisor) -> None:
         self._client = client
         self._runner = runner
+        self._supervisor = supervisor
+        self._staged_bytes = 0  # Including the streams in progress
         self._parts: dict[str, SegmentFile] = {}
         self._operations: dict[asyncio.Task[Any], bool] = {}  # Whether it is a pull
         self._is_closed = False
@@ -48,9 +51,25 @@ class AttemptWorkspace:
             asyncio.get_running_loop().run_in_executor(None, _close_files, list(parts.values()))
 
     async def _stage_part(self, node: NodeId, request: bytes, is_large: bool) -> StagedPart:
-        data = await self._client.pull(node, request, is_large)
-        part_id = str(len(self._parts))
-        self._parts[part_id] = data
+        stream_bytes = 0
+
+        def set_stream_bytes(byte_count: int) -> None:
+            nonlocal stream_bytes
+            self._staged_bytes += byte_count - stream_bytes
+            stream_bytes = byte_count
+
+        part_id = None
+        activity = Activity(get_staged_bytes=lambda: self._staged_bytes)
+        try:
+            with self._runner.refuse_past_limits():
+                async with self._supervisor.supervise(activity):
+                    data = await self._client.pull(node, request, is_large, set_stream_bytes)
+                    part_id = str(len(self._parts))
+                    self._parts[part_id] = data
+                    set_stream_bytes(data.byte_count)
+        finally:
+            if part_id is None:
+                set_stream_bytes(0)
         return StagedPart(part_id, sum(segment.arrow_byte_count for segment in data.segments))
 
     def _get_inputs(self, job: Job) -> list[InputPart]:

@@ -1,14 +1,13 @@
-"""Admission of jobs by memory, fair between members and sizes."""
+"""Admission of jobs by memory, fair between requesters and sizes."""
 
-import asyncio
-from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
+from consentry.engine.fair_queue import FairQueue
+from consentry.model.contract import Contract
 from consentry.model.errors import OverloadedError
 
-_QUEUE_SIZE_PER_MEMBER = 256
 _JOB_MEMORY_BYTES_MIN = 1 << 30
 _LARGE_TRANSFER_COUNT = 2
 # A job mostly waits for permits and inputs. The engine computes only `job_count` at a time.
@@ -25,63 +24,16 @@ class EscrowLimits:
     partition_bytes: int
 
 
-@dataclass(slots=True, eq=False)
-class _Waiter:
-    weight: int
-    admitted: asyncio.Future[None]
-
-
-class FairQueue:
-    """A weighted semaphore whose bounded queues, one for each member, take turns."""
-
-    def __init__(self, capacity: int) -> None:
-        self._capacity = self._available = capacity
-        self._queues: dict[str, deque[_Waiter]] = {}
-
-    @property
-    def is_in_use(self) -> bool:
-        return self._available < self._capacity
-
-    @property
-    def waiter_count(self) -> int:
-        return sum(map(len, self._queues.values()))
-
-    async def acquire(self, member: str, weight: int, *, may_queue: bool = True) -> None:
-        if not self._queues and weight <= self._available:
-            self._available -= weight
-            return
-        if not may_queue or len(self._queues.get(member, ())) >= _QUEUE_SIZE_PER_MEMBER:
-            raise OverloadedError("the escrow node is at capacity")
-        waiter = _Waiter(weight, asyncio.get_running_loop().create_future())
-        self._queues.setdefault(member, deque()).append(waiter)
-        try:
-            await waiter.admitted
-        except asyncio.CancelledError:
-            self.release(0 if waiter.admitted.cancelled() else weight)
-            raise
-
-    def release(self, weight: int) -> None:
-        self._available += weight
-        while self._queues:
-            member, queue = next(iter(self._queues.items()))
-            waiter = queue[0]
-            if not waiter.admitted.cancelled():
-                if waiter.weight > self._available:
-                    return
-                self._available -= waiter.weight
-                waiter.admitted.set_result(None)
-            queue.popleft()
-            del self._queues[member]
-            if queue:
-                self._queues[member] = queue
+def format_requester(contract: Contract) -> str:
+    return f"{contract.requester}/{contract.requester_user}"
 
 
 class Reservation:
     """One job's share of the node. A job holds a job slot until it turns out to be large."""
 
-    def __init__(self, admission: "Admission", member: str, may_queue: bool) -> None:
+    def __init__(self, admission: "Admission", requester: str, may_queue: bool) -> None:
         self._admission = admission
-        self._member = member
+        self._requester = requester
         self._may_queue = may_queue
         self._held: tuple[FairQueue, int] | None = None
 
@@ -93,7 +45,7 @@ class Reservation:
         if not self._may_queue and len(admission.long_jobs) >= admission.worker_count:
             raise OverloadedError("long jobs occupy all workers of the escrow node")
         # A short wait costs less than starting workers and connections on another node.
-        is_queue_short = admission.slots.waiter_count < admission.worker_count
+        is_queue_short = admission.slots.count_waiters(self._requester) < admission.worker_count
         await self._exchange(admission.slots, 1, self._may_queue or is_queue_short)
 
     async def reserve_transfer(self, stored_bytes: int) -> None:
@@ -132,10 +84,10 @@ class Reservation:
         if self._held is not None:
             queue, weight = self._held
             self._held = None
-            queue.release(weight)
+            queue.release(self._requester, weight)
 
     async def _exchange(self, queue: FairQueue, weight: int, may_queue: bool) -> None:
-        await queue.acquire(self._member, weight, may_queue=may_queue)
+        await queue.acquire(self._requester, weight, may_queue=may_queue)
         self._release_share()
         self._held = queue, weight
 
@@ -151,13 +103,13 @@ class Admission:
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.worker_count = limits.job_count
         self.long_jobs: set[Reservation] = set()  # Each will probably use all cores for seconds
-        self.slots = FairQueue(_SLOTS_PER_WORKER * limits.job_count)
+        self.slots = FairQueue(_SLOTS_PER_WORKER * limits.job_count, is_elastic=True)
         self.large_transfers = FairQueue(_LARGE_TRANSFER_COUNT)
         self.large_jobs = FairQueue(self.large_bytes)
 
     @contextmanager
-    def create_reservation(self, member: str, may_queue: bool) -> Iterator[Reservation]:
-        reservation = Reservation(self, member, may_queue)
+    def create_reservation(self, requester: str, may_queue: bool) -> Iterator[Reservation]:
+        reservation = Reservation(self, requester, may_queue)
         try:
             yield reservation
         finally:

@@ -13,6 +13,7 @@ from consentry.consent.policies import Policies
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import AttemptStoppedError
+from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.failure_detection import watch_busy_node
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates, Reuse
@@ -43,12 +44,14 @@ class Executions:
         resources: Resources,
         contracts: Contracts,
         policies: Policies,
+        cancellations: Cancellations,
         jobs: Jobs,
         intermediates: Intermediates,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._policies = policies
+        self._cancellations = cancellations
         self._jobs = jobs
         self._intermediates = intermediates
         self._requests = TaskIndex[ExecutionReply](resources.tasks)
@@ -164,7 +167,8 @@ class Executions:
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
     ) -> ExecutionReply:
         try:
-            result = await self._jobs.compute_result(entry, request, reuse, history)
+            async with self._cancellations.watch_run(entry.contract.requester, request.run_id):
+                result = await self._jobs.compute_result(entry, request, reuse, history)
         except AttemptStoppedError:
             return ExecutionReply()
         except MemberUnavailableError as error:

@@ -10,7 +10,7 @@ from consentry.consent.messages import AnnounceResult
 from consentry.consent.partitions import resolve_scheme
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Job, JobOutput, StagedInput
-from consentry.escrow.admission import Admission, Reservation
+from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, AttemptStoppedError, Execution
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates, Reuse, are_origins_permitted
@@ -105,7 +105,9 @@ class Jobs:
         # Queueing here costs less than recomputing the intermediate on an idle node.
         may_queue = request.may_queue or candidate is not None
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
-        with self._admission.create_reservation(entry.contract.requester, may_queue) as reservation:
+        with self._admission.create_reservation(
+            format_requester(entry.contract), may_queue
+        ) as reservation:
             await reservation.acquire_slot()
             self._preconnect(entry, request, candidate.plan if candidate else entry.contract.plan)
             return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
@@ -154,7 +156,9 @@ class Jobs:
             partials = [output.blob for output in outputs]
             return await self._finish_job(execution, reservation, plan.merge, partials=partials)
 
-        with self._admission.create_reservation(entry.contract.requester, True) as reservation:
+        with self._admission.create_reservation(
+            format_requester(entry.contract), True
+        ) as reservation:
             await reservation.acquire_slot()
             return await self._runner.run_attempt(entry, request, merge_outputs)
 
@@ -184,6 +188,7 @@ class Jobs:
             intermediates=saved,
             memory_bytes=memory_bytes,
             partials=tuple(partials),
+            requester=format_requester(contract),
         )
         output = await execution.workspace.compute(job)
         reservation.release()

@@ -41,6 +41,13 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
         return NodeId(approver, self.node_indexes.get(approver, 0))
 
 
+class CancelRun(Request[None], frozen=True):
+    """Requester to each node of an escrow, once the run's outcome is a refusal."""
+
+    lane: ClassVar[Lane] = Lane.URGENT
+    run_id: str
+
+
 class AwaitJob(Request[ExecutionReply | None], frozen=True):
     """To the node that started a large job. Returns its reply, or None if it is not running."""
 

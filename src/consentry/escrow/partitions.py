@@ -9,8 +9,9 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.partitions import resolve_scheme
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Job
-from consentry.escrow.admission import Admission, Reservation
+from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
+from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.messages import (
     EXECUTION_TIMEOUT_SECONDS,
     ExecutePartition,
@@ -51,6 +52,7 @@ class Partitions:
         resources: Resources,
         contracts: Contracts,
         admission: Admission,
+        cancellations: Cancellations,
         runner: AttemptRunner,
         stager: Stager,
         retention: Retention,
@@ -58,6 +60,7 @@ class Partitions:
         self._resources = resources
         self._contracts = contracts
         self._admission = admission
+        self._cancellations = cancellations
         self._runner = runner
         self._stager = stager
         self._retention = retention
@@ -107,8 +110,16 @@ class Partitions:
     async def _run_partition(
         self, entry: SignedContract, run: ExecuteRun, partition: Partition
     ) -> PartitionReply:
+        async with self._cancellations.watch_run(entry.contract.requester, run.run_id):
+            return await self._admit_partition(entry, run, partition)
+
+    async def _admit_partition(
+        self, entry: SignedContract, run: ExecuteRun, partition: Partition
+    ) -> PartitionReply:
         plan = await resolve_scheme(self._resources.engine, entry.contract, partition.scheme)
-        with self._admission.create_reservation(entry.contract.requester, True) as reservation:
+        with self._admission.create_reservation(
+            format_requester(entry.contract), True
+        ) as reservation:
             await reservation.reserve_link()
             if output := await self._find_output(entry, run.run_id, partition):
                 return PartitionReply(output)
@@ -152,6 +163,7 @@ class Partitions:
             intermediates={},
             memory_bytes=await reservation.reserve_memory(sum(i.part.byte_count for i in inputs)),
             is_partial=True,
+            requester=format_requester(contract),
         )
         blob = (await execution.workspace.compute(job)).result
         reservation.release()

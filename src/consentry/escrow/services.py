@@ -7,6 +7,7 @@ from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.attempts import AttemptRunner
+from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.executions import Executions
 from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.jobs import Jobs
@@ -26,15 +27,19 @@ def start_escrow(
     limits: EscrowLimits,
 ) -> None:
     admission = Admission(limits)
+    cancellations = Cancellations(resources)
     runner = AttemptRunner(resources, contracts, attempts)
     stager = Stager(resources, attempts, KeySender(resources, releases))
     intermediates = Intermediates(resources, limits.intermediate_bytes)
     retention = Retention(resources, intermediates)
-    partitions = Partitions(resources, contracts, admission, runner, stager, retention)
+    partitions = Partitions(
+        resources, contracts, admission, cancellations, runner, stager, retention
+    )
     jobs = Jobs(
         resources, contracts, admission, runner, stager, partitions, intermediates, retention
     )
-    Executions(resources, contracts, policies, jobs, intermediates).start()
+    Executions(resources, contracts, policies, cancellations, jobs, intermediates).start()
+    cancellations.start()
     partitions.start()
     ResultSender(resources, attempts, releases).start()
     retention.start()

@@ -149,6 +149,7 @@ class Coordinator:
             self._finished.put(run.run_id, report)
             if (active := self._active.get(run.run_id)) is not None:
                 if active.driver.has_called_escrow and outcome.result is None:
+                    active.driver.cancel_jobs()
                     self._resources.tasks.start(self._permits.stop_executions(run.run_id))
                 if outcome.result is None:
                     self._resources.tasks.start(active.driver.collector.withdraw_reviews())

@@ -33,12 +33,6 @@ _EMPTY = memoryview(b"")
 _read_buffer = memoryview(bytearray(_CHUNK_BYTES))
 
 
-def create_socket(family: int) -> socket.socket:
-    tcp_socket = socket.socket(family, socket.SOCK_STREAM)
-    configure_socket(tcp_socket)
-    return tcp_socket
-
-
 def configure_socket(tcp_socket: socket.socket) -> None:
     set_abortive_close(tcp_socket)
     tcp_socket.setblocking(False)

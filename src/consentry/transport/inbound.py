@@ -15,6 +15,7 @@ from consentry.transport.dispatch import Dispatcher, encode_message
 from consentry.transport.framing import Frame, ProtocolError
 from consentry.transport.heartbeats import Heartbeats
 from consentry.transport.interface import Lane, Peer
+from consentry.transport.resolution import create_listeners
 from consentry.transport.tls import TlsIdentity
 
 HANDSHAKE_COUNT_MAX = 1024
@@ -35,26 +36,23 @@ class Server:
         self.dispatcher = dispatcher
         self.heartbeats = Heartbeats()
         self._loop = asyncio.get_running_loop()
-        self._listener: socket.socket | None = None
+        self._listeners: list[socket.socket] = []
         self._connection_ids = itertools.count(1)
         self._handshakes: dict[InboundConnection, None] = {}  # Oldest first
         self._connections: dict[tuple[NodeId, Lane], InboundConnection] = {}
         self._next_log_time = 0.0
 
     def listen(self, host: str, port: int) -> int:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._listener = socket.create_server(
-            (host, port), family=family, backlog=HANDSHAKE_COUNT_MAX
-        )
-        configure_socket(self._listener)
+        self._listeners = create_listeners(host, port, HANDSHAKE_COUNT_MAX)
+        for listener in self._listeners:
+            configure_socket(listener)
         self._resume_accepting()
-        return int(self._listener.getsockname()[1])
+        return int(listener.getsockname()[1])
 
     def close(self) -> None:
-        if self._listener is not None:
-            self._loop.remove_reader(self._listener.fileno())
-            self._listener.close()
-            self._listener = None
+        while self._listeners:
+            with self._listeners.pop() as listener:
+                self._loop.remove_reader(listener.fileno())
         for connection in [*self._handshakes, *self._connections.values()]:
             connection.abort("the node is stopping")
 
@@ -87,8 +85,8 @@ class Server:
             _logger.warning(message)
 
     def _resume_accepting(self) -> None:
-        if self._listener is not None:
-            self._loop.add_reader(self._listener.fileno(), self._accept, self._listener)
+        for listener in self._listeners:
+            self._loop.add_reader(listener.fileno(), self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
         for _ in range(HANDSHAKE_COUNT_MAX):

@@ -20,13 +20,14 @@ from consentry.model.errors import (
 from consentry.model.identity import NodeId
 from consentry.transport import framing
 from consentry.transport.addresses import split_address
-from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, create_socket
+from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, configure_socket
 from consentry.transport.dispatch import DECODE_ERRORS, decode_response, encode_message
 from consentry.transport.framing import Frame, ProtocolError
 from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.interface import Lane, Request
 from consentry.transport.liveness import FailureDetector, LoadEstimate
 from consentry.transport.pending import PendingCalls
+from consentry.transport.resolution import connect_socket
 from consentry.transport.tls import TlsIdentity
 
 _RECONNECT_DELAY_SECONDS = 0.05
@@ -123,22 +124,16 @@ class OutboundConnection(Connection):
             self._start_handshake(tcp_socket, context, identity.server_name)
 
     async def _open_socket(self) -> socket.socket:
-        host, port = split_address(self._link.address)
-        candidates = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        while True:
-            family, _, _, _, socket_address = candidates.pop(0)
-            tcp_socket = create_socket(family)
-            start_time = monotonic()
-            try:
-                await self._loop.sock_connect(tcp_socket, socket_address)
-            except BaseException as error:
-                tcp_socket.close()
-                if not (candidates and isinstance(error, OSError)):
-                    raise
-            else:
-                if self._carries_pings:
-                    self._detector.record_connect(monotonic() - start_time)
-                return tcp_socket
+        start_times: dict[socket.socket, float] = {}
+
+        def prepare_socket(tcp_socket: socket.socket) -> None:
+            configure_socket(tcp_socket)
+            start_times[tcp_socket] = monotonic()
+
+        tcp_socket = await connect_socket(*split_address(self._link.address), prepare_socket)
+        if self._carries_pings:
+            self._detector.record_connect(monotonic() - start_times[tcp_socket])
+        return tcp_socket
 
     def _get_handshake_executor(self) -> Executor | None:
         self._detector.record_receive()  # The wait for a thread is not the peer's silence

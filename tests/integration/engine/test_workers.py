@@ -13,7 +13,7 @@ from consentry.engine.interface import Job
 from consentry.engine.service import WorkerEngine
 from consentry.engine.template import start_template
 from consentry.model.contract import Conditions
-from consentry.model.errors import RefusedError
+from consentry.model.errors import UnavailableError
 from consentry.model.identity import Roster
 from consentry.model.plan import PlanRequest
 from tests.integration.engine.harness import (
@@ -167,5 +167,5 @@ def test_sandbox_is_refused_if_it_would_expose_the_node_key(tmp_path, template):
         finally:
             await engine.stop()
 
-    with pytest.raises(RefusedError, match="sandbox is unavailable"):
+    with pytest.raises(UnavailableError, match="sandbox is unavailable"):
         uvloop.run(compute())

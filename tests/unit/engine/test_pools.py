@@ -12,6 +12,7 @@ GIB = 1 << 30
 class FakeWorker:
     resident_bytes: int = 0
     is_alive: bool = True
+    is_demoted: bool = False
 
     def get_resident_bytes(self):
         return self.resident_bytes

@@ -2,13 +2,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from consentry.engine import linux
 from consentry.engine.worker import sandbox
-from consentry.model.errors import RefusedError
+from consentry.model.errors import UnavailableError
 
 
-def test_kernel_without_landlock_is_refused(monkeypatch, tmp_path):
-    monkeypatch.setattr(sandbox, "_CREATE_RULESET", -1)  # Fails with ENOSYS
-    with pytest.raises(RefusedError, match=r"sandbox is unavailable \(Landlock"):
+def test_kernel_without_landlock_raises_a_retryable_error(monkeypatch, tmp_path):
+    monkeypatch.setattr(linux, "CREATE_RULESET", -1)  # Fails with ENOSYS
+    with pytest.raises(UnavailableError, match=r"sandbox is unavailable \(Landlock"):
         sandbox.restrict_writes(str(tmp_path))
 
 

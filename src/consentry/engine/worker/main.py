@@ -23,6 +23,7 @@ import msgspec
 import uvloop
 
 from consentry.engine.channel import Channel, Kind, Message
+from consentry.engine.linux import open_process_file
 from consentry.engine.worker import sandbox, warm_up
 from consentry.model.errors import ConsentryError
 
@@ -34,11 +35,13 @@ _CallBody = tuple[str, msgspec.Raw]
 
 
 def identify_process() -> tuple[int, io.FileIO]:
-    return os.getpid(), io.FileIO(os.pidfd_open(os.getpid()))
+    return os.getpid(), open_process_file(os.getpid())
 
 
 def join_node(role: str, lock_file: io.FileIO) -> None:
     Path("/proc/self/comm").write_text(role)  # The name that `ps` and `top` show
+    # If the machine runs out of memory, the kernel kills the largest worker and not the node.
+    Path("/proc/self/oom_score_adj").write_text("1000")
     os.dup2(lock_file.fileno(), sandbox.LOCK_DESCRIPTOR)
 
 

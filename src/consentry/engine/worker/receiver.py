@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import io
 import os
 import shutil
 import socket
@@ -11,7 +10,9 @@ import tempfile
 from blake3 import blake3
 from msgspec.structs import astuple
 
+from consentry.engine.config import DISK_RESERVE_BYTES
 from consentry.engine.encryption import write_fully
+from consentry.engine.linux import create_memory_file
 from consentry.engine.messages import Segment, SegmentFile
 from consentry.engine.sockets import HANDSHAKE_TIMEOUT_SECONDS
 from consentry.engine.worker import wire
@@ -21,7 +22,6 @@ from consentry.model.identity import NodeId
 # Above this, the page cache of a file costs less CPU time than shared memory (journal/streams.md).
 _MEMORY_BYTES_MAX = 256 << 10
 _SEGMENT_COUNT_MAX = 250_000
-_FREE_DISK_BYTES_MIN = 1 << 30  # Left for the ledger
 
 _connections = wire.ConnectionTable()
 
@@ -31,8 +31,8 @@ class _Staging:
 
     def __init__(self, directory: str) -> None:
         self._directory = directory
-        self._byte_count = 0
-        self.file = io.FileIO(os.memfd_create("staged-part"), "r+")
+        self.byte_count = 0
+        self.file = create_memory_file("staged-part")
         self._is_in_memory = True
         self.segments: list[Segment] = []
         self.hasher = blake3()
@@ -43,13 +43,13 @@ class _Staging:
             raise ValueError(f"a size of {segment} is not between 1 and {wire.SEGMENT_BYTES_MAX}")
         if len(self.segments) >= _SEGMENT_COUNT_MAX:
             raise ValueError(f"the stream has more than {_SEGMENT_COUNT_MAX} segments")
-        if self._byte_count + segment.byte_count > _MEMORY_BYTES_MAX:
-            if shutil.disk_usage(self._directory).free < _FREE_DISK_BYTES_MIN + segment.byte_count:
+        if self.byte_count + segment.byte_count > _MEMORY_BYTES_MAX:
+            if shutil.disk_usage(self._directory).free < DISK_RESERVE_BYTES + segment.byte_count:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             if self._is_in_memory:
                 self._move_to_disk()
-        self.file.seek(self._byte_count)
-        self._byte_count += segment.padded_byte_count
+        self.file.seek(self.byte_count)
+        self.byte_count += segment.padded_byte_count
         self.segments.append(segment)
 
     def write(self, data: memoryview) -> None:
@@ -79,6 +79,12 @@ async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -
         raise UnavailableError(f"the TLS handshake with {node} failed: {error!r}") from None
     connection.authenticate(node)
     _connections.add(connection_id, connection)
+
+
+def get_staged_bytes(connection_id: int) -> int:
+    """Return the size of the stream in progress."""
+    staging = _connections.get(connection_id).sink
+    return staging.byte_count if isinstance(staging, _Staging) else 0
 
 
 async def pull(

@@ -14,16 +14,14 @@ from pathlib import Path
 import pyarrow
 
 import consentry
+from consentry.engine import linux
 from consentry.engine.worker.seccomp import create_filter
-from consentry.model.errors import RefusalReason, RefusedError
 
 # A sandboxed process can neither close nor change these two descriptors.
 LIVENESS_DESCRIPTOR = 200
 LOCK_DESCRIPTOR = 201
 
-# From linux/landlock.h and linux/prctl.h. The system call numbers are equal on all architectures.
-_CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446
-_CREATE_RULESET_VERSION = 1
+# From linux/landlock.h and linux/prctl.h
 _RULE_PATH_BENEATH = 1
 _WRITE_FILE, _READ_FILE, _READ_DIRECTORY = 1 << 1, 1 << 2, 1 << 3
 _REMOVE_FILE, _MAKE_REGULAR, _TRUNCATE = 1 << 5, 1 << 8, 1 << 14
@@ -51,8 +49,6 @@ _SYSTEM_PATHS = (
 # Not all of /proc/self, whose `net` lists every connection of the machine.
 _PROCESS_FILES = ("cgroup", "maps", "stat", "statm", "status")
 
-_libc = ctypes.CDLL(None, use_errno=True)
-
 
 @cache
 def get_library_paths() -> list[Path]:
@@ -72,11 +68,11 @@ def get_library_paths() -> list[Path]:
 def enter_sandbox(writable_directory: str | None, private_paths: Iterable[str]) -> None:
     """Irreversibly confine this process, which must have one thread.
 
-    Raises `RefusedError` if the kernel cannot, or if one of `private_paths` would stay readable.
+    Raises `SandboxUnavailableError` if the kernel cannot, or if a private path would stay readable.
     """
     for path in private_paths:
         if any(map(Path(path).resolve().is_relative_to, get_library_paths())):
-            raise _create_refusal("the node's files are inside a library directory")
+            raise linux.create_sandbox_error("the node's files are inside a library directory")
     process_paths = [f"/proc/self/{name}" for name in _PROCESS_FILES]
     for path in process_paths:
         os.open(path, os.O_PATH)  # A rule names an inode, which procfs replaces once it is unused
@@ -88,10 +84,13 @@ def enter_sandbox(writable_directory: str | None, private_paths: Iterable[str]) 
     _restrict_files(rules)
     program = create_filter(os.getpid(), (LIVENESS_DESCRIPTOR, LOCK_DESCRIPTOR))
     if program is None:
-        raise _create_refusal(f"no seccomp filter exists for {os.uname().machine}")
+        raise linux.create_sandbox_error(f"no seccomp filter exists for {os.uname().machine}")
     instructions = ctypes.create_string_buffer(program, len(program))
     header = struct.pack("HP", len(program) // 8, ctypes.addressof(instructions))
-    _check("seccomp", _libc.prctl(*_to_longs(_PR_SET_SECCOMP, _SECCOMP_MODE_FILTER), header))
+    linux.check_sandbox_call(
+        "seccomp",
+        linux.libc.prctl(*linux.convert_to_longs(_PR_SET_SECCOMP, _SECCOMP_MODE_FILTER), header),
+    )
 
 
 def restrict_writes(writable_directory: str) -> None:
@@ -107,40 +106,19 @@ def limit_memory(byte_count: int) -> None:
 
 
 def _restrict_files(rules: dict[str, int]) -> None:
-    version = _call_landlock(_CREATE_RULESET, 0, 0, _CREATE_RULESET_VERSION)
+    version = linux.get_landlock_version()
     if (thread_count := len(os.listdir("/proc/self/task"))) != 1:
         raise RuntimeError(f"Landlock would confine only one of thread_count={thread_count}")
     handled_access = (1 << _ACCESS_BIT_COUNTS.get(version, 16)) - 1
-    ruleset = _call_landlock(_CREATE_RULESET, struct.pack("Q", handled_access), 8, 0)
+    ruleset = linux.call_landlock(linux.CREATE_RULESET, struct.pack("Q", handled_access), 8, 0)
     for path, access in rules.items():
         descriptor = os.open(path, os.O_PATH)
         access = access & handled_access if os.path.isdir(path) else _READ_FILE
         rule = struct.pack("=Qi", access, descriptor)
-        _call_landlock(_ADD_RULE, ruleset, _RULE_PATH_BENEATH, rule, 0)
+        linux.call_landlock(linux.ADD_RULE, ruleset, _RULE_PATH_BENEATH, rule, 0)
         os.close(descriptor)
-    _check("no_new_privs", _libc.prctl(*_to_longs(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)))
-    _call_landlock(_RESTRICT_SELF, ruleset, 0)
-    os.close(ruleset)
-
-
-def _call_landlock(*arguments: int | bytes) -> int:
-    return _check("Landlock", _libc.syscall(*_to_longs(*arguments)))
-
-
-def _to_longs(*arguments: int | bytes) -> list[object]:
-    """Widen integers, because ctypes passes 32 bits to a variadic function."""
-    return [ctypes.c_long(value) if isinstance(value, int) else value for value in arguments]
-
-
-def _check(mechanism: str, result: int) -> int:
-    if result < 0:
-        raise _create_refusal(f"{mechanism}: {os.strerror(ctypes.get_errno())}")
-    return result
-
-
-def _create_refusal(cause: str) -> RefusedError:
-    return RefusedError(
-        RefusalReason.EXECUTION_FAILED,
-        None,
-        f"the sandbox is unavailable ({cause}); a node needs Linux 5.13 or newer with Landlock",
+    linux.check_sandbox_call(
+        "no_new_privs", linux.libc.prctl(*linux.convert_to_longs(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
     )
+    linux.call_landlock(linux.RESTRICT_SELF, ruleset, 0)
+    os.close(ruleset)

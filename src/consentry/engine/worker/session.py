@@ -117,7 +117,7 @@ def _translate_error(error: BaseException, sources: list[BatchSource]) -> Except
         if source.error is not None:
             return source.error
     if database.is_memory_error(error):
-        return MemoryLimitError("the job exceeded its memory limit")
+        return MemoryLimitError("the memory limit")
     if database.is_storage_error(error):
         return DiskWriteError("the escrow's node cannot write to its disk")
     return RefusedError(

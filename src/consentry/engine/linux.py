@@ -1,0 +1,67 @@
+"""Linux system calls that Python lacks, in all builds or in those for an old C library."""
+
+import ctypes
+import io
+import os
+import signal
+
+from consentry.model.errors import UnavailableError
+
+# These system call numbers are equal on all architectures.
+_PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
+CREATE_RULESET, ADD_RULE, RESTRICT_SELF = 444, 445, 446
+_CREATE_RULESET_VERSION = 1
+_MFD_CLOEXEC = 1
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+class SandboxUnavailableError(UnavailableError):
+    """This node cannot confine a worker. Another node may."""
+
+    code = "sandbox_unavailable"
+
+
+def create_memory_file(name: str) -> io.FileIO:
+    return io.FileIO(_check_errno(libc.memfd_create(name.encode(), _MFD_CLOEXEC)), "r+")
+
+
+def open_process_file(process_id: int) -> io.FileIO:
+    """Return a pidfd."""
+    return io.FileIO(_check_errno(libc.syscall(*convert_to_longs(_PIDFD_OPEN, process_id, 0))))
+
+
+def kill_process(process_file: io.FileIO) -> None:
+    arguments = convert_to_longs(_PIDFD_SEND_SIGNAL, process_file.fileno(), signal.SIGKILL, 0, 0)
+    _check_errno(libc.syscall(*arguments))
+
+
+def get_landlock_version() -> int:
+    return call_landlock(CREATE_RULESET, 0, 0, _CREATE_RULESET_VERSION)
+
+
+def call_landlock(*arguments: int | bytes) -> int:
+    return check_sandbox_call("Landlock", libc.syscall(*convert_to_longs(*arguments)))
+
+
+def convert_to_longs(*arguments: int | bytes) -> list[object]:
+    """Widen integers, because ctypes passes 32 bits to a variadic function."""
+    return [ctypes.c_long(value) if isinstance(value, int) else value for value in arguments]
+
+
+def check_sandbox_call(mechanism: str, result: int) -> int:
+    if result < 0:
+        raise create_sandbox_error(f"{mechanism}: {os.strerror(ctypes.get_errno())}")
+    return result
+
+
+def create_sandbox_error(cause: str) -> SandboxUnavailableError:
+    return SandboxUnavailableError(
+        f"the sandbox is unavailable ({cause}); a node needs Linux 5.13 or newer with Landlock"
+    )
+
+
+def _check_errno(result: int) -> int:
+    if result < 0:
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    return result

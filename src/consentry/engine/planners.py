@@ -1,0 +1,76 @@
+"""Calls planner workers in two lanes, so that slow plans never occupy the workers of quick ones."""
+
+import asyncio
+from typing import Any
+
+from consentry.engine.pools import ExclusivePool, WorkerFactory
+from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerFailedError
+from consentry.model.errors import InvalidContractError, OverloadedError
+
+_WORKERS_PER_LANE = 2
+_CALL_COUNT_MAX = 1024
+# CPU time, so that a pause or an overload does not make a contract invalid.
+_CPU_SECONDS_MAX = 20
+_QUICK_CPU_SECONDS_MAX = 0.2
+_CHECK_INTERVAL_SECONDS = 0.05
+
+
+class _SlowLaneFullError(Exception):
+    pass
+
+
+class Planners:
+    def __init__(self, create_worker: WorkerFactory, idle_timeout_seconds: float) -> None:
+        self._pool = ExclusivePool(create_worker, 2 * _WORKERS_PER_LANE, idle_timeout_seconds)
+        self._quick_lane = asyncio.Semaphore(_WORKERS_PER_LANE)
+        self._slow_lane = asyncio.Semaphore(_WORKERS_PER_LANE)
+        self._call_count = 0
+
+    async def call(self, function: str, arguments: tuple[object, ...], result_type: Any) -> Any:
+        """A call that turns out to be slow changes lanes, or restarts once that lane has room."""
+        if self._call_count >= _CALL_COUNT_MAX:
+            raise OverloadedError(f"{_CALL_COUNT_MAX} calls are waiting for a planner")
+        self._call_count += 1
+        lane, failure_count = self._quick_lane, 0
+        try:
+            while failure_count < WORKER_FAILURE_COUNT_MAX:
+                try:
+                    return await self._call_in_lane(lane, function, arguments, result_type)
+                except _SlowLaneFullError:
+                    lane = self._slow_lane
+                except WorkerFailedError:
+                    failure_count += 1
+        finally:
+            self._call_count -= 1
+        raise InvalidContractError(f"the planner failed {failure_count} times on the SQL")
+
+    async def _call_in_lane(
+        self,
+        lane: asyncio.Semaphore,
+        function: str,
+        arguments: tuple[object, ...],
+        result_type: Any,
+    ) -> Any:
+        await lane.acquire()
+        try:
+            async with self._pool.acquire() as worker:
+                initial_cpu_seconds = worker.get_cpu_seconds()
+                reply = worker.call(function, arguments, result_type)
+                try:
+                    while not (await asyncio.wait((reply,), timeout=_CHECK_INTERVAL_SECONDS))[0]:
+                        cpu_seconds = worker.get_cpu_seconds() - initial_cpu_seconds
+                        if cpu_seconds > _CPU_SECONDS_MAX:
+                            raise InvalidContractError(
+                                f"planning the SQL takes more than {_CPU_SECONDS_MAX} s"
+                            )
+                        if lane is self._quick_lane and cpu_seconds > _QUICK_CPU_SECONDS_MAX:
+                            if self._slow_lane.locked():
+                                raise _SlowLaneFullError
+                            await self._slow_lane.acquire()  # Does not block
+                            lane.release()
+                            lane = self._slow_lane
+                    return reply.result()
+                finally:
+                    reply.cancel()
+        finally:
+            lane.release()

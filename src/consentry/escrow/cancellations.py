@@ -1,0 +1,53 @@
+"""Ends the work of refused runs, including what is queued and therefore holds no permit yet."""
+
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+from consentry.consent.resources import Resources
+from consentry.escrow.messages import CancelRun
+from consentry.model.cache import LruCache
+from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.interruption import allow_interruption
+from consentry.transport.interface import Peer
+
+_CACHE_SIZE = 4096
+
+_RunKey = tuple[str, str]  # The requester's member, and the run id
+
+
+class Cancellations:
+    """This only saves work. Whether an attempt may release anything is decided by its permits."""
+
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._cancelled: LruCache[_RunKey, bool] = LruCache(_CACHE_SIZE)
+        self._interrupts: dict[_RunKey, list[Callable[[Exception], None]]] = {}
+
+    def start(self) -> None:
+        self._resources.transport.register(CancelRun, self._handle_request)
+
+    @asynccontextmanager
+    async def watch_run(self, requester: str, run_id: str) -> AsyncIterator[None]:
+        """Cancel the body and raise `RefusedError` once `requester` has refused the run."""
+        key = requester, run_id
+        if self._cancelled.get(key):
+            raise _create_refusal(key)
+        async with allow_interruption() as interrupt:
+            self._interrupts.setdefault(key, []).append(interrupt)
+            try:
+                yield
+            finally:
+                self._interrupts[key].remove(interrupt)
+                if not self._interrupts[key]:
+                    del self._interrupts[key]
+
+    def _handle_request(self, peer: Peer, request: CancelRun) -> None:
+        key = peer.member, request.run_id
+        self._cancelled.put(key, True)
+        for interrupt in self._interrupts.get(key, ()):
+            interrupt(_create_refusal(key))
+
+
+def _create_refusal(key: _RunKey) -> RefusedError:
+    requester, run_id = key
+    return RefusedError(RefusalReason.CANCELLED, requester, f"run {run_id} has ended")
