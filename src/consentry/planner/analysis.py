@@ -40,6 +40,7 @@ from consentry.planner.validation import parse_select
 @dataclass(frozen=True)
 class AnalyzedQuery:
     name: str
+    sql: str
     statement: Statement
     bound: BoundStatement
     root: Relation  # `bound.root` with filters on its scans
@@ -68,7 +69,7 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
             root = inline_list_subqueries(inline_constant_rows(root))
             root = omit_interval_normalizations(flatten_conjunctions(root))
         root, removed_conjuncts = push_down_filters(root, bound.conjunct_counts)
-        queries.append(AnalyzedQuery(name, statement, bound, root, removed_conjuncts))
+        queries.append(AnalyzedQuery(name, sql, statement, bound, root, removed_conjuncts))
     _check_steps_exist(request, queries)
     if request.planner_version > 1:
         _check_step_types(queries)

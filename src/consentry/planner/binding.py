@@ -89,7 +89,10 @@ def bind_statement(
         statement.parameters.check_samples_are_visible(sample_sites, markers)
         root = convert_plan(plan, tables)
     except UnsupportedError:
-        root = convert_opaque_plan(plan, tables, [column.type for column in columns])
+        try:
+            root = convert_opaque_plan(plan, tables, [column.type for column in columns])
+        except UnsupportedError as error:
+            raise SqlError(f"cannot determine the columns that are read: {error}") from None
     _check_row_ids(statement, root)
     # DESCRIBE ran with NULL parameters, which can erase a type that the plan has.
     columns = tuple(

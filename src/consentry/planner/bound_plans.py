@@ -9,8 +9,10 @@ from consentry.model.plan import TableSchema
 from consentry.planner.bound_expressions import (
     convert_expression,
     convert_expressions,
+    convert_order_modifier,
     convert_sort_keys,
     convert_type,
+    create_opaque,
 )
 from consentry.planner.database import RESERVED_PREFIX, Json
 from consentry.planner.expressions import (
@@ -19,9 +21,11 @@ from consentry.planner.expressions import (
     UnsupportedError,
     create_integer,
     create_null,
+    get_column_indexes,
     shift_columns,
     split_terms,
 )
+from consentry.planner.plan_format import NO_INDEX, check_fields
 from consentry.planner.predicates import can_fail
 from consentry.planner.relations import (
     Aggregate,
@@ -60,7 +64,6 @@ _COMPARISON_OPERATORS = {
     "COMPARE_DISTINCT_FROM": "IS DISTINCT FROM",
     "COMPARE_NOT_DISTINCT_FROM": "IS NOT DISTINCT FROM",
 }
-_NO_POSITION = 2**64 - 1
 
 
 def convert_plan(plan: Json, tables: Sequence[TableSchema]) -> Relation:
@@ -74,7 +77,10 @@ def convert_plan(plan: Json, tables: Sequence[TableSchema]) -> Relation:
 def convert_opaque_plan(
     plan: Json, tables: Sequence[TableSchema], output_types: Sequence[str]
 ) -> Relation:
-    """Return a relation whose every output depends on every column that the binder resolved."""
+    """Return a relation whose every output depends on every column that the binder resolved.
+
+    Raises `UnsupportedError` if a table scan is not understood.
+    """
     return Opaque(_Converter(tables).convert_leaves(plan), tuple(output_types))
 
 
@@ -90,6 +96,7 @@ class _Converter:
         The input of a correlated subquery takes over those that it can evaluate. Otherwise the
         subquery's domain would be computed from an unfiltered cross product.
         """
+        check_fields(node["type"], node)
         match node["type"].removeprefix("LOGICAL_"):
             case "GET":
                 return self._convert_get(node)
@@ -98,31 +105,27 @@ class _Converter:
             case "RECURSIVE_CTE":
                 return self._convert_recursion(node)
             case "CTE_REF":
-                return self.ctes[node["cte_index"]]
+                return _check_types(self.ctes[node["cte_index"]], node)
             case "DELIM_GET" if self.domains:
-                return self.domains[-1]
+                return _check_types(self.domains[-1], node)
             case "FILTER":
                 pending = list(node["expressions"])
                 child = self.convert(node["children"][0], pending)
-                return _select_columns(_create_filter(child, pending), node.get("projection_map"))
+                return _select_columns(_create_filter(child, pending), node["projection_map"])
             case "CROSS_PRODUCT":
                 left = self.convert(node["children"][0], pending)
                 return Join((left, self.convert(node["children"][1])), "INNER")
             case "COMPARISON_JOIN" | "DELIM_JOIN" | "ANY_JOIN" | "ASOF_JOIN":
                 return self._convert_join(node, pending)
             case operator:
-                inputs = tuple(self.convert(child) for child in node.get("children", ()))
-                relation = _convert_operator(operator, node, inputs)
-                return _select_columns(
-                    relation, node.get("projection_map") or node.get("projections")
-                )
+                return _convert_operator(operator, node, tuple(map(self.convert, node["children"])))
 
     def convert_leaves(self, plan: Json | list[Json]) -> tuple[Relation, ...]:
         """Return the table scans under `plan`, and the outer relations that it refers to."""
         leaves: list[Relation] = []
         for node in iter_nodes(plan):
             if node.get("type") == "LOGICAL_GET" and node["qname"]["path"][-1] == "seq_scan":
-                leaves.append(self._convert_get(node))
+                leaves.append(self._convert_get(check_fields("LOGICAL_GET", node)))
             elif node.get("type") == "LOGICAL_CTE_REF" and node["cte_index"] in self.ctes:
                 leaves.append(self.ctes[node["cte_index"]])
             elif node.get("type") == "LOGICAL_DELIM_GET":
@@ -131,21 +134,24 @@ class _Converter:
 
     def _convert_get(self, node: Json) -> Relation:
         types = tuple(map(convert_type, node["returned_types"]))
-        indexes = [column["index"] for column in node.get("column_indexes", ())]
+        indexes = [check_fields("column_index", item)["index"] for item in node["column_indexes"]]
         if node["qname"]["path"][-1] == "seq_scan":
             read_index = int(node["function_data"]["table"].removeprefix(READ_TABLE_PREFIX))
             scan = Scan((), read_index, self.tables[read_index], types)
-            # A scan without columns reads DuckDB's row id, which has a very large index.
-            return Project((scan,), tuple(scan.columns[min(i, scan.row_id_index)] for i in indexes))
+            # A scan without columns reads DuckDB's row id, and so does `count(t.*)`.
+            columns = dict(enumerate(scan.columns[:-1])) | {NO_INDEX: scan.columns[-1]}
+            if not columns.keys() >= set(indexes):
+                raise UnsupportedError("a scan reads an unknown virtual column")
+            return Project((scan,), tuple(columns[index] for index in indexes))
         output_types = [types[i] if i < len(types) else "BIGINT" for i in indexes]
-        for index in node.get("projected_input", ()):
+        for index in node["projected_input"]:
             if "expressions" not in node["children"][0]:
                 raise UnsupportedError("the input of a table function is not a projection")
             output_types.append(
                 convert_type(node["children"][0]["expressions"][index]["return_type"])
             )
         # DuckDB serializes the input of a table function without resolving its column indexes.
-        return Opaque(self.convert_leaves(node.get("children", [])), tuple(output_types))
+        return Opaque(self.convert_leaves(node["children"]), tuple(output_types))
 
     def _convert_cte(self, node: Json) -> Relation:
         definition = self.convert(node["children"][0])
@@ -164,18 +170,25 @@ class _Converter:
     def _convert_recursion(self, node: Json) -> Relation:
         anchor, cte_index = self.convert(node["children"][0]), node["table_index"]
         self.ctes[cte_index] = WorkingTable((), anchor.types, cte_index)
-        keyword = "UNION ALL" if node.get("union_all") else "UNION"
         inputs = (anchor, self.convert(node["children"][1]))
-        return Recursion(inputs, cte_index, None if node.get("key_targets") else keyword)
+        if not node["key_targets"] and not node["ref_recurring"]:
+            return Recursion(inputs, cte_index, "UNION ALL" if node["union_all"] else "UNION")
+        keys = get_column_indexes(*convert_expressions(node["key_targets"], anchor.types))
+        payloads = [index for index in range(len(anchor.types)) if index not in keys]
+        calls = convert_expressions(node["payload_aggregates"], anchor.types)
+        # Lineage traces each column of a recursion to the same column of its inputs.
+        if any(get_column_indexes(call) - {i} for i, call in zip(payloads, calls, strict=False)):
+            raise UnsupportedError("an aggregate of USING KEY reads another column")
+        return Recursion(inputs, cte_index, None)
 
     def _convert_join(self, node: Json, pending: list[Json] | None) -> Relation:
-        if node["join_type"] not in get_args(JoinKind) or node.get("delim_flipped"):
+        if node["join_type"] not in get_args(JoinKind):
             raise UnsupportedError(f"unknown join type {node['join_type']}")
-        if node["join_type"] in ("RIGHT", "FULL") or node.get("left_projection_map"):
+        if node["join_type"] in ("RIGHT", "FULL") or node["left_projection_map"]:
             pending = None
         left = self.convert(node["children"][0], pending)
         if node["type"] == "LOGICAL_DELIM_JOIN":
-            keys = convert_expressions(node.get("duplicate_eliminated_columns", ()), left.types)
+            keys = convert_expressions(node["duplicate_eliminated_columns"], left.types)
             # A subquery can name a window's value only through a projection, so this is no
             # window of the statement.
             is_window = node["children"][0]["type"] == "LOGICAL_WINDOW"
@@ -192,13 +205,13 @@ class _Converter:
             _convert_join_conditions(node, left, right),
             is_asof=node["type"] == "LOGICAL_ASOF_JOIN",
         )
-        if not node.get("left_projection_map") and not node.get("right_projection_map"):
+        if not node["left_projection_map"] and not node["right_projection_map"]:
             return join
         width = len(left.types)
         right_indexes = range(len(join.types) - width)
         if join.outputs_right:
-            right_indexes = node.get("right_projection_map") or right_indexes
-        left_indexes = node.get("left_projection_map") or range(width)
+            right_indexes = node["right_projection_map"] or right_indexes
+        left_indexes = node["left_projection_map"] or range(width)
         return _select_columns(join, [*left_indexes, *(width + i for i in right_indexes)])
 
 
@@ -222,13 +235,12 @@ def _convert_operator(operator: str, node: Json, inputs: tuple[Relation, ...]) -
                 tuple(_convert_limit(k, v, types) for k, v in bounds if v["type"] != "UNSET"),
             )
         case "DISTINCT":
-            keys = convert_expressions(node.get("distinct_targets", ()), types)
+            keys = convert_expressions(node["distinct_targets"], types)
             if keys == inputs[0].columns:
                 return Aggregate(inputs, keys, (), is_distinct=True)
-            orders = (node.get("order_by") or {}).get("orders", ())
-            return DistinctOn(inputs, keys, convert_sort_keys(orders, types))
+            return DistinctOn(inputs, keys, convert_order_modifier(node["order_by"], types))
         case "UNION" | "EXCEPT" | "INTERSECT" if all(item.types == types for item in inputs):
-            return SetOperation(inputs, operator + (" ALL" if node.get("setop_all") else ""))
+            return SetOperation(inputs, operator + (" ALL" if node["setop_all"] else ""))
         case "PIVOT":
             return Opaque(inputs, tuple(map(convert_type, node["bound_pivot"]["types"])))
         case "POSITIONAL_JOIN":
@@ -246,7 +258,14 @@ def _convert_operator(operator: str, node: Json, inputs: tuple[Relation, ...]) -
     raise UnsupportedError(f"unknown operator {operator}")
 
 
-def _select_columns(relation: Relation, indexes: Sequence[int] | None) -> Relation:
+def _check_types(relation: Relation, reference: Json) -> Relation:
+    """Return `relation`, after checking that it is what `reference` expects to read."""
+    if relation.types != (types := tuple(map(convert_type, reference["chunk_types"]))):
+        raise UnsupportedError(f"{reference['type']} has types {types}, expected {relation.types}")
+    return relation
+
+
+def _select_columns(relation: Relation, indexes: Sequence[int]) -> Relation:
     if not indexes or list(indexes) == list(range(len(relation.types))):
         return relation
     return Project((relation,), tuple(relation.columns[index] for index in indexes))
@@ -267,7 +286,7 @@ def _create_filter(child: Relation, predicates: list[Json]) -> Relation:
     if not predicates:
         return child
     terms = [
-        (*term, item.get("query_location") == _NO_POSITION)
+        (*term, item["query_location"] == NO_INDEX)
         for item in predicates
         for term in _convert_predicate(item, child.types)
     ]
@@ -294,12 +313,16 @@ def _convert_predicate(node: Json, types: Sequence[str]) -> list[tuple[Expressio
 
 
 def _convert_join_conditions(node: Json, left: Relation, right: Relation) -> tuple[Expression, ...]:
-    predicates = [node["condition"]] if "condition" in node else []
+    is_any_join = node["type"] == "LOGICAL_ANY_JOIN"
+    predicates = [node["condition"]] if is_any_join else []
     comparisons = []
-    for condition in node.get("conditions", ()):
-        if condition["comparison"] == "INVALID":
+    for condition in () if is_any_join else node["conditions"]:
+        check_fields("join_condition", condition)
+        if condition["comparison"] == "INVALID" and condition["right"] is None:
             predicates.append(condition["left"])
             continue
+        if condition["comparison"] not in _COMPARISON_OPERATORS:
+            raise UnsupportedError(f"unknown comparison {condition['comparison']}")
         operands = (
             convert_expression(condition["left"], left.types),
             shift_columns(convert_expression(condition["right"], right.types), len(left.types)),
@@ -311,21 +334,22 @@ def _convert_join_conditions(node: Json, left: Relation, right: Relation) -> tup
 
 
 def _convert_aggregate(node: Json, inputs: tuple[Relation, ...]) -> Aggregate:
-    keys = convert_expressions(node.get("groups", ()), inputs[0].types)
-    aggregates = convert_expressions(node.get("expressions", ()), inputs[0].types)
+    keys = convert_expressions(node["groups"], inputs[0].types)
+    aggregates = convert_expressions(node["expressions"], inputs[0].types)
     # GROUPING depends on the grouping set, not on the values of its arguments.
-    aggregates += (Expression("opaque", "BIGINT"),) * len(node.get("grouping_functions", ()))
-    grouping_sets = tuple(map(tuple, node.get("grouping_sets", ())))
+    aggregates += tuple(create_opaque("BIGINT", indexes) for indexes in node["grouping_functions"])
+    grouping_sets = tuple(map(tuple, node["grouping_sets"]))
     is_plain = grouping_sets == (tuple(range(len(keys))),)
     return Aggregate(inputs, keys, aggregates, () if is_plain else grouping_sets)
 
 
 def _convert_limit(keyword: str, bound: Json, types: Sequence[str]) -> Expression:
+    check_fields("limit_value", bound)
     if bound["type"] == "CONSTANT_VALUE":
         value = create_integer(bound["constant_integer"], "BIGINT")
     elif bound["type"] == "EXPRESSION_VALUE":
         value = convert_expression(bound["expression"], types)
     else:  # A percentage
-        operands = [bound["expression"]] if bound.get("expression") else []
-        value = Expression("opaque", "DOUBLE", children=convert_expressions(operands, types))
+        operands = convert_expressions([bound["expression"]] if bound["expression"] else [], types)
+        value = create_opaque("DOUBLE", [bound["type"], bound["constant_percentage"]], operands)
     return Expression("clause", "", f"{keyword} {PLACEHOLDER}", (value,))

@@ -1,5 +1,6 @@
 """DuckDB's parser and binder, on one instance per process that holds no rows."""
 
+import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -22,6 +23,8 @@ RESERVED_PREFIX = "__consentry"
 
 PLAN_BYTES_MAX = 32 * 2**20  # Aliases and macros can expand a short statement exponentially
 _RECURSION_LIMIT = 10_000  # Covers the deepest syntax tree that `validation` accepts
+# DuckDB writes these constants as bare words, which JSON does not have.
+_NON_FINITE_VALUE = re.compile(r'"value":(-?Infinity|NAN)')
 
 
 class SqlError(Exception):
@@ -89,9 +92,7 @@ def bind_query(sql: str) -> Json:
     text = fetch_value(f"SELECT json_serialize_plan({quote_literal(sql)}, optimize := false)")
     if len(text) > PLAN_BYTES_MAX:
         raise SqlError(f"the bound plan has {len(text)} bytes; the limit is {PLAN_BYTES_MAX}")
-    # A DOUBLE constant can overflow, which DuckDB writes as a bare word that JSON does not have.
-    text = text.replace('"value":Infinity', '"value":"inf"')
-    root: Json = _decode_reply(text.replace('"value":-Infinity', '"value":"-inf"'))["plans"][0]
+    root: Json = _decode_reply(_NON_FINITE_VALUE.sub(r'"value":"\1"', text))["plans"][0]
     return root
 
 

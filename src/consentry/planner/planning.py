@@ -1,8 +1,8 @@
 """Assembles a contract's plan, and the variants that reuse saved steps or run in partitions.
 
 A query runs as its author wrote it, with only its table references, removed conjuncts and saved
-CTEs replaced. Where an owner aggregates, a step is reused or a scan is unshared, it is generated
-from its relations.
+CTEs replaced. Where an owner aggregates, a step is reused, a scan is unshared or DuckDB would
+return wrong rows, it is generated from its relations.
 """
 
 from collections.abc import Mapping, Sequence
@@ -22,6 +22,7 @@ from consentry.model.plan import (
     TableSchema,
 )
 from consentry.planner.analysis import AnalyzedQuery, analyze_request, find_column_usage
+from consentry.planner.binding import report_sql_errors
 from consentry.planner.blocks import encode_descriptor
 from consentry.planner.database import RESERVED_PREFIX, format_identifier
 from consentry.planner.expressions import Expression
@@ -45,6 +46,7 @@ from consentry.planner.relations import (
     rewrite_relations,
 )
 from consentry.planner.reuse import StepMatcher
+from consentry.planner.rewrite_causes import find_rewrite_cause
 from consentry.planner.rewrites import unshare_scans
 
 
@@ -233,7 +235,12 @@ def _create_draft(query: AnalyzedQuery, first_step_index: int, version: int) -> 
             descriptor=encode_descriptor(saved if has_generated_steps else None),
         )
     draft = _Draft(query, root, size, steps, has_generated_steps, version)
-    return replace(draft, is_generated=unmeasured is not query.root and draft.can_be_generated)
+    cause = find_rewrite_cause(query.statement.root, query.bound.root)
+    if cause is not None and not draft.can_be_generated:
+        with report_sql_errors(query.name, query.sql):
+            raise cause
+    is_rewritten = cause is not None or unmeasured is not query.root
+    return replace(draft, is_generated=is_rewritten and draft.can_be_generated)
 
 
 def _create_size_output(

@@ -188,9 +188,19 @@ class _Formatter:
         condition = _format_conjunction(join.conditions, get_column_sql)
         if join.kind in ("MARK", "SINGLE"):
             return f"SELECT {self._format_items(join, get_output_sql)} FROM {left} l"
+        items = self._format_items(join, get_column_sql)
+        if join.is_asof and join.kind in ("RIGHT", "FULL"):
+            # DuckDB 2.0.1 loses the unmatched right rows of an ASOF join, or never finishes. So
+            # an ASOF join only finds each left row's match, and an equality join adds those rows.
+            keyword = "ASOF LEFT" if join.kind == "FULL" else "ASOF INNER"
+            return (
+                "WITH _numbered AS MATERIALIZED "
+                f"(SELECT *, row_number() OVER () AS _number FROM {right}) SELECT {items} FROM "
+                f"(SELECT l.*, r._number FROM {left} l {keyword} JOIN _numbered r ON {condition}) "
+                f"l {join.kind} JOIN _numbered r ON l._number = r._number"
+            )
         keyword = f"ASOF {join.kind}" if join.is_asof else join.kind
         suffix = "" if join.kind == "POSITIONAL" else f" ON {condition}"
-        items = self._format_items(join, get_column_sql)
         return f"SELECT {items} FROM {left} l {keyword} JOIN {right} r{suffix}"
 
 

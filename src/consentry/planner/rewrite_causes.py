@@ -1,0 +1,58 @@
+"""Finds the constructs for which DuckDB returns wrong rows if a statement runs as written.
+
+Such a statement runs as SQL that is generated from its relations, or is refused.
+"""
+
+from consentry.planner.database import Json, SqlError
+from consentry.planner.lineage import demand_columns, trace_columns
+from consentry.planner.relations import Relation, list_scans
+from consentry.planner.syntax import iter_nodes
+from consentry.planner.validation import get_position
+
+_CONTEXT = (
+    "is not supported in a statement with a lambda, a table function, GROUPING, COLLATE, a row "
+    "value, USING KEY or a parameter that DuckDB evaluates while binding"
+)
+
+
+def find_rewrite_cause(statement: Json, root: Relation) -> SqlError | None:
+    """Return the error to raise unless `root`, which `statement` binds to, has generated SQL."""
+    if join := find_right_asof_join(statement):
+        return SqlError(
+            f"an ASOF RIGHT or FULL JOIN {_CONTEXT}; use an ASOF LEFT JOIN, and add the unmatched "
+            "right rows with UNION ALL",
+            get_position(join),
+        )
+    if (call := _find_qualified_count(statement)) and _reads_owner_row_id(root):
+        return SqlError(
+            f"count(<table>.*) over an outer join {_CONTEXT}; count a join key of that table",
+            get_position(call),
+        )
+    return None
+
+
+def find_right_asof_join(statement: Json) -> Json | None:
+    """Return an ASOF join that keeps unmatched right rows. DuckDB 2.0.1 loses some of them."""
+    for node in iter_nodes(statement):
+        if node.get("ref_type") == "ASOF" and node["join_type"] in ("RIGHT", "FULL"):
+            return node
+    return None
+
+
+def _find_qualified_count(statement: Json) -> Json | None:
+    for node in iter_nodes(statement):
+        if node.get("function_name", "").lower() == "count" and any(
+            argument["expression"].get("relation_name") for argument in node["arguments"]
+        ):
+            return node
+    return None
+
+
+def _reads_owner_row_id(root: Relation) -> bool:
+    """`count(t.*)` counts the row ids of a table, but the rows of a subquery that are not all NULL.
+
+    A fragment is read through a subquery, in which only `alliance.<table>` has a column that is
+    never NULL.
+    """
+    demands = trace_columns({root: demand_columns(range(len(root.types)))})
+    return any(scan.table.owner and scan.row_id_index in demands[scan] for scan in list_scans(root))
