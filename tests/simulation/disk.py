@@ -4,9 +4,10 @@ import asyncio
 import errno
 import sqlite3
 from contextlib import closing
-from functools import cache
+from functools import cache, reduce
 from typing import NamedTuple
 
+from consentry.ledger.database import SyncError
 from consentry.ledger.redo_log import BLOCK_BYTES, RedoLog
 from consentry.ledger.schema import Table, apply_changes, prepare_schema
 
@@ -44,18 +45,31 @@ class SimulatedDisk:
     def __init__(self, node_count, random, get_sync_delay):
         self.image = create_image(node_count, True)
         self.is_full = False
+        self.fails_next_sync = False
+        # Writes whose sync has failed. Reads see them until a power loss, and no sync repeats them.
+        self.cached_writes = []
         self.get_sync_delay = get_sync_delay
         self.checkpoint_bytes = random.choice([1, 4, 16]) * BLOCK_BYTES
         self.unsynced_writes = []  # (file index, offset, frame)
         self._node_count = node_count
         self._random = random
 
-    def wipe(self):
-        self.image = create_image(self._node_count, False)
+    def replace_image(self, image=None):
+        """Without `image`, the disk becomes empty."""
+        self.image = image or create_image(self._node_count, False)
+        self.cached_writes.clear()
+
+    def read_log_files(self):
+        return reduce(_apply_write, self.cached_writes, self.image).log_files
 
     def sync_writes(self):
         while self.unsynced_writes:
             self._write_bytes(*self.unsynced_writes.pop(0))
+
+    def fail_sync(self):
+        self.fails_next_sync = False
+        self.cached_writes += self.unsynced_writes
+        self.interrupt_writes()
 
     def interrupt_writes(self):
         """Persist none, some or all sectors of each unsynced write."""
@@ -68,10 +82,15 @@ class SimulatedDisk:
                     self._write_bytes(file_index, offset + start, sector)
 
     def _write_bytes(self, file_index, offset, data):
-        files = list(self.image.log_files)
-        old = files[file_index]
-        files[file_index] = old[:offset].ljust(offset, b"\0") + data + old[offset + len(data) :]
-        self.image = self.image._replace(log_files=tuple(files))
+        self.image = _apply_write(self.image, (file_index, offset, data))
+
+
+def _apply_write(image, write):
+    file_index, offset, data = write
+    files = list(image.log_files)
+    old = files[file_index]
+    files[file_index] = old[:offset].ljust(offset, b"\0") + data + old[offset + len(data) :]
+    return image._replace(log_files=tuple(files))
 
 
 class SimulatedDatabase:
@@ -83,7 +102,11 @@ class SimulatedDatabase:
         self._disk = disk
 
     def read_log(self):
-        return RedoLog(self.connection, self._disk.image.log_files)
+        return RedoLog(self.connection, self._disk.read_log_files())
+
+    def rewrite_log(self):
+        self._disk.image = self._disk.image._replace(log_files=self._disk.read_log_files())
+        self._disk.cached_writes.clear()
 
     def write_log(self, file_index, offset, frame, callback):
         self._disk.unsynced_writes.append((file_index, offset, frame))
@@ -101,6 +124,9 @@ class SimulatedDatabase:
         if self._disk.is_full:
             self._disk.interrupt_writes()
             callback(OSError(errno.ENOSPC, "the disk is full"))
+        elif self._disk.fails_next_sync:
+            self._disk.fail_sync()
+            callback(SyncError(errno.EIO, "the sync failed"))
         else:
             self._disk.sync_writes()
             callback(None)

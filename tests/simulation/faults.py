@@ -23,6 +23,7 @@ class FaultInjector:
             self._partition,
             self._cut_link,
             self._fill_disk,
+            self._fail_sync,
             self._jump_clock,
         ]
         self._kinds = random.sample(kinds, random.randint(1, len(kinds)))
@@ -51,6 +52,7 @@ class FaultInjector:
         world.network.cut_links.clear()
         for machine in world.machines.values():
             machine.disk.is_full = False
+            self._restart_after_failed_sync(machine)
             machine.resume()
 
     def _get_type_delay(self, source, destination, request, is_reply):
@@ -133,6 +135,17 @@ class FaultInjector:
         self._world.loop.trace("disk full", machine.node)
         machine.disk.is_full = True
         self._undo_later(setattr, machine.disk, "is_full", False)
+
+    def _fail_sync(self, machine):
+        self._world.loop.trace("sync fails", machine.node)
+        machine.disk.fails_next_sync = True
+        self._undo_later(self._restart_after_failed_sync, machine)
+
+    def _restart_after_failed_sync(self, machine):
+        machine.disk.fails_next_sync = False
+        if machine.disk.cached_writes:
+            machine.crash()
+            machine.boot()
 
     def _jump_clock(self, machine):
         machine.jump_clock(self._random.uniform(-20, 20))

@@ -3,6 +3,7 @@
 import asyncio
 from random import Random
 
+from consentry.ledger.clock import MemberClock
 from consentry.ledger.replicated import ReplicatedLedger
 from consentry.model.environment import Environment
 from consentry.model.identity import MemberInfo, NodeAddress, Roster
@@ -52,7 +53,7 @@ class Machine:
         random = Random(world.random.getrandbits(64))
         boot_id = random.randbytes(16).hex()
         roster = Roster(world.members)
-        self.environment = Environment(self.node, boot_id, roster, self.get_time, random)
+        self.environment = Environment(self.node, boot_id, roster, self.create_clock(), random)
         self.process = Process(world.loop, self.node)
         self.transport = SimulatedTransport(world.network, self.environment, self.process)
         database = SimulatedDatabase(self.disk)
@@ -67,6 +68,8 @@ class Machine:
         self.world.loop.trace("crash", self.node)
         self.process.is_alive = self.process.is_paused = False
         self.disk.interrupt_writes()
+        if is_power_loss:
+            self.disk.cached_writes.clear()
         self.world.network.reset_connections(self.transport, is_power_loss)
         self.world.network.report_change()
         self.handle_crash()
@@ -76,10 +79,7 @@ class Machine:
         self.crash()
         self.world.loop.trace("wipe" if image is None else "restore", self.node)
         self.has_lost_data = True
-        if image is None:
-            self.disk.wipe()
-        else:
-            self.disk.image = image
+        self.disk.replace_image(image)
 
     def pause(self):
         if self.is_up:
@@ -92,6 +92,13 @@ class Machine:
             self.world.loop.trace("resume", self.node)
             self.process.resume()
 
+    def create_clock(self):
+        """Return the `get_time` of a new boot."""
+        return self.get_time
+
+    async def wait_until_ready(self):
+        await self.ledger.wait_until_active()
+
     def start_services(self):
         """Called in the process once its ledger is active."""
 
@@ -99,10 +106,28 @@ class Machine:
         """Called after the process was killed."""
 
     async def _finish_boot(self):
-        await self.ledger.wait_until_active()
+        await self.wait_until_ready()
         self.world.loop.trace("active", self.node)
         self.has_lost_data = False
         self.start_services()
+
+
+class ClockMachine(Machine):
+    """A machine whose process uses the member's time, as in production."""
+
+    def create_clock(self):
+        nodes = [machine.node for machine in self.world.list_machines(self.node.member)]
+        self.clock = MemberClock(nodes, self.node, self.get_time, self.world.loop.time)
+        return self.clock.get_time
+
+    def boot(self):
+        if not self.is_up:
+            super().boot()
+            self.process.run(self.clock.start, self.transport)
+
+    async def wait_until_ready(self):
+        await super().wait_until_ready()
+        await self.clock.wait_until_sampled()
 
 
 class World:
@@ -144,4 +169,4 @@ class World:
         for machine in self.machines.values():
             machine.boot()
         for machine in self.machines.values():
-            await self.wait_for(machine.ledger.wait_until_active(), 60, f"{machine.node} recovery")
+            await self.wait_for(machine.wait_until_ready(), 60, f"{machine.node} recovery")

@@ -105,9 +105,12 @@ def _probe_node(config: "NodeConfig") -> tuple[str, str]:
     try:
         with closing(connection):
             connection.request("GET", "/v1/health/ready")
-            is_ready = connection.getresponse().status == http.HTTPStatus.OK
+            response = connection.getresponse()
+            is_ready, body = response.status == http.HTTPStatus.OK, response.read()
     except (OSError, http.client.HTTPException) as error:
         return "unreachable", str(error)
     if is_ready:
         return "ready", ""
+    if b"storage_error" in body:
+        return "storage_error", "it cannot write its ledger; `consentry health` gives the cause"
     return "waiting", "it needs more of its member's nodes; `consentry health` names them"

@@ -25,6 +25,7 @@ _IDLE_INLINE_SYNC_SECONDS_MAX = 0.02
 _BUSY_CPU_SHARE = 0.2
 # Files grow in steps of zeros, because a sync that changes a file's size also writes metadata.
 _GROWTH_BYTES = 256 << 10
+_REWRITE_CHUNK_BYTES = 1 << 20
 _READER_CACHE_KIB = 400  # Random keys rarely hit it, and the kernel holds the pages anyway
 _WRITER_CACHE_KIB = 4000  # Holds the dirty pages of a checkpoint, and is freed after it
 
@@ -42,6 +43,9 @@ class Database(Protocol):
     checkpoint_bytes: int  # The size of a log file at which a checkpoint starts
 
     def read_log(self) -> RedoLog: ...
+
+    def rewrite_log(self) -> None:
+        """Make durable all that `read_log` returns, even a frame whose sync has failed."""
 
     def write_log(
         self, file_index: int, offset: int, frame: bytes, callback: StorageCallback
@@ -107,9 +111,9 @@ class FileDatabase:
             for log_path in self._log_paths:
                 self._descriptors.append(os.open(log_path, os.O_RDWR | os.O_CREAT, 0o600))
                 stack.callback(os.close, self._descriptors[-1])
-            # A killed process may have left a frame or a checkpoint that is readable but unsynced.
-            for unsynced_path in (*self._log_paths, Path(f"{path}-wal"), path.parent):
-                _sync_path(unsynced_path)
+            # SQLite has read the WAL from the page cache, and chains later commits behind it.
+            _rewrite_file(Path(f"{path}-wal"))
+            _sync_directory(path.parent)
             self._sync_thread = stack.enter_context(closing(_StorageThread("ledger-sync")))
             self._checkpoint_thread = stack.enter_context(
                 closing(_StorageThread("ledger-checkpoint"))
@@ -121,6 +125,13 @@ class FileDatabase:
 
     def read_log(self) -> RedoLog:
         return RedoLog(self.connection, [path.read_bytes() for path in self._log_paths])
+
+    def rewrite_log(self) -> None:
+        try:
+            for path in self._log_paths:
+                _rewrite_file(path)
+        except OSError as error:
+            raise UnavailableError(f"cannot sync the redo log {path}: {error}") from error
 
     def write_log(
         self, file_index: int, offset: int, frame: bytes, callback: StorageCallback
@@ -183,7 +194,21 @@ def _connect(path: Path, cache_kib: int, cached_statements: int) -> sqlite3.Conn
     return connection
 
 
-def _sync_path(path: Path) -> None:
+def _rewrite_file(path: Path) -> None:
+    """Overwrite the file with its own contents, and sync it.
+
+    After a failed sync, Linux keeps the pages readable but marks them clean. A second sync then
+    succeeds without writing them.
+    """
+    with path.open("r+b") as file:
+        while chunk := file.read(_REWRITE_CHUNK_BYTES):
+            file.seek(-len(chunk), os.SEEK_CUR)
+            file.write(chunk)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -44,6 +44,7 @@ class GroupCommit:
         self._connection = database.connection
         self._loop = asyncio.get_running_loop()
         self._log = database.read_log()
+        database.rewrite_log()  # Replay stops at a lost frame, and would drop all later ones.
         self.pending_rows = self._log.pending_rows
         self._changes: list[Change] = []  # Not yet in a frame
         self._callbacks: list[SyncCallback] = []  # Wait for `_changes`
@@ -204,7 +205,7 @@ class GroupCommit:
             self._changes[:0] = changes
             self._log_error = self._report_failure(cause)
             if isinstance(cause, SyncError):
-                self._break(str(cause))
+                self._break(f"a sync failed ({cause}); check the disk, then restart the node")
         for callback in callbacks:
             callback(None if cause is None else self._create_error())
         if self._is_sync_requested:

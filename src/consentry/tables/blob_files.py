@@ -3,6 +3,7 @@
 import os
 import re
 import secrets
+import shutil
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +14,8 @@ from consentry.model.part_files import BLOCK_BYTES, compute_block_checksum
 from consentry.model.storage import Blob
 
 _BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
+# A file's modification time is this from the start of its first sync until that has succeeded.
+_SYNC_STARTED_NS = 2_000_000_000
 
 
 class Fingerprint(NamedTuple):
@@ -54,6 +57,8 @@ class BlobDirectory:
         """Sync and hash the file. Return None if it is missing or corrupt."""
         path = self.get_path(blob.blob_id)
         try:
+            if path.stat().st_mtime_ns == _SYNC_STARTED_NS:
+                return self._rewrite(blob)
             _sync_file(path)
             fingerprint = _read_fingerprint(path)
             checksum, block_checksums = compute_checksums(path)
@@ -91,8 +96,22 @@ class BlobDirectory:
         finally:
             temporary_path.unlink(missing_ok=True)
 
+    def _rewrite(self, blob: Blob) -> VerifiedCopy | None:
+        """Replace the file by a copy: a second sync would skip the pages of a failed one."""
+        temporary_path = self.create_temporary_path()
+        try:
+            temporary_path.touch(0o600)
+            with (
+                self.get_path(blob.blob_id).open("rb") as source,
+                temporary_path.open("wb") as file,
+            ):
+                shutil.copyfileobj(source, file)
+            return self.install(blob, temporary_path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
     def list_change_times(self) -> dict[str, float]:
-        """Return the name and last change time of every file."""
+        """Return the name and last change time of every file, by the uncorrected local clock."""
         change_times = {}
         with os.scandir(self.path) as entries:
             for entry in entries:
@@ -122,11 +141,14 @@ def append_bytes(path: Path, data: bytes) -> None:
 
 def _sync_file(path: Path) -> None:
     with path.open("rb", buffering=0) as file:
-        # File times have the resolution of a kernel tick. With the modification time at zero, even
-        # a write within the current tick changes the fingerprint.
-        if os.fstat(file.fileno()).st_mtime_ns:
-            os.utime(file.fileno(), ns=(0, 0))
+        is_modified = os.fstat(file.fileno()).st_mtime_ns != 0
+        if is_modified:
+            os.utime(file.fileno(), ns=(0, _SYNC_STARTED_NS))
         os.fsync(file.fileno())
+        if is_modified:
+            # File times have the resolution of a kernel tick. With the modification time at zero,
+            # even a write within the current tick changes the fingerprint.
+            os.utime(file.fileno(), ns=(0, 0))
 
 
 def _read_fingerprint(path: Path) -> Fingerprint:

@@ -121,6 +121,7 @@ _EDITS = {
     "recovery_ignores_boot_hash": [
         Edit(f"{_RECOVERY}._find_quorum", "setdefault(report.state.boot_hash,", "setdefault(0,")
     ],
+    "replayed_log_not_rewritten": [Edit(f"{_COMMITS}.__init__", "database.rewrite_log()", "")],
     "cursor_ignores_rollback": [
         Edit(
             "ledger.log:LogServer.list_log",

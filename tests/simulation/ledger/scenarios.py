@@ -287,6 +287,19 @@ async def checkpoint_revocation_of_new_digest(seed):
     await scenario.finish()
 
 
+async def revoke_behind_failed_sync(seed):
+    """The restarted node replays the failed frame from the page cache. Then power is lost."""
+    scenario = await Scenario.start(seed, 1)
+    history, (machine,) = scenario.history, scenario.machines
+    machine.disk.fails_next_sync = True
+    assert not await scenario.start_operation(0, history.append, "unacknowledged")
+    machine.crash()
+    await scenario.world.boot_all()
+    assert await scenario.start_operation(0, history.revoke, "contract")
+    machine.crash(is_power_loss=True)
+    await scenario.finish()
+
+
 # The scenario that detects each mutation, where random schedules are too slow to.
 SCENARIOS = {
     "recovering_replica_answers": return_with_old_disk_beside_uninformed_nodes,
@@ -308,6 +321,7 @@ SCENARIOS = {
     "failed_frame_dropped": interrupt_writes_of_single_node,
     "failed_frame_retried_in_other_file": interrupt_writes_of_single_node,
     "log_overwritten_before_checkpoint": interrupt_writes_of_single_node,
+    "replayed_log_not_rewritten": revoke_behind_failed_sync,
     "second_log_file_not_replayed": interrupt_writes_of_single_node,
     "digest_filter_misses_checkpoint": checkpoint_revocation_of_new_digest,
     "digest_filter_not_loaded": checkpoint_revocation_of_new_digest,

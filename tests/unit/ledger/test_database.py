@@ -110,7 +110,7 @@ def test_opening_syncs_what_a_killed_process_may_have_left(path, monkeypatch):
     monkeypatch.setattr(
         os, "fsync", lambda descriptor: synced_names.add(os.readlink(f"/dev/fd/{descriptor}"))
     )
-    open_database(path, 3).close()
+    run_with_store(path, list_keys)
     assert synced_names == {str(path.parent), f"{path}-wal", f"{path}-redo0", f"{path}-redo1"}
 
 

@@ -25,9 +25,9 @@ async def check_liveness(call: Call) -> dict[str, str]:
 
 @router.route("GET", "/v1/health/ready", is_public=True, needs_ledger=False)
 async def check_readiness(call: Call) -> dict[str, str]:
-    """Fail with status 503 while the node recovers or lacks a majority of its member's nodes."""
+    """Fail with status 503 while the node recovers, lacks a majority or cannot write its ledger."""
     state, _ = _get_state(call.context)
-    if state in ("recovering", "no_quorum"):
+    if state != "ready":
         raise UnavailableError(f"the node is not ready: {state}")
     return {"state": state}
 
@@ -78,6 +78,8 @@ async def get_metrics(call: Call) -> web.Response:
 
 def _get_state(context: NodeContext) -> tuple[NodeState, str]:
     status = context.ledger.get_status()
+    if status.storage_error is not None:
+        return "storage_error", status.storage_error
     if not status.is_active:
         return "recovering", f"waiting for {', '.join(map(str, status.waiting_for)) or 'peers'}"
     nodes = context.environment.roster.get_member(context.environment.member).node_ids
@@ -86,6 +88,4 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "no_quorum", f"no answer from {', '.join(suspected_nodes)}"
     if context.blobs.is_restoring:
         return "recovering", "copying table parts and results from the member's other nodes"
-    if status.storage_error is not None:
-        return "storage_error", status.storage_error
     return "ready", ""
