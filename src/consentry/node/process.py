@@ -18,12 +18,14 @@ from consentry.engine.config import EngineConfig
 from consentry.engine.service import WorkerEngine
 from consentry.engine.template import Template
 from consentry.escrow.admission import EscrowLimits
+from consentry.ledger.clock import MemberClock
 from consentry.ledger.database import open_database
 from consentry.ledger.replicated import ReplicatedLedger
 from consentry.model.environment import Environment
 from consentry.model.identity import Roster
 from consentry.model.signing import Signer
 from consentry.model.tasks import wait_for_first
+from consentry.node.addresses import AddressAnnouncer
 from consentry.node.api.server import ApiServer, start_api
 from consentry.node.config import (
     BLOB_DIRECTORY_NAME,
@@ -92,7 +94,9 @@ async def _start_node(
     """Start the node in dependency order, and push each part's shutdown on its stack."""
     roster = Roster(read_bootstrap_roster(config.directory))
     identity = TlsIdentity(config.member, config.certificate_path, config.key_path, roster)
-    context = _create_context(config, roster, identity, template)
+    nodes = roster.get_member(config.member).node_ids
+    clock = MemberClock(nodes, config.node, time.time, time.monotonic)
+    context = _create_context(config, roster, identity, clock, template)
     components.push_async_callback(context.ledger.stop)
     context.roster_store.load_local()  # Recovery needs the peers' current addresses
 
@@ -101,7 +105,14 @@ async def _start_node(
     await context.engine.start(*split_address(config.listen.data_address))
     components.push_async_callback(context.engine.stop)
     context.transport.listen(*split_address(config.listen.peer_address))
+    clock.start(context.transport)
+    components.push_async_callback(clock.stop)
     context.ledger.start()
+    announcer = AddressAnnouncer(
+        context.environment, context.transport, context.ledger, context.roster_store
+    )
+    announcer.start()
+    components.push_async_callback(announcer.stop)
     api_server = await start_api(context)
     servers.push_async_callback(api_server.stop)
     servers.callback(context.transport.close)
@@ -111,6 +122,7 @@ async def _start_node(
     _logger.info("recovering the ledger", extra={"boot_id": context.environment.boot_id})
 
     await context.ledger.wait_until_active()
+    await clock.wait_until_sampled()
     context.roster_store.load_local()
     for component in (context.blobs, context.tables, context.services):
         component.start()
@@ -120,14 +132,18 @@ async def _start_node(
 
 
 def _create_context(
-    config: NodeConfig, roster: Roster, identity: TlsIdentity, template: Template | None
+    config: NodeConfig,
+    roster: Roster,
+    identity: TlsIdentity,
+    clock: MemberClock,
+    template: Template | None,
 ) -> NodeContext:
     member_secrets = load_secrets(config.directory)
     limits = config.limits
     blob_directory = config.directory / BLOB_DIRECTORY_NAME
     blob_directory.mkdir(exist_ok=True)
     environment = Environment(
-        config.node, secrets.token_hex(16), roster, time.time, SystemRandom(), time.thread_time
+        config.node, secrets.token_hex(16), roster, clock.get_time, SystemRandom(), time.thread_time
     )
     transport = TlsTransport(config.node, roster, identity)
     node_count = len(roster.get_member(config.member).nodes)

@@ -7,13 +7,15 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.schema import NODE_COUNTS
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError
 from consentry.model.files import read_versioned_file, write_versioned_file
-from consentry.model.identity import MemberInfo, User
+from consentry.model.identity import MemberInfo, NodeAddress, Roster, User
 from consentry.model.membership import (
     RosterChange,
     RosterEntry,
@@ -73,12 +75,28 @@ class RosterStore:
         self._transport = transport
         self._ledger = ledger
         self._bootstrap = self._current = RosterVersion(0, tuple(environment.roster))
+        self._overrides: dict[int, NodeAddress] = {}  # By index of a node of this member
         ledger.add_listener(ROSTER_PREFIX, self._apply_record)
         transport.register(RefreshRoster, self._handle_refresh)
 
     def load_local(self) -> None:
         """Apply the local replica's latest version, which is current just after recovery."""
         self._apply_record(self._ledger.get_last_local(ROSTER_PREFIX))
+
+    def get_provisioned_address(self) -> NodeAddress:
+        """Return this node's address as of the creation of its directory."""
+        return self._get_own_addresses(self._bootstrap)[self._environment.node.index]
+
+    def override_address(self, index: int, address: NodeAddress | None) -> None:
+        """Reach this member's node `index` at `address`, until the roster gives it a new one."""
+        self._overrides.pop(index, None)
+        if address not in (None, self._get_own_addresses(self._current)[index]):
+            assert address is not None
+            self._overrides[index] = address
+        self._update_roster()
+
+    def is_overridden(self, index: int) -> bool:
+        return index in self._overrides
 
     async def get_roster(self) -> RosterView:
         """Return a version that is no older than any acknowledged change."""
@@ -158,8 +176,26 @@ class RosterStore:
             return
         version = decode(record.value, RosterVersion)
         if version.version > self._current.version:
+            old, new = map(self._get_own_addresses, (self._current, version))
+            self._overrides = {
+                index: address
+                for index, address in self._overrides.items()
+                if old[index] == new[index]
+            }
             self._current = version
-            self._environment.roster.replace_members(version.members)
+            self._update_roster()
+
+    def _get_own_addresses(self, version: RosterVersion) -> tuple[NodeAddress, ...]:
+        return Roster(version.members).get_member(self._environment.member).nodes
+
+    def _update_roster(self) -> None:
+        addresses = dict(enumerate(self._get_own_addresses(self._current))) | self._overrides
+        self._environment.roster.replace_members(
+            replace(member, nodes=tuple(addresses.values()))
+            if member.name == self._environment.member
+            else member
+            for member in self._current.members
+        )
 
 
 def _create_view(version: RosterVersion) -> RosterView:

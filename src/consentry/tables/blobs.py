@@ -49,6 +49,7 @@ class ReplicatedBlobStore:
         self._tasks = TaskSet()
         self._unchecked_blobs: dict[str, Blob] = {}
         self._has_unchecked_blobs = asyncio.Event()
+        self._orphan_times: dict[tuple[str, float], float] = {}  # By file name and change time
         # Until this is False, the loss of another node's disk may lose the last copy of a blob.
         self.is_restoring = True
 
@@ -141,10 +142,15 @@ class ReplicatedBlobStore:
                 self._queue_check(live.blob)
         for offset in range(0, len(expired_blobs), _BATCH_SIZE):
             await asyncio.gather(*map(self.delete, expired_blobs[offset : offset + _BATCH_SIZE]))
-        for name, changed_at in change_times.items():
+        # File times come from this node's own clock, so the age counts from the first sighting.
+        loop_time = asyncio.get_running_loop().time()
+        self._orphan_times = {
+            item: self._orphan_times.get(item, loop_time) for item in change_times.items()
+        }
+        for (name, _), seen_at in self._orphan_times.items():
             # The local replica may lack a record, so only a majority read proves an orphan.
             if self._is_deleted(name) or (
-                now - changed_at > ORPHAN_AGE_SECONDS
+                loop_time - seen_at >= ORPHAN_AGE_SECONDS
                 and not await self._ledger.read([BLOB_PREFIX + name])
             ):
                 await self._replica.remove(name)

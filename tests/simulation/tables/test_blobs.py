@@ -135,7 +135,7 @@ def test_deletion_reaches_a_node_that_was_down(simulate):
 def test_sweep_removes_expired_blobs_and_old_orphans_only(simulate):
     async def run_scenario(machines):
         machine = machines[0]
-        machine.clock_offset = time.time() - machine.world.loop.now  # File times are real.
+        machine.clock_offset = time.time() + 7200  # The clock that stamps files is 2 h behind.
         live = await machine.commit_blob(SMALL)
         await machine.commit_blob(SMALL, expires_at=machine.get_time() + 60)
         await machine.write_blob(SMALL)
