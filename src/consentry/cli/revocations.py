@@ -95,7 +95,7 @@ def revocations() -> None:
             item.state,
             format_time(item.recorded_at),
             item.user,
-            ", ".join(item.waiting_for),
+            "\n".join(item.wait_reasons),
         )
         for item in statuses
     )

@@ -9,10 +9,7 @@ from msgspec.structs import replace
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.decisions import (
     Decisions,
-    check_approved,
-    check_unrevoked,
     get_decision_prefix,
-    get_guard_keys,
 )
 from consentry.consent.messages import (
     ApprovalReply,
@@ -24,7 +21,7 @@ from consentry.consent.messages import (
     WithdrawReview,
 )
 from consentry.consent.permits import Permits, PermitWrite
-from consentry.consent.refusals import check_expiry, create_revoked_error
+from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.consent import Approval, Attempt
@@ -42,6 +39,12 @@ from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, ge
 from consentry.model.signing import Signed
 from consentry.model.storage import TableInfo
 from consentry.model.views import ExpectedDecision
+from consentry.protocol.approving import (
+    check_approved,
+    check_unrevoked,
+    create_revoked_error,
+    get_guard_keys,
+)
 from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"

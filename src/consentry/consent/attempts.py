@@ -8,6 +8,7 @@ from typing import Any, NoReturn
 
 from consentry.consent.messages import (
     ApprovalReply,
+    CheckMajority,
     Delegation,
     FinishedAttempt,
     PermitGrant,
@@ -22,7 +23,7 @@ from consentry.consent.resources import Resources
 from consentry.model.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
 from consentry.model.errors import ConsentryError, PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.records import PermitSet
+from consentry.model.records import POLICY_PREFIX, PermitSet
 from consentry.model.signing import Signed, decode_document
 from consentry.model.tasks import gather_or_cancel
 from consentry.transport.hedging import call_from_node
@@ -90,6 +91,7 @@ class Attempts:
     def start(self) -> None:
         self._resources.transport.register(StopAttempts, self._handle_stop)
         self._resources.transport.register(Ping, lambda peer, request: None)
+        self._resources.transport.register(CheckMajority, self._handle_majority_check)
 
     def register_attempt(
         self, approvers: Sequence[NodeId], stop: Callable[[], Awaitable[None]], **fields: Any
@@ -211,6 +213,9 @@ class Attempts:
             self._resources.tasks.start(
                 call_from_node(self._resources.transport, issuer, ReturnPermits(tuple(attempts)))
             )
+
+    async def _handle_majority_check(self, peer: Peer, request: CheckMajority) -> None:
+        await self._resources.ledger.read([POLICY_PREFIX])  # No record has this key.
 
     async def _handle_stop(self, peer: Peer, request: StopAttempts) -> tuple[str, ...]:
         live = [held for key in request.attempt_ids if (held := self._attempts.get(key))]

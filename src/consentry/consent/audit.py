@@ -8,7 +8,7 @@ import msgspec
 from consentry.consent.audit_records import RELEASE_PREFIX, create_audit_record, get_key_prefix
 from consentry.consent.contracts import get_contract_key
 from consentry.consent.decisions import get_decision_prefix
-from consentry.consent.permits import get_permit_key
+from consentry.consent.open_permits import get_permit_key
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.audit_export import (
     EXPORT_FORMAT_VERSION,

@@ -1,246 +1,306 @@
-"""The issuer's side of closing permits. No timeout ever closes one."""
+"""Collects the evidence that closes permits, with one task per peer. No timeout closes one."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+import logging
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import compress, islice
 from typing import TypeVar
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import ATTEMPT_COUNT_MAX, CheckReceipt, FenceAttempts, StopAttempts
+from consentry.consent.messages import ATTEMPT_COUNT_MAX, CheckReceipts, FenceAttempts, StopAttempts
+from consentry.consent.open_permits import OpenPermit
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import Attempt, FenceReceipt
+from consentry.model.consent import Attempt
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
 from consentry.model.identity import NodeId
-from consentry.model.records import (
-    ROSTER_PREFIX,
-    ClosureRoute,
-    PermitClosure,
-    PermitRecord,
-    RosterVersion,
-    ScopeGeneration,
-)
-from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
+from consentry.model.records import ROSTER_PREFIX, ClosureRoute, PermitClosure, RosterVersion
+from consentry.model.tasks import Backoff, TaskSet, retry_while_unavailable
+from consentry.protocol.closing import Closing, Evidence, find_route
 from consentry.transport.hedging import call_member
 
 KeyT = TypeVar("KeyT")
 
-# Route 2 costs a ledger write at every owner, so route 1 gets a short head start.
-_SECOND_ROUTE_DELAY_SECONDS = 0.15
+# Fencing an execution costs a ledger write at every owner, so the holder is asked first.
+_BYPASS_DELAY_SECONDS = 0.15
 _CALL_TIMEOUT_SECONDS = 3.0
+_CLOSURE_BATCH_SIZE = 1024
+_FIRST_LOG_SECONDS = 5.0
+_LOG_INTERVAL_SECONDS = 60.0
+_ERROR_LENGTH_MAX = 200
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True, eq=False)
-class OpenPermit:
-    """A permit record, with the progress of its closing."""
-
-    key: str
-    attempt: Attempt
-    scopes: tuple[ScopeGeneration, ...]
-    attempt_id: str
-    route: ClosureRoute | None = None  # Set once it is closed
-    is_escrow_removed: bool = False
-    waiting_for: dict[str, tuple[str, ...]] = field(default_factory=dict)  # Step -> peers
-    # Route 2: the receipt of each member that may send, once all its senders have stopped
-    fences: dict[str, asyncio.Future[FenceReceipt]] = field(default_factory=dict)
+class _Entry:
+    permit: OpenPermit
+    closing: Closing
+    is_closed: bool = False
 
 
-def decode_permit(record: Record) -> OpenPermit:
-    value = decode(record.value, PermitRecord)
-    attempt_id = record.key.split("/")[1]  # Spares computing the digest
-    return OpenPermit(record.key, value.attempt, value.scopes, attempt_id)
+@dataclass(slots=True, eq=False)
+class _Query:
+    """Asks one peer for one kind of evidence, until each of `entries` has it or is closed."""
+
+    peer: str  # A node or a member
+    action: str  # What the peer has to do
+    entries: list[_Entry]
+    is_answered: Callable[[Closing], bool]
+    is_useful: Callable[[Closing], bool] = lambda closing: True
+    error: str = ""  # Of the latest call
+    open_senders: dict[_Entry, tuple[NodeId, ...]] = field(default_factory=dict)
+
+    def is_pending(self, entry: _Entry) -> bool:
+        return not (entry.is_closed or self.is_answered(entry.closing))
+
+    def is_due(self, entry: _Entry) -> bool:
+        return self.is_pending(entry) and self.is_useful(entry.closing)
+
+    def list_open_senders(self) -> list[str]:
+        due = (nodes for entry, nodes in self.open_senders.items() if self.is_due(entry))
+        return sorted({str(node) for nodes in due for node in nodes})
 
 
-def _select_open(permits: Sequence[OpenPermit]) -> list[OpenPermit]:
-    return [permit for permit in permits if permit.route is None]
-
-
-def _iter_batches(
-    groups: Mapping[KeyT, list[OpenPermit]],
-) -> Iterator[tuple[KeyT, list[OpenPermit]]]:
-    for key, permits in groups.items():
-        for start in range(0, len(permits), ATTEMPT_COUNT_MAX):
-            yield key, permits[start : start + ATTEMPT_COUNT_MAX]
-
-
-def iter_holder_batches(permits: Iterable[OpenPermit]) -> Iterator[list[OpenPermit]]:
-    """Yield groups of one holder, kind and escrow, which route 1 closes together."""
-    groups: dict[tuple[NodeId, str, str], list[OpenPermit]] = {}
-    for permit in permits:
-        attempt = permit.attempt
-        groups.setdefault((attempt.holder, attempt.kind, attempt.escrow), []).append(permit)
-    return (batch for _, batch in _iter_batches(groups))
+_Ask = Callable[[_Query, list[_Entry]], Awaitable[None]]
 
 
 class PermitCloser:
-    """Closes each permit by whichever route finishes first. Permits share their calls to a peer."""
+    """Closes each permit by whichever rule is met first."""
 
     def __init__(
-        self, resources: Resources, contracts: Contracts, permits: Sequence[OpenPermit]
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        permits: Sequence[OpenPermit],
+        *,
+        purpose: str = "a revocation",
+        evidence: Iterable[Evidence] = (),
+        retry_seconds_max: float = 1.0,
     ) -> None:
+        """`evidence` holds for all `permits`. `purpose` is the subject of log messages."""
         self._resources = resources
         self._contracts = contracts
-        self._permits = permits
-        self.open_count = len(permits)
-        self._all_closed: asyncio.Future[object] = asyncio.get_running_loop().create_future()
+        self._purpose = purpose
+        self._retry_seconds_max = retry_seconds_max
+        entries = [_Entry(permit, Closing(permit.attempt, set(evidence))) for permit in permits]
+        # Several nodes may close the same permits, and each skips those that another has closed.
+        environment = resources.environment
+        node_count = len(environment.roster.get_member(environment.member).nodes)
+        start = len(entries) * environment.node.index // node_count
+        self._open_entries = dict.fromkeys(entries[start:] + entries[:start])
+        self._queries: list[_Query] = []
+        self._closures: list[Record] = []  # Not recorded yet
+        self._all_closed = asyncio.Event()
+        self._tasks = TaskSet()
+        self._apply_rules(entries)
+
+    @property
+    def open_count(self) -> int:
+        return len(self._open_entries)
 
     @property
     def waiting_for(self) -> tuple[str, ...]:
-        steps = [step for item in _select_open(self._permits) for step in item.waiting_for.values()]
-        return tuple(sorted({name for step in steps for name in step}))
+        """The nodes and members whose answer could close a permit."""
+        names: set[str] = set()
+        for query in self._queries:
+            if any(map(query.is_due, query.entries)):
+                names.update(query.list_open_senders() or [query.peer])
+        return tuple(sorted(names))
+
+    @property
+    def wait_reasons(self) -> tuple[str, ...]:
+        """One sentence for each answer that is missing."""
+        reasons = []
+        for query in self._queries:
+            if count := sum(map(query.is_due, query.entries)):
+                senders = ", ".join(query.list_open_senders())
+                cause = f"{senders} may still be sending" if senders else query.error
+                reason = f"{query.peer} has not {query.action} ({count} open permit(s))"
+                reasons.append(f"{reason}: {cause}" if cause else reason)
+        return tuple(sorted(reasons))
 
     async def close_permits(self) -> list[Record]:
-        """Return the closures to record, once no attempt can release or deliver."""
-        if self.open_count:
-            routes = [self._poll_open(self._permits, self._find_closures)]
-            routes += [self._close_by_holder(batch) for batch in iter_holder_batches(self._permits)]
-            routes.append(self._close_by_fences())
-            await wait_for_first([self._all_closed, gather_or_cancel(routes)])
-        return [self._create_closure(permit) for permit in self._permits]
+        """Return the closures that remain to be recorded, once every permit is closed."""
+        if self._open_entries:
+            try:
+                self._ask_holders()
+                self._fence_deliveries()
+                self._tasks.start(self._bypass_holders())
+                self._tasks.start(self._record_closures())
+                self._tasks.start(self._find_closures())
+                self._tasks.start(self._log_waits())
+                await self._all_closed.wait()
+            finally:
+                await self._tasks.stop()
+        while len(self._closures) > _CLOSURE_BATCH_SIZE:
+            await self._record_batch()
+        return self._closures
 
-    def _create_closure(self, permit: OpenPermit) -> Record:
-        assert permit.route is not None
-        route = "removal" if permit.is_escrow_removed else permit.route
-        return self._resources.create_closure(permit.key, PermitClosure(route))
+    def _apply_rules(self, entries: Iterable[_Entry]) -> None:
+        for entry in entries:
+            route = find_route(entry.permit.attempt.kind, entry.closing.evidence)
+            if route is not None:
+                self._mark_closed(entry, route)
 
-    def _mark_closed(self, permit: OpenPermit, route: ClosureRoute) -> None:
-        if permit.route is None:
-            permit.route = route
-            self.open_count -= 1
-            if not self.open_count and not self._all_closed.done():
-                self._all_closed.set_result(None)
+    def _add_evidence(self, entries: Iterable[_Entry], evidence: Evidence) -> None:
+        for entry in entries:
+            entry.closing.evidence.add(evidence)
 
-    async def _poll_open(
-        self,
-        permits: Sequence[OpenPermit],
-        operation: Callable[[list[OpenPermit]], Awaitable[bool]],
-    ) -> None:
-        """Repeat `operation` on the `permits` that are still open, until it returns True.
+    def _mark_closed(self, entry: _Entry, route: ClosureRoute | None) -> None:
+        """Without `route`, the ledger already has the closure."""
+        if entry.is_closed:
+            return
+        entry.is_closed = True
+        del self._open_entries[entry]
+        if route is not None:
+            closure = self._resources.create_closure(entry.permit.key, PermitClosure(route))
+            self._closures.append(closure)
+        if not self._open_entries:
+            self._all_closed.set()
 
-        A peer's error is never an answer.
-        """
-        backoff = Backoff(self._resources.environment.random, initial_seconds=0.05)
-        while permits := _select_open(permits):
-            with suppress(ConsentryError):
-                if await operation(permits):
-                    return
+    def _skip_recorded(self, entries: Iterable[_Entry]) -> None:
+        for entry in entries:
+            if self._resources.ledger.get_local(CLOSED_PREFIX + entry.permit.key) is not None:
+                self._mark_closed(entry, None)
+
+    async def _find_closures(self) -> None:
+        """Notice returns, and the work of a node that reaches a peer which this one does not."""
+        while True:
+            open_count = self.open_count
+            self._skip_recorded(list(islice(self._open_entries, ATTEMPT_COUNT_MAX)))
+            is_unchanged = self.open_count == open_count
+            await asyncio.sleep(self._retry_seconds_max / 10 if is_unchanged else 0)
+
+    async def _record_closures(self) -> None:
+        """Record closures meanwhile, so that one permit that stays open keeps no other open."""
+        while True:
+            await asyncio.sleep(self._retry_seconds_max / 10)
+            while self._closures:
+                await self._record_batch()
+
+    async def _record_batch(self) -> None:
+        resources, batch = self._resources, self._closures[:_CLOSURE_BATCH_SIZE]
+        await retry_while_unavailable(
+            resources.environment.random, lambda: resources.ledger.append(batch)
+        )
+        del self._closures[: len(batch)]
+
+    async def _log_waits(self) -> None:
+        await asyncio.sleep(_FIRST_LOG_SECONDS)
+        while True:
+            _logger.warning("%s waits: %s", self._purpose, "; ".join(self.wait_reasons))
+            await asyncio.sleep(_LOG_INTERVAL_SECONDS)
+
+    def _start_query(self, query: _Query, ask: _Ask) -> None:
+        self._queries.append(query)
+        self._tasks.start(self._run_query(query, ask))
+
+    async def _run_query(self, query: _Query, ask: _Ask) -> None:
+        """A peer's error is never an answer, and costs one call however many permits wait."""
+        backoff = Backoff(self._resources.environment.random, 0.05, self._retry_seconds_max)
+        while query.entries:
+            try:
+                due_entries = filter(query.is_due, query.entries)
+                while batch := list(islice(due_entries, ATTEMPT_COUNT_MAX)):
+                    self._skip_recorded(batch)
+                    if batch := list(filter(query.is_due, batch)):
+                        await ask(query, batch)
+                        query.error = ""
+                        self._apply_rules(batch)
+            except ConsentryError as error:
+                query.error = str(error)[:_ERROR_LENGTH_MAX]
+            else:
+                query.entries = list(filter(query.is_pending, query.entries))
             await backoff.sleep()
 
-    async def _find_closures(self, permits: list[OpenPermit]) -> bool:
-        for permit in permits:
-            if record := self._resources.ledger.get_local(CLOSED_PREFIX + permit.key):
-                self._mark_closed(permit, decode(record.value, PermitClosure).route)
-        return False
+    def _list_open(self, kind: str) -> list[_Entry]:
+        return [entry for entry in self._open_entries if entry.permit.attempt.kind == kind]
 
-    async def _close_by_holder(self, permits: list[OpenPermit]) -> None:
-        """Route 1, for `permits` of one holder, kind and escrow."""
-        if permits[0].attempt.kind == "execution":
-            await self._poll_open(permits, self._stop_holder)
-        else:
-            # The gateway is not trusted, so the escrow must also refuse further releases. For a
-            # sender that does not answer, the gateway's reset of their connection stands in.
-            steps = [self._stop_holder, self._fence_escrow]
-            await gather_or_cancel(self._poll_open(permits, step) for step in steps)
-        for permit in permits:
-            self._mark_closed(permit, "holder")
+    def _ask_holders(self) -> None:
+        for holder, entries in _group_entries(self._open_entries, lambda item: item.holder).items():
+            query = _Query(str(holder), "confirmed that it stopped", entries, _has_holder_stopped)
+            self._start_query(query, partial(self._stop_holder, holder))
 
-    async def _stop_holder(self, permits: list[OpenPermit]) -> bool:
-        holder = permits[0].attempt.holder
-        for permit in permits:
-            permit.waiting_for["holder"] = (str(holder),)
-        request = StopAttempts(tuple(permit.attempt_id for permit in permits))
-        if await self._resources.transport.call(holder, request, _CALL_TIMEOUT_SECONDS):
-            return False
-        for permit in permits:
-            del permit.waiting_for["holder"]
-        return True
+    async def _stop_holder(self, holder: NodeId, query: _Query, entries: list[_Entry]) -> None:
+        request = StopAttempts(tuple(entry.permit.attempt_id for entry in entries))
+        if not await self._resources.transport.call(holder, request, _CALL_TIMEOUT_SECONDS):
+            self._add_evidence(entries, Evidence.HOLDER_STOPPED)
 
-    async def _fence_escrow(self, permits: list[OpenPermit]) -> bool:
-        await self._request_fences(permits[0].attempt.escrow, permits)
-        return True
+    def _fence_deliveries(self) -> None:
+        deliveries = self._list_open("delivery")
+        for escrow, entries in _group_entries(deliveries, lambda item: item.escrow).items():
+            self._fence_member(escrow, entries)
 
-    async def _request_fences(self, member: str, permits: list[OpenPermit]) -> list[FenceReceipt]:
-        """Return one receipt for each of `permits`."""
-        for permit in permits:
-            permit.waiting_for.setdefault(member, (member,))
-        ids = tuple(permit.attempt_id for permit in permits)
-        if member == permits[0].attempt.escrow and await self._is_removed(member):
-            # It can never answer. The gateway, or each other owner, must still confirm.
-            for permit in permits:
-                permit.is_escrow_removed = True
-            receipts = [FenceReceipt(key, released=True, open_senders=()) for key in ids]
-        else:
-            receipts = await call_member(
-                self._resources.transport,
-                member,
-                FenceAttempts(ids),
-                timeout_seconds=_CALL_TIMEOUT_SECONDS,
-            )
+    async def _bypass_holders(self) -> None:
+        """Collect the evidence that closes a permit without its holder."""
+        await asyncio.sleep(_BYPASS_DELAY_SECONDS)
+        deliveries = self._list_open("delivery")
+        for member, entries in _group_entries(deliveries, lambda item: item.holder.member).items():
+            query = _Query(member, "received the client's receipt", entries, _has_client_ended)
+            query.is_useful = lambda closing: closing.has_stopped(closing.attempt.escrow)
+            self._start_query(query, self._check_receipts)
+        executions = self._list_open("execution")
+        while executions := await self._fence_executions(executions):
+            await asyncio.sleep(self._retry_seconds_max)
+
+    async def _fence_executions(self, executions: list[_Entry]) -> list[_Entry]:
+        """Return those whose contract could not be read."""
+        by_sender: defaultdict[tuple[str, bool], list[_Entry]] = defaultdict(list)
+        for contract_id, entries in _group_entries(executions, lambda a: a.contract_id).items():
+            if all(entry.is_closed for entry in entries):
+                continue
+            with suppress(ConsentryError):
+                contract = (await self._contracts.get_contract(contract_id)).contract
+                for entry in entries:
+                    for member in entry.closing.set_contract(contract):
+                        by_sender[member, member == entry.permit.attempt.escrow].append(entry)
+            await asyncio.sleep(0)  # A local read does not yield to the event loop.
+        for (member, _), entries in by_sender.items():
+            self._fence_member(member, entries)
+        return [e for e in executions if not e.is_closed and e.closing.unstopped_owners is None]
+
+    def _fence_member(self, member: str, entries: list[_Entry]) -> None:
+        """`member` is the escrow of all `entries`, or of none."""
+        action = "fenced the attempts and stopped its senders"
+        query = _Query(member, action, entries, lambda closing: closing.has_stopped(member))
+        self._start_query(query, self._request_fences)
+
+    async def _request_fences(self, query: _Query, entries: list[_Entry]) -> None:
+        member = query.peer
+        if member == entries[0].permit.attempt.escrow and await self._is_removed(member):
+            self._add_evidence(entries, Evidence.ESCROW_REMOVED)
+            return
+        ids = tuple(entry.permit.attempt_id for entry in entries)
+        transport, request = self._resources.transport, FenceAttempts(ids)
+        receipts = await call_member(
+            transport, member, request, timeout_seconds=_CALL_TIMEOUT_SECONDS
+        )
         if tuple(receipt.attempt_id for receipt in receipts) != ids:
             raise PermissionDeniedError(f"{member} returned fence receipts of other attempts")
-        for permit, receipt in zip(permits, receipts, strict=True):
-            permit.waiting_for[member] = tuple(map(str, receipt.open_senders))
-        return receipts
+        for entry, receipt in zip(entries, receipts, strict=True):
+            entry.closing.add_fence_receipt(member, receipt)
+            if receipt.open_senders:
+                query.open_senders[entry] = receipt.open_senders
 
-    async def _close_by_fences(self) -> None:
-        """Route 2, for the permits that are still open after the head start of route 1."""
-        await asyncio.sleep(_SECOND_ROUTE_DELAY_SECONDS)
-        await gather_or_cancel(
-            self._poll_open([item], self._find_senders) for item in self._permits
+    async def _check_receipts(self, query: _Query, entries: list[_Entry]) -> None:
+        if await self._is_removed(query.peer):
+            self._add_evidence(entries, Evidence.GATEWAY_REMOVED)
+            return
+        attempts = (entry.permit.attempt for entry in entries)
+        fetches = tuple((item.recipient or "", item.fetch_id or "") for item in attempts)
+        answers = await call_member(
+            self._resources.transport,
+            query.peer,
+            CheckReceipts(fetches),
+            timeout_seconds=_CALL_TIMEOUT_SECONDS,
         )
-        permits = _select_open(self._permits)
-        groups: dict[tuple[str, bool], list[OpenPermit]] = {}
-        for permit in permits:
-            for member in permit.fences:
-                groups.setdefault((member, member == permit.attempt.escrow), []).append(permit)
-        fences = [self._fence_member(member, batch) for (member, _), batch in _iter_batches(groups)]
-        await gather_or_cancel([*fences, *map(self._close_when_fenced, permits)])
-
-    async def _find_senders(self, permits: list[OpenPermit]) -> bool:
-        for permit in permits:
-            senders = [permit.attempt.escrow]
-            if permit.attempt.kind == "execution":
-                contract = (await self._contracts.get_contract(permit.attempt.contract_id)).contract
-                # With join keys, the holder sends too.
-                senders = [*contract.owners, *(senders if contract.plan.key_flows else ())]
-            permit.fences = {member: asyncio.Future() for member in senders}
-        return True
-
-    async def _fence_member(self, member: str, permits: list[OpenPermit]) -> None:
-        """Return once `member` has fenced the attempts and each of its senders has stopped."""
-
-        async def request_missing_fences(permits: list[OpenPermit]) -> bool:
-            if missing := [permit for permit in permits if not permit.fences[member].done()]:
-                receipts = await self._request_fences(member, missing)
-                for permit, receipt in zip(missing, receipts, strict=True):
-                    if not receipt.open_senders and not permit.fences[member].done():
-                        permit.fences[member].set_result(receipt)
-            return all(permit.fences[member].done() for permit in permits)
-
-        await self._poll_open(permits, request_missing_fences)
-
-    async def _close_when_fenced(self, permit: OpenPermit) -> None:
-        receipts = await asyncio.gather(*permit.fences.values())
-        if permit.attempt.kind == "delivery" and receipts[0].released:
-            await self._poll_open([permit], self._check_receipts)
-        else:
-            self._mark_closed(permit, "fence")
-
-    async def _check_receipts(self, permits: list[OpenPermit]) -> bool:
-        for permit in permits:
-            attempt, member = permit.attempt, permit.attempt.holder.member
-            if await self._is_removed(member):
-                self._mark_closed(permit, "removal")
-            elif await call_member(
-                self._resources.transport,
-                member,
-                CheckReceipt(attempt.recipient or "", attempt.fetch_id or ""),
-                timeout_seconds=_CALL_TIMEOUT_SECONDS,
-            ):
-                self._mark_closed(permit, "receipt")
-        return not _select_open(permits)
+        self._add_evidence(compress(entries, answers), Evidence.CLIENT_CONFIRMED)
 
     async def _is_removed(self, member: str) -> bool:
         """Confirm with a majority, since this node's roster may predate the member."""
@@ -250,3 +310,20 @@ class PermitCloser:
         return record is not None and all(
             item.name != member for item in decode(record.value, RosterVersion).members
         )
+
+
+def _group_entries(
+    entries: Iterable[_Entry], get_key: Callable[[Attempt], KeyT]
+) -> dict[KeyT, list[_Entry]]:
+    groups: defaultdict[KeyT, list[_Entry]] = defaultdict(list)
+    for entry in entries:
+        groups[get_key(entry.permit.attempt)].append(entry)
+    return groups
+
+
+def _has_holder_stopped(closing: Closing) -> bool:
+    return Evidence.HOLDER_STOPPED in closing.evidence
+
+
+def _has_client_ended(closing: Closing) -> bool:
+    return not closing.evidence.isdisjoint({Evidence.CLIENT_CONFIRMED, Evidence.GATEWAY_REMOVED})

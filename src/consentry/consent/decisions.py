@@ -1,20 +1,17 @@
 """A member's decision on a contract: evaluation, recording and re-evaluation."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from consentry.consent.contracts import SignedContract
 from consentry.consent.policies import Policies
-from consentry.consent.refusals import create_revoked_error
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
 from consentry.ledger.interface import Record, get_next_void_key
 from consentry.model.consent import Scope, get_origin_id
-from consentry.model.contract import Contract
 from consentry.model.encoding import decode, encode
-from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import UnavailableError
 from consentry.model.records import (
     AUDIT_TOPIC,
     COVERAGE_TOPIC,
@@ -23,7 +20,6 @@ from consentry.model.records import (
     VOID_PREFIX,
     CoverageRecord,
     DecisionRecord,
-    ScopeGeneration,
     get_audit_index_fields,
     get_scope_prefix,
     get_sequence_key,
@@ -31,6 +27,7 @@ from consentry.model.records import (
 )
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_review
+from consentry.protocol.approving import check_approved, get_coverage_end, renew_approval
 
 _DAY_SECONDS = 86400.0
 
@@ -41,36 +38,6 @@ def get_decision_prefix(contract_id: str) -> str:
 
 def get_origin_key(origin_id: str) -> str:
     return f"origin/{origin_id}"
-
-
-def get_coverage_end(contract: Contract) -> float:
-    """Return the time after which no execution can depend on an approval of `contract`."""
-    return contract.expires_at + (contract.reuse.retention_seconds if contract.reuse else 0)
-
-
-def get_guard_keys(decision: DecisionRecord) -> list[str]:
-    """Return the keys of the records that would withdraw the approval."""
-    keys = [scope.revocation_key for scope in decision.scopes]
-    keys.append(get_sequence_key(VOID_PREFIX, decision.void_number))
-    return keys
-
-
-def check_approved(member: str, decision: DecisionRecord) -> None:
-    if not decision.is_approved:
-        raise RefusedError(
-            decision.reason or RefusalReason.REJECTED,
-            member,
-            f"{member} refused the contract: {decision.message}",
-        )
-
-
-def check_unrevoked(member: str, decision: DecisionRecord, stored_keys: Sequence[str]) -> None:
-    """Raise `RefusedError` if `stored_keys` includes a guard key of `decision`."""
-    for item in decision.scopes:
-        if item.revocation_key in stored_keys:
-            raise create_revoked_error(member, item.scope)
-    if get_sequence_key(VOID_PREFIX, decision.void_number) in stored_keys:
-        raise create_revoked_error(member, None)
 
 
 @dataclass(frozen=True, slots=True)
@@ -201,23 +168,6 @@ class Decisions:
             note = f"required_officers is now {required_count}, and "
             assessment = await self.assess_contract(entry)  # Only a rule can still approve it
         proposal = assessment.proposal
-        if assessment.revoked_scope is not None:
-            raise create_revoked_error(member, assessment.revoked_scope)
         if not proposal.is_approved:
-            raise RefusedError(
-                RefusalReason.NO_TRUSTED_ESCROW
-                if proposal.reason is RefusalReason.NO_TRUSTED_ESCROW
-                else RefusalReason.POLICY_VIOLATION,
-                member,
-                f"the policy of {member} has changed and no longer approves the contract: "
-                f"{note}{proposal.message}. Submit a new contract.",
-            )
-        # Scopes and conditions only accumulate, so no earlier revocation is escaped.
-        scopes: dict[ScopeGeneration, None] = dict.fromkeys(decision.scopes + proposal.scopes)
-        return replace(
-            proposal,
-            officers=decision.officers,
-            conditions=decision.conditions.merge(proposal.conditions),
-            scopes=tuple(scopes),
-            void_number=decision.void_number,
-        )
+            proposal = replace(proposal, message=note + proposal.message)
+        return renew_approval(member, decision, proposal, assessment.revoked_scope)

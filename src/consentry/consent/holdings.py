@@ -8,7 +8,6 @@ from itertools import cycle
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import is_covered
 from consentry.ledger.interface import Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
@@ -23,6 +22,7 @@ from consentry.model.records import (
 )
 from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.model.views import Holding
+from consentry.protocol.approving import is_covered
 from consentry.transport.hedging import call_member
 
 _DELETION_BATCH_SIZE = 100

@@ -1,60 +1,129 @@
-"""The issuer's sweep of its open permits."""
+"""The issuer's sweep: closes, in the background, the permits whose work has ended or moved."""
 
 import asyncio
 import zlib
-from contextlib import suppress
+from collections import defaultdict
+from collections.abc import Sequence
 
-from consentry.consent.closing import OpenPermit, PermitCloser, decode_permit, iter_holder_batches
+from consentry.consent.closing import PermitCloser
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import StopAttempts
-from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, StopAttempts
+from consentry.consent.open_permits import PERMIT_GROUP, OpenPermit, OpenPermitIndex, decode_permit
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import Record
+from consentry.ledger.interface import CLOSED_PREFIX
+from consentry.model.errors import ConsentryError
+from consentry.model.identity import NodeId
+from consentry.protocol.closing import Evidence
+from consentry.transport.hedging import call_member
+from consentry.transport.interface import Peer
 
-_SWEEP_INTERVAL_SECONDS = 15.0
-_SWEEP_PERMIT_COUNT_MAX = 256  # After an outage, thousands may be due at once.
+SWEEP_INTERVAL_SECONDS = 5.0
+_PROBE_TIMEOUT_SECONDS = 3.0
 
 
 class IssuedPermits:
     """Closes the permits that no holder returns and no revocation covers."""
 
-    def __init__(self, resources: Resources, contracts: Contracts) -> None:
+    def __init__(self, resources: Resources, contracts: Contracts, index: OpenPermitIndex) -> None:
         self._resources = resources
         self._contracts = contracts
+        self._index = index
+        self._busy_keys: set[str] = set()  # Of the permits that are being probed or closed
 
     def start(self) -> None:
-        self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._sweep_permits)
+        self._index.start()
+        self._resources.transport.register(ProbeHolder, self._handle_probe)
+        self._resources.tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._sweep_permits)
 
     async def stop_executions(self, run_id: str) -> None:
         """Stop the execution attempts of a run that no longer needs them."""
         records = await self._resources.ledger.list_open(PERMIT_GROUP)
-        for permit in map(decode_permit, records):
-            if permit.attempt.run_id == run_id and permit.attempt.kind == "execution":
-                self._resources.tasks.start(self._close_permits([permit]))
+        await self._close_permits(
+            [
+                permit
+                for permit in map(decode_permit, records)
+                if permit.attempt.run_id == run_id and permit.attempt.kind == "execution"
+            ]
+        )
 
     async def _sweep_permits(self) -> None:
-        resources = self._resources
-        records = list(filter(self._is_due, resources.ledger.list_open_local(PERMIT_GROUP)))
-        if len(records) > _SWEEP_PERMIT_COUNT_MAX:
-            # At random, so that the nodes take different ones and no silent holder blocks the rest.
-            records = resources.environment.random.sample(records, _SWEEP_PERMIT_COUNT_MAX)
-        for permits in iter_holder_batches(map(decode_permit, records)):
-            resources.tasks.start(self._close_ended(permits))
+        ledger = self._resources.ledger
+        by_holder: defaultdict[NodeId, list[OpenPermit]] = defaultdict(list)
+        for index, key in enumerate(self._list_due_keys(), 1):
+            record = ledger.get_local(key)
+            if record is None or ledger.get_local(CLOSED_PREFIX + key) is not None:
+                self._index.remove_permit(key)  # For example, the guard refused its append.
+            else:
+                permit = decode_permit(record)
+                by_holder[permit.attempt.holder].append(permit)
+            if index % ATTEMPT_COUNT_MAX == 0:
+                await asyncio.sleep(0)
+        for holder, permits in by_holder.items():
+            self._resources.tasks.start(self._sweep_holder(holder, permits))
 
-    def _is_due(self, record: Record) -> bool:
+    def _list_due_keys(self) -> list[str]:
         """Each node has a turn, in an order that depends on the permit."""
         environment = self._resources.environment
         node_count = len(environment.roster.get_member(environment.member).nodes)
-        turn = (zlib.crc32(record.key.encode()) + environment.node.index) % node_count
-        return environment.get_time() - record.time > (1 + turn) * _SWEEP_INTERVAL_SECONDS
+        return [
+            key
+            for key, age_seconds in self._index.list_ages()
+            if key not in self._busy_keys
+            and age_seconds / SWEEP_INTERVAL_SECONDS
+            > 1 + (zlib.crc32(key.encode()) + environment.node.index) % node_count
+        ]
 
-    async def _close_ended(self, permits: list[OpenPermit]) -> None:
-        probe = StopAttempts(tuple(permit.attempt_id for permit in permits), is_probe=True)
-        live_ids = set(await self._resources.transport.call(permits[0].attempt.holder, probe))
-        await self._close_permits([item for item in permits if item.attempt_id not in live_ids])
+    async def _sweep_holder(self, holder: NodeId, permits: list[OpenPermit]) -> None:
+        keys = {permit.key for permit in permits}
+        self._busy_keys |= keys
+        try:
+            live_ids = await self._find_live_attempts(holder, permits)
+            if live_ids is None:
+                # The run or fetch has moved to another node. Silence is no evidence, but it is a
+                # reason to seek some: at worst, a fence makes a live attempt start again.
+                await self._close_permits(permits)
+            else:
+                keys -= (live_keys := {item.key for item in permits if item.attempt_id in live_ids})
+                self._busy_keys -= live_keys
+                ended = [permit for permit in permits if permit.key in keys]
+                await self._close_permits(ended, [Evidence.HOLDER_STOPPED])
+        finally:
+            self._busy_keys -= keys
 
-    async def _close_permits(self, permits: list[OpenPermit]) -> None:
-        closer = PermitCloser(self._resources, self._contracts, permits)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_SWEEP_INTERVAL_SECONDS):
-                self._resources.ledger.publish(await closer.close_permits())
+    async def _find_live_attempts(
+        self, holder: NodeId, permits: list[OpenPermit]
+    ) -> set[str] | None:
+        """Return None if no node of this member gets an answer from `holder`."""
+        resources = self._resources
+        live_ids: set[str] = set()
+        for start in range(0, len(permits), ATTEMPT_COUNT_MAX):
+            ids = tuple(item.attempt_id for item in permits[start : start + ATTEMPT_COUNT_MAX])
+            try:
+                live_ids.update(
+                    await call_member(
+                        resources.transport,
+                        resources.member,
+                        ProbeHolder(holder, ids),
+                        timeout_seconds=2 * _PROBE_TIMEOUT_SECONDS,
+                    )
+                )
+            except ConsentryError:
+                return None
+        return live_ids
+
+    async def _handle_probe(self, peer: Peer, request: ProbeHolder) -> tuple[str, ...]:
+        probe = StopAttempts(request.attempt_ids, is_probe=True)
+        return await self._resources.transport.call(request.holder, probe, _PROBE_TIMEOUT_SECONDS)
+
+    async def _close_permits(
+        self, permits: Sequence[OpenPermit], evidence: Sequence[Evidence] = ()
+    ) -> None:
+        closer = PermitCloser(
+            self._resources,
+            self._contracts,
+            permits,
+            purpose="the closing of ended attempts",
+            evidence=evidence,
+            retry_seconds_max=SWEEP_INTERVAL_SECONDS,
+        )
+        await self._resources.ledger.append(await closer.close_permits(), is_urgent=False)

@@ -152,15 +152,23 @@ class EndDelivery(Request[None], frozen=True):
 
 
 class StopAttempts(Request[tuple[str, ...]], frozen=True):
-    """Issuer to holder (route 1). Returns the attempts that have not ended for good."""
+    """Issuer to holder. Returns the attempts that have not ended for good."""
 
     lane: ClassVar[Lane] = Lane.URGENT
     attempt_ids: _AttemptIds
     is_probe: bool = False  # Leave a live attempt running
 
 
+class ProbeHolder(Request[tuple[str, ...]], frozen=True):
+    """To a node of the issuer, which probes `holder` with `StopAttempts` and returns the answer."""
+
+    is_internal: ClassVar[bool] = True
+    holder: NodeId
+    attempt_ids: _AttemptIds
+
+
 class FenceAttempts(Request[list[FenceReceipt]], frozen=True):
-    """Issuer to an owner or escrow (route 2). Returns the receipts in the same order."""
+    """Issuer to an owner or escrow. Returns the receipts in the same order."""
 
     lane: ClassVar[Lane] = Lane.URGENT
     attempt_ids: _AttemptIds
@@ -174,12 +182,16 @@ class StopRelease(Request[None], frozen=True):
     release_key: str
 
 
-class CheckReceipt(Request[bool], frozen=True):
-    """Issuer to the gateway's member: has the client reported the end of this connection?"""
+class CheckReceipts(Request[list[bool]], frozen=True):
+    """Issuer to the gateway's member: has each client reported the end of its connection?"""
 
     lane: ClassVar[Lane] = Lane.URGENT
-    recipient: str
-    fetch_id: str
+    # Recipient and fetch id
+    fetches: Annotated[tuple[tuple[str, str], ...], Meta(max_length=ATTEMPT_COUNT_MAX)]
+
+
+class CheckMajority(Request[None], frozen=True):
+    """Succeeds if a majority of the member's nodes answers the callee."""
 
 
 class Ping(Request[None], frozen=True):

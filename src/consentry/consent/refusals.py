@@ -1,29 +1,8 @@
-"""Refusals that several services raise."""
+"""Checks a contract's expiry against the node's clock."""
 
-from consentry.model.consent import Scope
 from consentry.model.environment import Environment
-from consentry.model.errors import RefusalReason, RefusedError
-
-
-def create_revoked_error(member: str, scope: Scope | None) -> RefusedError:
-    # The name of a rule or of another counterparty is the revoking member's own business.
-    cause = "" if scope is None else f" (scope: {scope.kind})"
-    return RefusedError(
-        RefusalReason.REVOKED,
-        member,
-        f"{member} has revoked an approval that this run depends on{cause}. "
-        f"Ask an officer of {member}, then submit a new contract.",
-    )
-
-
-def create_expired_error(member: str) -> RefusedError:
-    return RefusedError(
-        RefusalReason.EXPIRED,
-        member,
-        "the contract has expired. Submit it again, with a longer valid_for if necessary.",
-    )
+from consentry.protocol.approving import check_unexpired
 
 
 def check_expiry(environment: Environment, expires_at: float) -> None:
-    if environment.get_time() >= expires_at:
-        raise create_expired_error(environment.member)
+    check_unexpired(environment.member, environment.get_time(), expires_at)

@@ -1,14 +1,13 @@
 """The release log: records each outgoing stream before its first byte, and fences attempts."""
 
-import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from consentry.consent.messages import FenceAttempts, StopRelease
-from consentry.consent.permits import get_permit_key
+from consentry.consent.open_permits import get_permit_key
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
-from consentry.model.consent import FenceReceipt, Permit
+from consentry.model.consent import Attempt, FenceReceipt, Permit
 from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
@@ -18,16 +17,14 @@ from consentry.model.records import (
     PermitSet,
     ReleaseClosure,
     ReleaseRecord,
+    ScopeGeneration,
     get_audit_index_fields,
 )
 from consentry.model.tasks import gather_or_cancel
+from consentry.protocol.releasing import Release, ReleaseContent, get_fence_key, verify_release
 from consentry.transport.interface import Peer
 
 _STOP_TIMEOUT_SECONDS = 0.5
-
-
-def get_fence_key(attempt_id: str) -> str:
-    return f"fence/{attempt_id}"
 
 
 def _get_release_group(attempt_id: str) -> str:
@@ -56,19 +53,40 @@ class ReleaseLog:
         self._resources.transport.register(FenceAttempts, self._handle_fence)
         self._resources.transport.register(StopRelease, self._handle_stop)
 
-    async def find_guard(self, permit: Permit) -> tuple[str, ...]:
-        """Return the keys of the revocations that would cover this member's own `permit`."""
-        record = await self._resources.find_record(
-            get_permit_key(permit.attempt_id, permit.variant)
+    async def check_release(
+        self,
+        content: ReleaseContent,
+        receiver: NodeId,
+        attempt: Attempt,
+        permits: Mapping[str, Permit],
+    ) -> list[str]:
+        """Apply `verify_release` to a release from this node, and return its guard."""
+        resources = self._resources
+        scopes: tuple[ScopeGeneration, ...] = ()
+        if (own := permits.get(resources.member)) is not None:
+            record = await resources.find_record(get_permit_key(own.attempt_id, own.variant))
+            if record is None:
+                raise UnavailableError(f"{resources.member} has no record of its permit")
+            scopes = decode(record.value, PermitRecord).scopes
+        return verify_release(
+            Release(
+                content=content,
+                sender=resources.environment.node,
+                receiver=receiver,
+                attempt=attempt,
+                permits=permits,
+                own_scopes=scopes,
+                now=resources.environment.get_time(),
+            )
         )
-        if record is None:
-            raise UnavailableError(f"{self._resources.member} has no record of its permit")
-        return tuple(item.revocation_key for item in decode(record.value, PermitRecord).scopes)
 
     async def open_release(
         self, release: OpenRelease, permit_set: PermitSet, guard: Sequence[str]
     ) -> str:
-        """Durably log the release and return its key. The caller may then send, until stopped."""
+        """Durably log the release and return its key. The caller may then send, until stopped.
+
+        `guard` is the result of `check_release`.
+        """
         resources, attempt_id = self._resources, release.record.attempt_id
         group = _get_release_group(attempt_id)
         key = f"{group}/{resources.environment.create_id()}"
@@ -87,7 +105,7 @@ class ReleaseLog:
         # Registered first, so that a fence that sees the record always finds the stream.
         self._open_releases[key] = release
         try:
-            await resources.ledger.append(records, [get_fence_key(attempt_id), *guard])
+            await resources.ledger.append(records, guard)
         except (GuardError, UnavailableError) as error:
             await self.close_release(key)
             # Retryable: the permits of the next attempt give the authoritative refusal.
@@ -111,40 +129,53 @@ class ReleaseLog:
 
     async def _handle_fence(self, peer: Peer, request: FenceAttempts) -> list[FenceReceipt]:
         with self._resources.ledger.expedite_operations():
-            return await asyncio.gather(
-                *(self.fence_attempt(peer, attempt_id) for attempt_id in request.attempt_ids)
-            )
+            return await self.fence_attempts(peer, request.attempt_ids)
 
-    async def fence_attempt(
-        self, peer: Peer, attempt_id: str, *, is_received: bool = False
-    ) -> FenceReceipt:
+    async def fence_attempts(
+        self, peer: Peer, attempt_ids: Sequence[str], *, is_received: bool = False
+    ) -> list[FenceReceipt]:
         """Only an attempt's participants know its id, and a fence only forces a retry.
 
         `is_received` says that `peer` has every byte that was sent to it.
         """
-        resources = self._resources
-        fence = resources.create_record(get_fence_key(attempt_id), None)
-        if not self._has_record_of(attempt_id):
-            # A quota of its own, so that no other request of any member can delay a revocation.
-            resources.charge_records([peer.member], [fence], "fences")
+        ledger = self._resources.ledger
+        fences = [self._create_fence(peer, attempt_id) for attempt_id in attempt_ids]
         # Either a release's append sees the fence, or the fence sees that release.
-        records = await resources.ledger.revoke(fence, _get_release_group(attempt_id))
+        records = await ledger.revoke_all(fences, list(map(_get_release_group, attempt_ids)))
         senders = await gather_or_cancel(
             self._stop_sender(record, peer.node if is_received else None) for record in records
         )
+        open_senders: dict[str, dict[NodeId, None]] = {}  # By the id of an attempt with a release
+        for record, sender in zip(records, senders, strict=True):
+            nodes = open_senders.setdefault(record.key.split("/")[1], {})
+            if sender is not None:
+                nodes[sender] = None
         # A release that is already closed is no longer in the group, but its permit set remains.
-        is_released = bool(records or await resources.find_record(_get_permit_set_key(attempt_id)))
-        open_senders = tuple(dict.fromkeys(sender for sender in senders if sender is not None))
-        return FenceReceipt(attempt_id, is_released, open_senders)
+        keys = [_get_permit_set_key(item) for item in attempt_ids if item not in open_senders]
+        unknown_keys = [key for key in keys if ledger.get_local(key) is None]
+        absent_keys = set(unknown_keys).difference(await ledger.read(unknown_keys))
+        return [
+            FenceReceipt(
+                attempt_id,
+                released=_get_permit_set_key(attempt_id) not in absent_keys,
+                open_senders=tuple(open_senders.get(attempt_id, ())),
+            )
+            for attempt_id in attempt_ids
+        ]
 
-    def _has_record_of(self, attempt_id: str) -> bool:
-        """Return whether the local replica holds a permit, release or fence of the attempt."""
-        ledger = self._resources.ledger
-        return bool(
+    def _create_fence(self, peer: Peer, attempt_id: str) -> Record:
+        resources, key = self._resources, get_fence_key(attempt_id)
+        ledger = resources.ledger
+        if (fence := ledger.get_local(key)) is not None:
+            return fence
+        fence = resources.create_record(key, None)
+        if not (
             ledger.get_local(_get_permit_set_key(attempt_id))
-            or ledger.get_local(get_fence_key(attempt_id))
             or ledger.get_last_local(get_permit_key(attempt_id, ""))
-        )
+        ):
+            # A quota of its own, so that no other request of any member can delay a revocation.
+            resources.charge_records([peer.member], [fence], "fences")
+        return fence
 
     async def _stop_sender(self, record: Record, receiver: NodeId | None) -> NodeId | None:
         """Return the sender if it does not confirm that it has stopped."""

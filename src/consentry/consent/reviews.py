@@ -10,13 +10,10 @@ from consentry.consent.approvals import REVIEW_GROUP, get_review_prefix
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.decisions import (
     Decisions,
-    check_approved,
-    check_unrevoked,
     get_decision_prefix,
-    get_guard_keys,
 )
 from consentry.consent.notifications import notify_requester
-from consentry.consent.refusals import check_expiry, create_revoked_error
+from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.consent.review_requests import CheckResult, check_once
 from consentry.consent.scopes import get_generation
@@ -41,10 +38,17 @@ from consentry.model.records import (
     EndorsementRecord,
     ReviewRecord,
     get_scope_prefix,
+    get_sequence_number,
 )
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import ContractInfo, ContractState
 from consentry.policy.preconditions import check_preconditions
+from consentry.protocol.approving import (
+    check_approved,
+    check_unrevoked,
+    create_revoked_error,
+    get_guard_keys,
+)
 
 _SWEEP_INTERVAL_SECONDS = 600.0
 _ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.5, 1.0, 1.0)
@@ -315,7 +319,8 @@ class Reviews:
         else:
             decision = decode(decision_record.value, DecisionRecord)
             if not decision.is_approved:
-                state = "rejected"
+                # A later decision is a policy's withdrawal of the approval.
+                state = "revoked" if get_sequence_number(decision_record.key) else "rejected"
             else:
                 state = "revoked" if await ledger.read(get_guard_keys(decision)) else "approved"
             decided_by = decision.officers or [

@@ -6,13 +6,13 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from consentry.consent.closing import OpenPermit, PermitCloser, decode_permit
+from consentry.consent.closing import PermitCloser
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
 from consentry.consent.holdings import Holdings
-from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.open_permits import PERMIT_GROUP, OpenPermit, decode_permit
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import SCOPE_PREFIX, get_generation, is_covered
+from consentry.consent.scopes import SCOPE_PREFIX, get_generation
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import Scope
 from consentry.model.encoding import compute_digest, decode
@@ -31,6 +31,7 @@ from consentry.model.records import (
 )
 from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.model.views import RevocationPreview, RevocationStatus
+from consentry.protocol.approving import is_covered
 
 REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
@@ -135,8 +136,10 @@ class Revocations:
         if task.done():
             return task.result()
         closer = started[confirmed][1].closer if confirmed in started else None
-        waiting_for = closer.waiting_for if closer else ()
-        raise RevocationPendingError(closer is not None, waiting_for or (resources.member,))
+        if closer is None or not closer.waiting_for:
+            reason = f"{resources.member} has not stored it on a majority of its nodes"
+            raise RevocationPendingError(closer is not None, (resources.member,), (reason,))
+        raise RevocationPendingError(True, closer.waiting_for, closer.wait_reasons)
 
     async def reinstate(
         self, user: User, scope: Scope, generation: int | None = None
@@ -218,6 +221,7 @@ class Revocations:
             acknowledged_at=closure.time if closure else None,
             open_permit_count=closer.open_count if closer else 0,
             waiting_for=closer.waiting_for if closer else (),
+            wait_reasons=closer.wait_reasons if closer else (),
         )
 
     def _schedule_resumption(self, record: Record) -> None:
@@ -253,7 +257,9 @@ class Revocations:
             )
         covered = _select_covered(permits, value.target)
         progress.permit_count = len(covered)
-        progress.closer = PermitCloser(resources, self._contracts, covered)
+        progress.closer = PermitCloser(
+            resources, self._contracts, covered, purpose=f"the revocation of {value.target.scope}"
+        )
         records = await progress.closer.close_permits()
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
         records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]

@@ -1,7 +1,5 @@
 """The revocation scopes of an approval, and their generations."""
 
-from collections.abc import Iterable
-
 from consentry.ledger.interface import Record
 from consentry.model.consent import Scope
 from consentry.model.contract import Contract
@@ -32,10 +30,3 @@ def get_generation(scope: Scope, last_record: Record | None) -> tuple[ScopeGener
         return ScopeGeneration(scope, 0), False
     current = decode(last_record.value, ScopeRecord).target
     return current, last_record.key == current.revocation_key
-
-
-def is_covered(scopes: Iterable[ScopeGeneration], revoked: ScopeGeneration) -> bool:
-    # Earlier generations count, because their own revocation may still be unacknowledged.
-    return any(
-        item.scope == revoked.scope and item.generation <= revoked.generation for item in scopes
-    )

@@ -1,21 +1,21 @@
 """Saved intermediates: which may serve a contract, their quota, and computing each once."""
 
 import asyncio
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from consentry.consent.contracts import SignedContract
-from consentry.consent.permits import ORIGIN_COUNT_MAX
 from consentry.consent.resources import Resources
 from consentry.escrow.objects import INTERMEDIATE_GROUP, Intermediate, Origin, get_intermediate_key
 from consentry.ledger.interface import Record
-from consentry.model.consent import Permit, Snapshots
+from consentry.model.consent import Snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.identity import NodeId
 from consentry.model.plan import Plan, ReuseCandidate, ReuseRequest, Step
 from consentry.model.storage import Blob
+from consentry.protocol.issuing import ORIGIN_COUNT_MAX
 
 _CANDIDATE_COUNT_MAX = 16
 
@@ -35,15 +35,6 @@ class Reuse:
     @property
     def labels(self) -> tuple[str, ...]:
         return tuple(dict.fromkeys(item.label for item in self.intermediates.values()))
-
-
-def are_origins_permitted(origins: Iterable[Origin], permits: dict[str, Permit]) -> bool:
-    """Return whether each approver of each origin has guarded its permit under that origin."""
-    return all(
-        approver in permits and origin.origin_id in permits[approver].origin_ids
-        for origin in origins
-        for approver in origin.approvers
-    )
 
 
 def _create_origin(entry: SignedContract) -> Origin:

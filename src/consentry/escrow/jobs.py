@@ -13,7 +13,7 @@ from consentry.engine.interface import Job, JobOutput, StagedInput
 from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, AttemptStoppedError, Execution
 from consentry.escrow.history import RunHistory
-from consentry.escrow.intermediates import Intermediates, Reuse, are_origins_permitted
+from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import StoredResult
@@ -28,6 +28,7 @@ from consentry.model.plan import Plan
 from consentry.model.runs import ResultReference
 from consentry.model.storage import Blob
 from consentry.model.tasks import gather_or_cancel
+from consentry.protocol.releasing import are_origins_permitted
 
 # Stored inputs of this size saturate a link for seconds.
 _PLACEMENT_BYTES_MIN = 1 << 30

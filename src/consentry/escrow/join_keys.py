@@ -12,6 +12,7 @@ from consentry.model.contract import Conditions
 from consentry.model.identity import NodeId
 from consentry.model.plan import KeyFlow, Plan
 from consentry.model.records import ReleaseClosure, ReleaseRecord
+from consentry.protocol.releasing import JoinKeyContent
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,8 +88,10 @@ class KeySender:
             columns=(key_set.flow.source_column.name,),
             row_filter=source.row_filter,
         )
-        own_permit = held.permits.get(resources.member)
-        guard = await self._releases.find_guard(own_permit) if own_permit else ()
+        content = JoinKeyContent(
+            execution.entry.contract_id, execution.entry.contract, key_set.flow
+        )
+        guard = await self._releases.check_release(content, node, held.attempt, held.permits)
         key = await self._releases.open_release(
             OpenRelease(record, stop_stream), held.permit_set, guard
         )

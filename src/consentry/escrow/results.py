@@ -3,31 +3,25 @@
 import asyncio
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from consentry.consent.attempts import Attempts
 from consentry.consent.messages import EndDelivery
-from consentry.consent.permits import check_holder, verify_permit_set
-from consentry.consent.refusals import check_expiry, create_expired_error, create_revoked_error
-from consentry.consent.releases import OpenRelease, ReleaseLog, get_fence_key
+from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
-from consentry.escrow.intermediates import are_origins_permitted
 from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
 from consentry.escrow.objects import StoredResult, get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX
-from consentry.model.consent import Attempt, Permit
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
     InvalidRequestError,
     NotFoundError,
     PermissionDeniedError,
-    RefusalReason,
-    RefusedError,
     UnavailableError,
 )
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.model.storage import Blob
+from consentry.protocol.issuing import check_holder
+from consentry.protocol.releasing import ResultContent, authenticate_permits, get_fence_key
 from consentry.transport.interface import Peer
 
 
@@ -55,8 +49,7 @@ class ResultSender:
 
     async def _handle_open(self, peer: Peer, request: OpenDelivery) -> ResultChunk:
         resources, attempt = self._resources, request.permit_set.attempt
-        check_holder(peer.node, attempt)
-        result = await self._verify_delivery(request.permit_set)
+        result, guard = await self._check_release(peer, request.permit_set)
         stream = _Stream(peer, attempt.attempt_id, result.blob)
 
         async def stop_stream(is_received: bool) -> ReleaseClosure:
@@ -76,7 +69,7 @@ class ResultSender:
         )
         preparation = resources.tasks.start(self._prepare_chunk(result, request.chunk_index))
         stream.key = await self._releases.open_release(
-            OpenRelease(record, stop_stream), request.permit_set, ()
+            OpenRelease(record, stop_stream), request.permit_set, guard
         )
         self._streams[stream.key] = stream
         try:
@@ -100,22 +93,19 @@ class ResultSender:
 
     async def _handle_end(self, peer: Peer, request: EndDelivery) -> None:
         """An issuer needs the gateway's word and this member's fence, and trusts it for both."""
-        attempt, roster = request.attempt, self._resources.environment.roster
+        attempt, member = request.attempt, self._resources.member
         check_holder(peer.node, attempt)
-        self._check_attempt(attempt)
-        attempt_id = attempt.attempt_id
-        # For a sender that does not answer, the gateway's reset of their connection stands in.
-        await self._releases.fence_attempt(peer, attempt_id, is_received=True)
-        # One return per member, so that a gateway cannot make this node flood an issuer.
-        permits = {node.member: (node, variant) for node, variant in request.permits}
-        self._attempts.return_permits(
-            attempt_id, [item for member, item in permits.items() if member in roster]
-        )
-
-    def _check_attempt(self, attempt: Attempt) -> None:
-        member = self._resources.member
         if attempt.kind != "delivery" or attempt.escrow != member:
             raise PermissionDeniedError(f"the attempt is not a delivery from {member}")
+        attempt_id = attempt.attempt_id
+        # For a sender that does not answer, the gateway's reset of their connection stands in.
+        await self._releases.fence_attempts(peer, [attempt_id], is_received=True)
+        # One return per member, so that a gateway cannot make this node flood an issuer.
+        permits = {node.member: (node, variant) for node, variant in request.permits}
+        roster = self._resources.environment.roster
+        self._attempts.return_permits(
+            attempt_id, [item for issuer, item in permits.items() if issuer in roster]
+        )
 
     def _send_chunk(self, stream: _Stream, chunk: tuple[bytes, bool]) -> ResultChunk:
         if stream.key not in self._streams:
@@ -147,36 +137,27 @@ class ResultSender:
             raise PermissionDeniedError(f"another result of run {result.run_id} was delivered")
         return chunk
 
-    async def _verify_delivery(self, permit_set: PermitSet) -> StoredResult:
+    async def _check_release(
+        self, peer: Peer, permit_set: PermitSet
+    ) -> tuple[StoredResult, list[str]]:
+        """Return the result that the permits name, and the guard of its release."""
         resources, attempt = self._resources, permit_set.attempt
-        self._check_attempt(attempt)
         key = get_result_key(attempt.result_id or "")
         record = await resources.find_record(key)
-        result = decode(record.value, StoredResult) if record else None
-        if result is None or (result.contract_id, result.run_id) != (
-            attempt.contract_id,
-            attempt.run_id,
-        ):
-            raise PermissionDeniedError(f"{resources.member} stores no such result of the run")
-        permits = verify_permit_set(resources.signer, permit_set, result.approvers)
-        if not are_origins_permitted(result.origins, permits):
-            raise PermissionDeniedError("the permits do not name every origin of the result")
-        check_expiry(resources.environment, result.expires_at)
-        if (closure := resources.ledger.get_local(CLOSED_PREFIX + key)) is not None:
-            if closure.time >= result.expires_at:  # By the clock of the node that deleted it
-                raise create_expired_error(resources.member)
-            raise create_revoked_error(resources.member, None)
-        for issuer, permit in permits.items():
-            _check_conditions(result, issuer, permit)
-        return result
-
-
-def _check_conditions(result: StoredResult, issuer: str, permit: Permit) -> None:
-    met = replace(result.conditions, max_result_rows=result.row_count)
-    if not met.implies(permit.conditions):
-        raise RefusedError(
-            RefusalReason.POLICY_VIOLATION,
-            issuer,
-            f"{issuer} has tightened its conditions since the result was computed. "
-            "Submit a new contract.",
+        if record is None:
+            raise PermissionDeniedError(f"{resources.member} stores no such result")
+        result = decode(record.value, StoredResult)
+        deletion = resources.ledger.get_local(CLOSED_PREFIX + key)
+        content = ResultContent(
+            contract_id=result.contract_id,
+            approvers=result.approvers,
+            expires_at=result.expires_at,
+            run_id=result.run_id,
+            result_id=result.blob.blob_id,
+            origins=result.origins,
+            conditions=result.conditions,
+            row_count=result.row_count,
+            deleted_at=deletion.time if deletion else None,
         )
+        permits = authenticate_permits(resources.signer, permit_set, result.approvers)
+        return result, await self._releases.check_release(content, peer.node, attempt, permits)

@@ -128,15 +128,20 @@ class RecordIndex:
             self._last_entries[prefix] = entry
         return entry
 
-    def find_open_entries(self, group: str) -> list[Entry]:
+    def find_open_entries(self, *groups: str) -> list[Entry]:
         changes = self._commits.pending_rows[Table.OPEN_RECORDS]
         rows = self._read(
-            f"SELECT {_ENTRY_COLUMNS} FROM open_records"
-            " JOIN records USING (sequence) WHERE open_records.group_name = ? ORDER BY sequence",
-            (group,),
+            f"SELECT {_ENTRY_COLUMNS} FROM open_records JOIN records USING (sequence)"
+            f" WHERE open_records.group_name IN ({','.join('?' * len(groups))}) ORDER BY sequence",
+            groups,
         )
-        entries = [Entry(*row) for row in rows if (group, row[0]) not in changes]
-        opened = [row for row in self._pending_rows.values() if changes.get((group, row[0]))]
+        entries = [Entry(*row) for row in rows if (row[4], row[0]) not in changes]
+        names = set(groups)
+        opened = [
+            row
+            for row in self._pending_rows.values()
+            if row[4] in names and changes.get((row[4], row[0]))
+        ]
         return entries + [Entry(*row[:5]) for row in sorted(opened)]
 
     def find_topic_entries(self, query: ListTopic) -> list[Entry]:

@@ -82,6 +82,9 @@ class Ledger(Protocol):
     async def revoke(self, record: Record, group: str) -> list[Record]:
         """Store `record` on a majority, and return the union of their open records in `group`."""
 
+    async def revoke_all(self, records: Sequence[Record], groups: Sequence[str]) -> list[Record]:
+        """Like `revoke`, for several records and groups in one atomic step of each replica."""
+
     async def read(self, keys: Sequence[str]) -> dict[str, Record]:
         """Return the records that exist. Each is on a majority when this returns."""
 

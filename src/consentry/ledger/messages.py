@@ -60,8 +60,8 @@ class ReadLast(_Query, tag=4):
 
 
 class ListOpen(_Query, tag=5):
-    group: str
-    revocation: Record | None = None  # Stored in the same atomic step
+    groups: list[str]
+    revocations: list[Record] = []  # Stored in the same atomic step
 
 
 class ListTopic(_Query, tag=6):

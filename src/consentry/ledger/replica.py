@@ -49,9 +49,9 @@ class Replica:
         """Return the matches of `query`, and whether they depend on an unsynced write."""
         store = self.store
         if isinstance(query, ListOpen):
-            if query.revocation is not None:
-                store.store_records((query.revocation,))
-            return store.index.find_open_entries(query.group), True
+            if query.revocations:
+                store.store_records(query.revocations)
+            return store.index.find_open_entries(*query.groups), True
         if isinstance(query, ReadKeys):
             entries = store.index.find_entries(query.keys)
         elif isinstance(query, ReadLast):

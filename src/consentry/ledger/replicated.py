@@ -139,8 +139,11 @@ class ReplicatedLedger:
         self._quorum.distribute_copies(records)
 
     async def revoke(self, record: Record, group: str) -> list[Record]:
-        records, _ = await self._run_query(ListOpen({}, group, record))
-        return list(records.values())
+        return await self.revoke_all([record], [group])
+
+    async def revoke_all(self, records: Sequence[Record], groups: Sequence[str]) -> list[Record]:
+        matches, _ = await self._run_query(ListOpen({}, list(groups), list(records)))
+        return list(matches.values())
 
     async def read(self, keys: Sequence[str]) -> dict[str, Record]:
         if not keys:
@@ -176,7 +179,7 @@ class ReplicatedLedger:
         await self._proposer.complete_decisions(prefix)
 
     async def list_open(self, group: str) -> list[Record]:
-        records, disputed_keys = await self._run_query(ListOpen({}, group))
+        records, disputed_keys = await self._run_query(ListOpen({}, [group]))
         # A replica that does not list a record either lacks it or has closed it.
         closed = await self.read([CLOSED_PREFIX + key for key in sorted(disputed_keys)])
         result = [record for key, record in records.items() if CLOSED_PREFIX + key not in closed]

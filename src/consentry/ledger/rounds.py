@@ -85,8 +85,8 @@ class Round:
             return operation.records
         if isinstance(operation, Accept):
             return (operation.proposal,)
-        if isinstance(operation, ListOpen) and operation.revocation is not None:
-            return (operation.revocation,)
+        if isinstance(operation, ListOpen):
+            return operation.revocations
         return ()
 
     def get_stored_records(self) -> Sequence[Record]:

@@ -30,6 +30,7 @@ class ErrorInfo(Struct, frozen=True, omit_defaults=True):
     member: str | None = None
     recorded: bool = False
     waiting_for: tuple[str, ...] = ()
+    wait_reasons: tuple[str, ...] = ()
 
 
 class ConsentryError(Exception):
@@ -49,7 +50,7 @@ class ConsentryError(Exception):
         if info.code == RefusedError.code and info.reason is not None:
             return RefusedError(info.reason, info.member, info.message)
         if info.code == RevocationPendingError.code:
-            return RevocationPendingError(info.recorded, info.waiting_for)
+            return RevocationPendingError(info.recorded, info.waiting_for, info.wait_reasons)
         if info.code == RefusedError.code:
             return ConsentryError(info.message)
         return ConsentryError._classes.get(info.code, ConsentryError)(info.message)
@@ -135,17 +136,27 @@ class RevocationPendingError(ConsentryError):
 
     code = "revocation_pending"
 
-    def __init__(self, recorded: bool, waiting_for: tuple[str, ...]) -> None:
+    def __init__(
+        self, recorded: bool, waiting_for: tuple[str, ...], wait_reasons: tuple[str, ...] = ()
+    ) -> None:
         state = "recorded but not acknowledged" if recorded else "not known to be recorded"
         super().__init__(
             f"the revocation is {state}; waiting for {', '.join(waiting_for) or 'the ledger'}. "
+            f"{''.join(f'{reason}. ' for reason in wait_reasons)}"
             "Call revoke again to continue waiting."
         )
         self.recorded = recorded
         self.waiting_for = waiting_for
+        self.wait_reasons = wait_reasons
 
     def __reduce__(self) -> tuple[type["RevocationPendingError"], tuple[object, ...]]:
-        return type(self), (self.recorded, self.waiting_for)
+        return type(self), (self.recorded, self.waiting_for, self.wait_reasons)
 
     def to_info(self) -> ErrorInfo:
-        return ErrorInfo(self.code, str(self), recorded=self.recorded, waiting_for=self.waiting_for)
+        return ErrorInfo(
+            self.code,
+            str(self),
+            recorded=self.recorded,
+            waiting_for=self.waiting_for,
+            wait_reasons=self.wait_reasons,
+        )

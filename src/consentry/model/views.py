@@ -126,6 +126,7 @@ class RevocationStatus(Struct, frozen=True, kw_only=True):
     acknowledged_at: float | None = None
     open_permit_count: int = 0
     waiting_for: tuple[str, ...] = ()  # Nodes ("bank_04/2") or members
+    wait_reasons: tuple[str, ...] = ()  # What each of them has not done, and the latest error
     # Only in the reply to a revocation. None if the count would have delayed that by over 1 s.
     covered: RevocationPreview | None = None
 

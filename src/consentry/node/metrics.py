@@ -6,7 +6,7 @@ from collections.abc import Callable
 import prometheus_client
 
 from consentry.consent.approvals import REVIEW_GROUP
-from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.open_permits import PERMIT_GROUP
 from consentry.consent.revocations import REVOCATION_GROUP
 from consentry.node.context import NodeContext
 

@@ -11,6 +11,7 @@ from consentry.consent.coverage import Coverage
 from consentry.consent.decisions import Decisions
 from consentry.consent.holdings import Holdings
 from consentry.consent.issued import IssuedPermits
+from consentry.consent.open_permits import OpenPermitIndex
 from consentry.consent.permits import Permits
 from consentry.consent.policies import Policies
 from consentry.consent.releases import ReleaseLog
@@ -51,10 +52,11 @@ class Services:
         contracts = Contracts(resources)
         self.policies = Policies(resources)
         decisions = Decisions(resources, self.policies)
-        permits = Permits(resources, contracts, self.policies, decisions)
+        open_permits = OpenPermitIndex(ledger)
+        permits = Permits(resources, contracts, self.policies, decisions, open_permits)
         attempts = Attempts(resources)
         releases = ReleaseLog(resources)
-        issued_permits = IssuedPermits(resources, contracts)
+        issued_permits = IssuedPermits(resources, contracts, open_permits)
         router = Router(resources)
         catalogs = Catalogs(resources, router)
         drafter = Drafter(resources, contracts, catalogs, router)

@@ -5,18 +5,17 @@ from dataclasses import dataclass
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ReleaseRequest
-from consentry.consent.permits import check_holder, verify_permit_set
-from consentry.consent.refusals import check_expiry
 from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.engine.interface import OutgoingStream
 from consentry.model.cache import LruCache
-from consentry.model.consent import get_permitted_snapshots
+from consentry.model.consent import Permit, get_permitted_snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
-from consentry.model.errors import InvalidRequestError, PermissionDeniedError
+from consentry.model.errors import InvalidRequestError
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.owner.scans import create_release_scan
+from consentry.protocol.releasing import FragmentContent, authenticate_permits
 from consentry.transport.dispatch import DECODE_ERRORS
 
 _CACHE_SIZE = 256
@@ -27,11 +26,9 @@ _BATCH_SECONDS = 0.001
 class _VerifiedSet:
     """The result of the signature checks. It authorizes nothing without the guarded append."""
 
-    attempt_id: str
     permit_set: PermitSet
     contract: Contract
-    snapshots: dict[str, str]
-    guard: tuple[str, ...]
+    permits: dict[str, Permit]
     # Lets the streams of one attempt, which arrive together, share one ledger write.
     batched: asyncio.Task[None]
 
@@ -50,17 +47,15 @@ class FragmentSender:
         resources = self._resources
         try:
             request = decode(payload, ReleaseRequest)
-            # 1. Every approver has signed a permit for this one attempt.
             verified = await self._verify_permits(request.permit_set, request.tags)
         except DECODE_ERRORS as error:
             raise InvalidRequestError(f"malformed release request: {error}") from None
         attempt, contract = verified.permit_set.attempt, verified.contract
-        # 2. The peer is the holder of those permits.
-        check_holder(stream.peer, attempt)
-        # 3. The contract is in force and has this flow.
-        check_expiry(resources.environment, contract.expires_at)
+        content = FragmentContent(attempt.contract_id, contract)
+        guard = await self._releases.check_release(content, stream.peer, attempt, verified.permits)
+        own_permit = verified.permits[resources.member]
         # This member compared the attempt's snapshots with its pin before it signed.
-        snapshots = verified.snapshots
+        snapshots = get_permitted_snapshots(attempt, resources.member, own_permit)
         scan = await create_release_scan(resources, contract, snapshots, attempt.partition, request)
         fragment = scan.fragment
         is_complete = False
@@ -74,7 +69,7 @@ class FragmentSender:
             kind="release",
             contract_id=attempt.contract_id,
             run_id=attempt.run_id,
-            attempt_id=verified.attempt_id,
+            attempt_id=own_permit.attempt_id,
             sender=resources.environment.node,
             destination=stream.peer,
             table=fragment.table,
@@ -84,9 +79,8 @@ class FragmentSender:
             partition=str(attempt.partition) if attempt.partition else None,
         )
         await asyncio.shield(verified.batched)
-        # 4. The release is on a majority that holds neither a revocation nor a fence.
         key = await self._releases.open_release(
-            OpenRelease(record, stop_stream), verified.permit_set, verified.guard
+            OpenRelease(record, stop_stream), verified.permit_set, guard
         )
         try:
             with resources.tables.repair_on_corruption(scan.parts):
@@ -101,18 +95,10 @@ class FragmentSender:
             return verified
         resources = self._resources
         permit_set = decode(encoded_set, PermitSet)
-        attempt = permit_set.attempt
-        if attempt.kind != "execution":
-            raise PermissionDeniedError("a fragment is released only for an execution attempt")
-        contract = (await self._contracts.get_contract(attempt.contract_id)).contract
-        if resources.member not in contract.owners:
-            raise PermissionDeniedError(f"{resources.member} is not an owner of the contract")
-        permits = verify_permit_set(resources.signer, permit_set, contract.approvers, tags)
-        own = permits[resources.member]
-        guard = await self._releases.find_guard(own)
+        contract = (await self._contracts.get_contract(permit_set.attempt.contract_id)).contract
+        permits = authenticate_permits(resources.signer, permit_set, contract.approvers, tags)
         delay_seconds = _BATCH_SECONDS if len(contract.get_fragments(resources.member)) > 1 else 0
         batched = resources.tasks.start(asyncio.sleep(delay_seconds))
-        snapshots = get_permitted_snapshots(attempt, resources.member, own)
-        verified = _VerifiedSet(own.attempt_id, permit_set, contract, snapshots, guard, batched)
+        verified = _VerifiedSet(permit_set, contract, permits, batched)
         self._verified_sets.put(encoded_set, verified)
         return verified

@@ -7,14 +7,15 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from consentry.consent.attempts import Attempts, HeldAttempt
-from consentry.consent.messages import CheckReceipt, EndDelivery
+from consentry.consent.attempts import Attempts, HeldAttempt, MemberUnavailableError
+from consentry.consent.messages import CheckMajority, CheckReceipts, EndDelivery
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
 from consentry.ledger.interface import Record
 from consentry.model.contract import is_recipient
 from consentry.model.errors import (
     ConflictError,
+    ConsentryError,
     InvalidRequestError,
     RefusedError,
     UnavailableError,
@@ -68,7 +69,9 @@ class Fetch:
         reset_client: Callable[[], None],
         on_close: Callable[[], object],
         wait_for_commit: Callable[[], Awaitable[None]],
+        unavailable_members: set[str],
     ) -> None:
+        self._unavailable_members = unavailable_members
         self._wait_for_commit = wait_for_commit
         self._resources = resources
         self._attempts = attempts
@@ -160,8 +163,9 @@ class Fetch:
         return await self._request_chunk(delivery, delivery.sender, request)
 
     async def _start_delivery(self) -> ResultChunk:
-        self._check_open()
         result, transport = self._result, self._resources.transport
+        escrow_node = await self._check_members()
+        self._check_open()
 
         async def stop_attempt() -> None:
             self.abort()
@@ -181,16 +185,48 @@ class Fetch:
         )
         delivery = _Delivery(held)
         self._deliveries.append(delivery)
-        await self._acquire_permits(held)
+        try:
+            await self._acquire_permits(held)
+        except ConsentryError as error:
+            if isinstance(error, MemberUnavailableError):
+                self._unavailable_members.add(error.member)
+            self._check_open()
+            self._deliveries.remove(delivery)  # No byte was requested under it.
+            self._end_delivery(delivery)
+            raise
         request = OpenDelivery(held.permit_set, self._chunk_index)
 
         async def open_at_node(node: NodeId) -> tuple[NodeId, ResultChunk]:
             return node, await self._request_chunk(delivery, node, request)
 
-        nodes = rank_from_node(transport, NodeId(result.escrow, result.node_index))
+        nodes = rank_from_node(transport, escrow_node)
         delivery.sender, chunk = await hedge(transport, nodes, open_at_node)
         delivery.stream_key = chunk.stream_key
         return chunk
+
+    async def _check_members(self) -> NodeId:
+        """Return a node of the escrow, once no outage is known that would waste the permits.
+
+        Only the escrow can close a delivery's permits, so none is taken while it has no majority.
+        """
+        result, transport = self._result, self._resources.transport
+
+        async def check_member(first: NodeId) -> NodeId:
+            async def check_node(node: NodeId) -> NodeId:
+                await transport.call(node, CheckMajority())
+                return node
+
+            try:
+                node = await hedge(transport, rank_from_node(transport, first), check_node)
+            except UnavailableError as error:
+                message = f"no majority of the nodes of {first.member} answers: {error}"
+                raise UnavailableError(message) from None
+            self._unavailable_members.discard(first.member)
+            return node
+
+        nodes = [NodeId(result.escrow, result.node_index)]
+        nodes += [node for node in result.approvers if node.member in self._unavailable_members]
+        return (await gather_or_cancel(map(check_member, nodes)))[0]
 
     async def _acquire_permits(self, held: HeldAttempt) -> None:
         """The requester's member permits only the committed result. The others need not wait."""
@@ -235,9 +271,11 @@ class Deliveries:
         self._attempts = attempts
         self._coordinator = coordinator
         self._fetches: dict[str, Fetch] = {}  # By receipt key
+        # The approvers that failed a permit request, and have not shown a majority since
+        self._unavailable_members: set[str] = set()
 
     def start(self) -> None:
-        self._resources.transport.register(CheckReceipt, self._handle_receipt_check)
+        self._resources.transport.register(CheckReceipts, self._handle_receipt_check)
         self._resources.ledger.add_listener(_RECEIPT_PREFIX, self._observe_receipt)
 
     async def open_fetch(
@@ -277,6 +315,7 @@ class Deliveries:
             reset_client,
             lambda: self._fetches.pop(key),
             wait_for_commit,
+            self._unavailable_members,
         )
         try:
             await fetch.prefetch_chunk()
@@ -315,6 +354,7 @@ class Deliveries:
         if (fetch := self._fetches.get(record.key)) is not None:
             fetch.accept_receipt()
 
-    async def _handle_receipt_check(self, peer: Peer, request: CheckReceipt) -> bool:
-        key = _get_receipt_key(request.recipient, request.fetch_id)
-        return await self._resources.find_record(key) is not None
+    async def _handle_receipt_check(self, peer: Peer, request: CheckReceipts) -> list[bool]:
+        keys = [_get_receipt_key(*fetch) for fetch in request.fetches]
+        records = await self._resources.ledger.read(keys)
+        return [key in records for key in keys]

@@ -98,14 +98,15 @@ class AllianceMachine(Machine):
 
     def _observe_fences(self):
         releases = self.transport.dispatcher._handlers[FenceAttempts].__self__
-        fence_attempt = releases.fence_attempt
+        fence_attempts = releases.fence_attempts
 
         async def fence_observed(*arguments, **options):
-            receipt = await fence_attempt(*arguments, **options)
-            self.world.checker.observe_fence(receipt)
-            return receipt
+            receipts = await fence_attempts(*arguments, **options)
+            for receipt in receipts:
+                self.world.checker.observe_fence(receipt)
+            return receipts
 
-        releases.fence_attempt = fence_observed
+        releases.fence_attempts = fence_observed
 
     def handle_crash(self):
         self.services = None

@@ -8,9 +8,12 @@ from tests.simulation.mutation import Edit, Mutation
 
 _RELEASES = "consent.releases:ReleaseLog"
 _RESULTS = "escrow.results:ResultSender"
+_RELEASING = "protocol.releasing"
+_VERIFY = f"{_RELEASING}:verify_release"
 _USABLE = "escrow.intermediates:_Source.is_usable"
 _PARTITION_SCAN = "owner.scans:_create_partition_scan"
 _KEYS = "escrow.join_keys:KeySender._release_keys"
+_UNGUARDED_RELEASE = Edit(_VERIFY, "in release.own_scopes", "in ()")
 _UNVERIFIED_MERGE = Edit("escrow.partitions:verify_outputs", "actual != expected", "False")
 
 
@@ -30,9 +33,9 @@ MUTATIONS = {
         ],
         fence_reads_local_releases=[
             Edit(
-                f"{_RELEASES}.fence_attempt",
-                "for record in records",
-                "for record in resources.ledger.list_open_local(_get_release_group(attempt_id))",
+                f"{_RELEASES}.fence_attempts",
+                "senders = await",
+                "records = [r for r in records if ledger.get_local(r.key)]; senders = await",
             )
         ],
         sender_confirms_without_abort=[
@@ -48,10 +51,8 @@ MUTATIONS = {
     ),
     **group_mutations(
         scenarios.revoke_without_holder,
-        release_not_guarded_by_fence=[
-            Edit(f"{_RELEASES}.open_release", "get_fence_key(attempt_id), *guard", "*guard")
-        ],
-        release_not_guarded_by_revocation=[Edit(f"{_RELEASES}.open_release", ", *guard]", "]")],
+        release_not_guarded_by_fence=[Edit(_VERIFY, "get_fence_key(attempt_id),", "")],
+        release_not_guarded_by_revocation=[_UNGUARDED_RELEASE],
     ),
     **group_mutations(
         scenarios.revoke_with_buffered_chunk,
@@ -71,7 +72,7 @@ MUTATIONS = {
     **group_mutations(
         scenarios.withdraw_consent_before_fetch,
         tightened_conditions_ignored=[
-            Edit("escrow.results:_check_conditions", "not met.implies(permit.conditions)", "False")
+            Edit(f"{_RELEASING}:_check_result", "not met.implies(permit.conditions)", "False")
         ],
     ),
     **group_mutations(
@@ -108,7 +109,7 @@ MUTATIONS = {
         reuse_ignores_approvers=[
             Edit(_USABLE, "set(origin.approvers) <= set(contract.approvers) and", ""),
             Edit(
-                "escrow.intermediates:are_origins_permitted",
+                f"{_RELEASING}:are_origins_permitted",
                 "approver in permits and",
                 "approver not in permits or",
             ),
@@ -142,23 +143,18 @@ MUTATIONS = {
     **group_mutations(
         scenarios.attack_as_requester,
         permit_kind_not_checked=[
-            Edit(
-                "owner.fragments:FragmentSender._verify_permits",
-                'attempt.kind != "execution"',
-                "False",
-            )
+            Edit(f"{_RELEASING}:_check_flow", "attempt.kind != kind", "False")
         ],
         result_lineage_not_checked=[
             Edit(
-                f"{_RESULTS}._verify_delivery",
+                f"{_RELEASING}:_check_result",
                 "not are_origins_permitted(result.origins, permits)",
                 "False",
             )
         ],
         result_contract_not_checked=[
-            Edit(
-                f"{_RESULTS}._verify_delivery", "(result.contract_id, result.run_id) !=", "None =="
-            )
+            Edit(_VERIFY, "attempt.contract_id != content.contract_id", "False"),
+            Edit(f"{_RELEASING}:_check_flow", "content.run_id", "attempt.run_id"),
         ],
         second_result_delivered=[
             Edit(f"{_RESULTS}._prepare_chunk", "decode(chosen.value, str) != result_id", "False")
@@ -201,13 +197,13 @@ MUTATIONS = {
         flow_scenarios.revoke_keys_without_holder,
         key_sender_not_fenced=[
             Edit(
-                "consent.closing:PermitCloser._find_senders",
+                "protocol.closing:Closing.set_contract",
                 "contract.plan.key_flows",
                 "False",
             )
         ],
         key_sender_confirms_without_reset=[Edit(_KEYS, "await held.stop()", "pass")],
-        keys_not_guarded_by_revocation=[Edit(_KEYS, "if own_permit else", "if False else")],
+        keys_not_guarded_by_revocation=[_UNGUARDED_RELEASE],
     ),
     **group_mutations(
         flow_scenarios.share_keys,
@@ -226,7 +222,8 @@ MUTATIONS = {
                 "escrow.join_keys:list_key_flows",
                 "execution.conditions.allows_single_values",
                 "True",
-            )
+            ),
+            Edit(f"{_RELEASING}:_check_content", "item.conditions.allows_single_values", "True"),
         ],
     ),
 }

@@ -92,7 +92,7 @@ async def revoke_keys_without_holder(seed):
 
         world.slow_work_probability = 0.5 if revoker == ESCROW else 0.0
         workload.add_trigger(
-            *(("send", 2, revoke) if revoker == ESCROW else ("keys", 1, hold_keys))
+            *(("batch", 2, revoke) if revoker == ESCROW else ("keys", 1, hold_keys))
         )
         workload.start(workload.run_analysis(workload.create_key_draft(approvers=approvers), 0))
 

@@ -7,12 +7,19 @@ from tests.simulation.alliance import delegation, escrow_mutations, returns, sce
 from tests.simulation.alliance.escrow_mutations import group_mutations
 from tests.simulation.mutation import Edit
 
-_PERMITS = "consent.permits:Permits"
-_ISSUE = f"{_PERMITS}._issue_permit"
-_WRITE = f"{_PERMITS}.start_write"
-_ORIGINS = f"{_PERMITS}._resolve_origins"
+_ISSUING = "protocol.issuing"
+_GUARD = f"{_ISSUING}:guard_permit"
+_REQUEST = f"{_ISSUING}:check_request"
+_VERIFY = "protocol.releasing:verify_release"
+_CLOSING = "protocol.closing:Closing"
 _END_DELIVERY = "escrow.results:ResultSender._handle_end"
 _CLOSER = "consent.closing:PermitCloser"
+
+
+def _omit_evidence(name):
+    """Remove one item of evidence from every row of `CLOSING_RULES`."""
+    return Edit("protocol.closing:find_route", "required <=", f"required - {{Evidence.{name}}} <=")
+
 
 MUTATIONS = {
     **escrow_mutations.MUTATIONS,
@@ -47,16 +54,16 @@ MUTATIONS = {
     **group_mutations(
         scenarios.revoke_without_holder,
         fence_ignores_open_senders=[
-            Edit(f"{_CLOSER}._fence_member", "not receipt.open_senders and", "")
+            Edit(f"{_CLOSING}.add_fence_receipt", "not receipt.open_senders", "True")
         ],
         fence_at_one_owner=[
-            Edit(f"{_CLOSER}._find_senders", "*contract.owners", "*contract.owners[:1]")
+            Edit(f"{_CLOSING}.set_contract", "in contract.owners if", "in contract.owners[:1] if")
         ],
         permit_closed_by_timeout=[
             Edit(
-                f"{_CLOSER}._close_by_holder",
-                "self._poll_open(permits, self._stop_holder)",
-                "wait_for_first([self._poll_open(permits, self._stop_holder), asyncio.sleep(0.1)])",
+                f"{_CLOSER}._stop_holder",
+                "await self._resources.transport.call(holder, request, _CALL_TIMEOUT_SECONDS)",
+                "await asyncio.sleep(0.1)",
             )
         ],
     ),
@@ -68,11 +75,11 @@ MUTATIONS = {
     ),
     **group_mutations(
         scenarios.revoke_during_delivery,
-        receipt_assumed=[Edit(f"{_CLOSER}._check_receipts", "elif await", "elif True or await")],
+        receipt_assumed=[_omit_evidence("CLIENT_CONFIRMED")],
     ),
     **group_mutations(
         scenarios.withdraw_consent_before_fetch,
-        permit_not_guarded=[Edit(_WRITE, "in get_guard_keys(item)]", "in ()]")],
+        permit_not_guarded=[Edit(_GUARD, "in get_guard_keys(item)]", "in ()]")],
         permit_ignores_policy_change=[
             Edit(
                 "consent.decisions:Decisions.get_approval",
@@ -80,28 +87,26 @@ MUTATIONS = {
                 "True",
             )
         ],
-        permit_not_guarded_by_newer_policy=[Edit(_WRITE, "policy_version + 1", "-1")],
+        permit_not_guarded_by_newer_policy=[Edit(_GUARD, "policy_version + 1", "-1")],
         reinstatement_revives_approval=[
             Edit(
-                "consent.decisions:Decisions._reevaluate",
-                "decision.scopes + proposal.scopes",
+                "protocol.approving:renew_approval",
+                "approval.scopes + proposal.scopes",
                 "proposal.scopes",
             )
         ],
-        expiry_ignored=[
-            Edit("consent.refusals:check_expiry", "environment.get_time() >= expires_at", "False")
-        ],
+        expiry_ignored=[Edit("protocol.approving:check_unexpired", "now >= expires_at", "False")],
     ),
     **group_mutations(
         scenarios.revoke_again_after_reinstatement,
         earlier_generation_not_covered=[
-            Edit("consent.scopes:is_covered", "generation <= revoked", "generation == revoked")
+            Edit("protocol.approving:is_covered", "generation <= revoked", "generation == revoked")
         ],
     ),
     **group_mutations(
         scenarios.force_recovery_without_revocation,
         forced_recovery_keeps_approvals=[
-            Edit("consent.decisions:get_guard_keys", "decision.void_number", "0")
+            Edit("protocol.approving:get_guard_keys", "decision.void_number", "0")
         ],
     ),
     **group_mutations(
@@ -115,7 +120,7 @@ MUTATIONS = {
             Edit("consent.approvals:Approvals._approve_run", 'action == "review"', 'action == ""'),
         ],
         rejection_ignored=[
-            Edit("consent.decisions:check_approved", "not decision.is_approved", "False"),
+            Edit("protocol.approving:check_approved", "not decision.is_approved", "False"),
             Edit(
                 "consent.reviews:Reviews._check_rejection",
                 "is_approved=False,",
@@ -123,7 +128,11 @@ MUTATIONS = {
             ),
         ],
         added_conditions_ignored=[
-            Edit(_ISSUE, "contract.conditions.merge(decision.conditions)", "contract.conditions")
+            Edit(
+                f"{_ISSUING}:decide_permit",
+                "contract.conditions.merge(state.decision.conditions)",
+                "contract.conditions",
+            )
         ],
         run_limit_ignored=[
             Edit("consent.approvals:Approvals._pin_run", "range(contract.max_runs)", "range(9)")
@@ -157,17 +166,19 @@ MUTATIONS = {
         scenarios.reuse_with_one_difference,
         reuse_ignores_conditions=[
             Edit(
-                _ORIGINS, "and conditions.implies(origin.conditions.merge(decision.conditions))", ""
+                f"{_ISSUING}:_allows_reuse",
+                "and conditions.implies(origin.conditions.merge(decision.conditions))",
+                "",
             )
         ],
     ),
     **group_mutations(
         scenarios.revoke_origin,
         permit_not_guarded_by_origins=[
-            Edit(_WRITE, "for item in decisions for name", "for item in decisions[:1] for name")
+            Edit(_GUARD, "for item in decisions for name", "for item in decisions[:1] for name")
         ],
         permit_not_indexed_by_origins=[
-            Edit(_WRITE, "for item in decisions for scope", "for item in decisions[:1] for scope")
+            Edit(_GUARD, "for item in decisions for scope", "for item in decisions[:1] for scope")
         ],
     ),
     **group_mutations(
@@ -182,53 +193,50 @@ MUTATIONS = {
     ),
     **group_mutations(
         delegation.revoke_decision_that_a_read_misses,
-        permit_guarded_by_unchosen_decision=[Edit(_WRITE, "started.guard == guard", "True")],
+        permit_guarded_by_unchosen_decision=[
+            Edit(
+                "consent.permits:Permits.grant_permit",
+                "write.guarded != guarded",
+                "len(stored_keys)",
+            )
+        ],
     ),
     **group_mutations(
         scenarios.attack_as_requester,
         tag_not_verified=[
             Edit("model.signing:Signer.verify", "hmac.compare_digest(tag, expected)", "True")
         ],
-        incomplete_permit_set=[
-            Edit(
-                "consent.permits:verify_permit_set",
-                "if missing:",
-                "approvers = [name for name in approvers if name not in missing]\n    if False:",
-            )
-        ],
-        permit_of_another_attempt=[
-            Edit("consent.permits:verify_permit_set", "permit.attempt_id != attempt_id", "False")
-        ],
+        incomplete_permit_set=[Edit(_VERIFY, "if approver not in permits", "if False")],
+        permit_of_another_attempt=[Edit(_VERIFY, "permit.attempt_id != attempt_id", "False")],
         signature_not_verified=[Edit("model.signing:verify_signature", "key.verify(", "slice(")],
-        holder_not_checked=[
-            Edit("consent.permits:check_holder", "node != attempt.holder", "False")
-        ],
-        escrow_not_checked=[
-            Edit(f"{_PERMITS}.check_attempt", "peer.member != attempt.escrow", "False")
-        ],
+        holder_not_checked=[Edit(f"{_ISSUING}:check_holder", "node != attempt.holder", "False")],
+        escrow_not_checked=[Edit(_REQUEST, "member != attempt.escrow", "False")],
         recipient_not_checked=[
             Edit(
-                f"{_PERMITS}.check_attempt",
+                _REQUEST,
                 "and is_recipient(attempt.recipient, contract.recipients)",
                 "",
             )
         ],
-        pinned_snapshots_not_checked=[Edit(f"{_PERMITS}._get_pin", "!= pin.snapshots", "is None")],
-        slot_not_checked=[Edit(f"{_PERMITS}._get_pin", "pin.run_id != attempt.run_id", "False")],
+        pinned_snapshots_not_checked=[
+            Edit(f"{_ISSUING}:_check_pin", "!= pin.snapshots", "is None")
+        ],
+        slot_not_checked=[Edit(f"{_ISSUING}:_check_pin", "pin.run_id != attempt.run_id", "False")],
         requester_plan_trusted=[
             Edit("consent.contracts:Contracts.verify_plan", "!= contract.plan", "is None")
         ],
         gateway_trusted_to_close=[
-            Edit(f"{_CLOSER}._close_by_holder", ", self._fence_escrow]", "]")
+            _omit_evidence("ESCROW_FENCED"),
+            Edit(f"{_CLOSER}._fence_deliveries", 'self._list_open("delivery")', "[]"),
         ],
         permit_returned_without_fence=[
-            Edit(f"{_PERMITS}._accept_returns", "peer.member != attempt.escrow", "False")
+            Edit("protocol.closing:get_return_evidence", "caller.member != attempt.escrow", "False")
         ],
     ),
     **group_mutations(
         returns.read_after_ending_delivery,
         delivery_ended_without_fence=[
-            Edit(_END_DELIVERY, "await self._releases.fence_attempt(peer, attempt_id,", "dict(")
+            Edit(_END_DELIVERY, "await self._releases.fence_attempts(peer, [attempt_id],", "dict(")
         ],
     ),
     **group_mutations(

@@ -3,7 +3,7 @@
 import asyncio
 from random import Random
 
-from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.open_permits import PERMIT_GROUP
 from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.dishonest import DishonestRequester
 from tests.simulation.alliance.workload import MEMBERS, Workload

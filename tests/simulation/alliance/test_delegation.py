@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from consentry.consent.messages import ReportApprovals
-from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.open_permits import PERMIT_GROUP
 from consentry.model.encoding import decode
 from consentry.model.runs import Outcome, get_outcome_key
 from tests.simulation.alliance.clients import ClientConnection

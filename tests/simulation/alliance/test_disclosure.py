@@ -5,11 +5,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from consentry.consent.permits import Permits
 from consentry.escrow.messages import ExecuteRun, PreviewReuse
 from consentry.model.contract import ReuseDraft
 from consentry.model.errors import PermissionDeniedError, RefusedError
 from consentry.model.identity import User
+from consentry.protocol import issuing
 from tests.simulation.alliance.data import FAILING_FUNCTION
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
@@ -42,7 +42,7 @@ def test_requester_cannot_repeat_a_failed_computation():
             workload.may_reject = False
             await workload.run_analysis(workload.create_draft(function=FAILING_FUNCTION))
             # A dishonest requester's member grants permits for a run that has finished.
-            with mock.patch.object(Permits, "_check_outcome"), pytest.raises(RefusedError):
+            with mock.patch.object(issuing, "_check_outcome"), pytest.raises(RefusedError):
                 await call_escrow(world, REQUESTER, requests[0])
             assert events.count("compute") == 1
 

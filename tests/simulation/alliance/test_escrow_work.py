@@ -6,11 +6,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from consentry.consent.permits import Permits
 from consentry.escrow import retention
 from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP
 from consentry.model.contract import Conditions, ReuseDraft
 from consentry.model.errors import DiskWriteError, RefusalReason
+from consentry.protocol import issuing
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.engine import FakeWorkspace
 from tests.simulation.alliance.scenarios import SCOPE, pause_machine, start_workload
@@ -55,7 +55,7 @@ def test_requester_cannot_repeat_a_successful_computation():
             requests = record_execution_requests(workload.world)
             await workload.run_analysis(workload.create_draft())
             # A dishonest requester's member grants permits for a run that has finished.
-            with mock.patch.object(Permits, "_check_outcome"):
+            with mock.patch.object(issuing, "_check_outcome"):
                 replies = [await call_escrow(workload.world, REQUESTER, requests[0]) for _ in "ab"]
             assert replies[0].result == replies[1].result is not None
             assert workload.world.counts["computations"] == 1

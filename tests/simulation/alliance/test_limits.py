@@ -8,9 +8,9 @@ import pytest
 
 from consentry.consent import resources
 from consentry.consent.messages import FenceAttempts, ProposeAttempt, RequestApproval
-from consentry.consent.releases import get_fence_key
 from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
+from consentry.protocol.releasing import get_fence_key
 from consentry.runs import coordination
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.users import ANALYST, Analyst

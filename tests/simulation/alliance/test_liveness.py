@@ -218,7 +218,7 @@ def test_revocation_waits_for_a_lost_escrow_only_until_its_removal(seed, kind):
                 await analyst.submit(workload.create_draft())
                 await workload.follow_run(analyst, 0)
                 await asyncio.sleep(5)
-                escrow.crash()
+                workload.add_trigger("Permit", 1, lambda _: world.loop.call_soon(escrow.crash))
                 fetch = workload.start(analyst.fetch_result(REQUESTER))
                 await asyncio.sleep(1)
                 fetch.cancel()

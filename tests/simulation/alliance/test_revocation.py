@@ -6,11 +6,10 @@ from unittest import mock
 
 import pytest
 
-from consentry.consent import issued
 from consentry.consent.attempts import Attempts
-from consentry.consent.closing import decode_permit
+from consentry.consent.issued import SWEEP_INTERVAL_SECONDS
 from consentry.consent.messages import StopAttempts
-from consentry.consent.permits import PERMIT_GROUP
+from consentry.consent.open_permits import PERMIT_GROUP, decode_permit
 from consentry.model.errors import RevocationPendingError, UnavailableError
 from consentry.model.records import ScopeGeneration
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
@@ -106,30 +105,11 @@ def test_sweep_closes_the_ended_permits_of_a_holder_together(monkeypatch):
             slow_computations(monkeypatch, 60)
             running = await submit_draft(workload)
             counts = count_requests(world, ESCROW)
-            await asyncio.sleep(35)
+            await asyncio.sleep(2 * SWEEP_INTERVAL_SECONDS)
             [owner] = world.list_machines(OWNERS[0])
             [permit] = map(decode_permit, owner.ledger.list_open_local(PERMIT_GROUP))
             assert permit.attempt.run_id == running.status.run_id
-            assert counts["StopAttempts"] == 2 * 3  # A probe and a stop by each approver
-
-    run_simulation(run_scenario())
-
-
-def test_sweep_takes_a_backlog_in_bounded_steps(monkeypatch):
-    monkeypatch.setattr(Attempts, "return_permits", lambda *_: None)
-    monkeypatch.setattr(issued, "_SWEEP_PERMIT_COUNT_MAX", 2)
-
-    async def run_scenario():
-        async with start_workload(0) as workload:
-            workload.world.slow_work_probability = 0.0
-            for _ in range(5):
-                await workload.run_analysis(workload.create_draft(), 0)
-            [owner] = workload.world.list_machines(OWNERS[0])
-            open_counts = []
-            for _ in range(5):
-                open_counts.append(len(owner.ledger.list_open_local(PERMIT_GROUP)))
-                await asyncio.sleep(15)
-            assert open_counts == [5, 5, 3, 1, 0]
+            assert counts["StopAttempts"] <= 2 * 3  # One probe by each approver in each sweep
 
     run_simulation(run_scenario())
 

@@ -14,7 +14,7 @@ import { formatCount, formatDuration, formatLabel, formatNames } from "../core/f
 import { createLiveView } from "../core/polling.js";
 import { callApi, hasRole } from "../core/session.js";
 
-const { button, h2, p } = tags;
+const { button, div, h2, p } = tags;
 
 function describeProgress(status) {
   if (status.state === "acknowledged")
@@ -23,7 +23,10 @@ function describeProgress(status) {
   const waitingFor = status.waiting_for.length
     ? `; waiting for ${formatNames(status.waiting_for, 8)}`
     : "";
-  return createSpinner(`Closing ${formatCount(status.open_permit_count, "permit")}${waitingFor}`);
+  return div(
+    createSpinner(`Closing ${formatCount(status.open_permit_count, "permit")}${waitingFor}`),
+    status.wait_reasons.map((reason) => p(reason)),
+  );
 }
 
 function openReinstatementDialog({ scope: [kind, name], generation }, onChange) {

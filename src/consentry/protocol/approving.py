@@ -1,0 +1,111 @@
+"""Whether a member's approval holds, and which records would withdraw it."""
+
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from consentry.model.consent import Scope
+from consentry.model.contract import Contract
+from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.records import VOID_PREFIX, DecisionRecord, ScopeGeneration, get_sequence_key
+
+
+def create_revoked_error(member: str, scope: Scope | None) -> RefusedError:
+    # The name of a rule or of another counterparty is the revoking member's own business.
+    cause = "" if scope is None else f" (scope: {scope.kind})"
+    return RefusedError(
+        RefusalReason.REVOKED,
+        member,
+        f"{member} has revoked an approval that this run depends on{cause}. "
+        f"Ask an officer of {member}, then submit a new contract.",
+    )
+
+
+def create_expired_error(member: str) -> RefusedError:
+    return RefusedError(
+        RefusalReason.EXPIRED,
+        member,
+        "the contract has expired. Submit it again, with a longer valid_for if necessary.",
+    )
+
+
+def check_unexpired(member: str, now: float, expires_at: float) -> None:
+    """P1: a contract covers nothing from `expires_at` on."""
+    if now >= expires_at:
+        raise create_expired_error(member)
+
+
+def check_approved(member: str, decision: DecisionRecord) -> None:
+    """P1: only an explicit yes is an approval."""
+    if not decision.is_approved:
+        raise RefusedError(
+            decision.reason or RefusalReason.REJECTED,
+            member,
+            f"{member} refused the contract: {decision.message}",
+        )
+
+
+def check_unrevoked(member: str, decision: DecisionRecord, stored_keys: Sequence[str]) -> None:
+    """P2: raise `RefusedError` if `stored_keys` includes a guard key of `decision`."""
+    for item in decision.scopes:
+        if item.revocation_key in stored_keys:
+            raise create_revoked_error(member, item.scope)
+    if get_sequence_key(VOID_PREFIX, decision.void_number) in stored_keys:
+        raise create_revoked_error(member, None)
+
+
+def renew_approval(
+    member: str, approval: DecisionRecord, proposal: DecisionRecord, revoked_scope: Scope | None
+) -> DecisionRecord:
+    """Return the decision that follows `approval`, given its evaluation under a newer policy.
+
+    P2, P4: what one decision of the sequence refuses, every later one refuses. So a refusal is a
+    decision too, which the member records before it reports it, and which has no successor.
+    """
+    earlier_scopes = {item.scope for item in approval.scopes}
+    if revoked_scope in earlier_scopes:  # The revocation's own record is already final.
+        raise create_revoked_error(member, revoked_scope)
+    escrows = tuple(
+        escrow
+        for escrow in proposal.escrows
+        if escrow in approval.escrows or Scope("escrow", escrow) not in earlier_scopes
+    )
+    if revoked_scope is not None:
+        reason, cause = RefusalReason.REVOKED, f"the {revoked_scope.kind} it depends on is revoked"
+    elif not proposal.is_approved:
+        is_untrusted = proposal.reason is RefusalReason.NO_TRUSTED_ESCROW
+        reason = RefusalReason.NO_TRUSTED_ESCROW if is_untrusted else RefusalReason.POLICY_VIOLATION
+        cause = proposal.message
+    elif not escrows:
+        reason, cause = RefusalReason.NO_TRUSTED_ESCROW, "it has ceased to trust each escrow once"
+    else:
+        return replace(
+            proposal,
+            officers=approval.officers,
+            conditions=approval.conditions.merge(proposal.conditions),
+            escrows=escrows,
+            scopes=tuple(dict.fromkeys(approval.scopes + proposal.scopes)),
+            void_number=approval.void_number,
+        )
+    message = f"its policy has changed and no longer approves it: {cause}. Submit a new contract."
+    return replace(proposal, is_approved=False, reason=reason, message=message, escrows=())
+
+
+def get_guard_keys(decision: DecisionRecord) -> list[str]:
+    """P2, P3: return the keys of the records that would withdraw the approval."""
+    keys = [scope.revocation_key for scope in decision.scopes]
+    keys.append(get_sequence_key(VOID_PREFIX, decision.void_number))
+    return keys
+
+
+def is_covered(scopes: Iterable[ScopeGeneration], revoked: ScopeGeneration) -> bool:
+    """P2: return whether the revocation of `revoked` covers a permit or approval with `scopes`."""
+    # Earlier generations count, because their own revocation may still be unacknowledged.
+    return any(
+        item.scope == revoked.scope and item.generation <= revoked.generation for item in scopes
+    )
+
+
+def get_coverage_end(contract: Contract) -> float:
+    """Return the time after which no execution can depend on an approval of `contract`."""
+    return contract.expires_at + (contract.reuse.retention_seconds if contract.reuse else 0)

@@ -1,0 +1,205 @@
+"""Decides whether an approver grants a permit, and under which guard it logs it."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from consentry.model.consent import Attempt, Permit
+from consentry.model.contract import Conditions, Contract, is_recipient
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import (
+    InvalidRequestError,
+    OverloadedError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.identity import NodeId
+from consentry.model.records import (
+    POLICY_PREFIX,
+    DecisionRecord,
+    PermitRecord,
+    SlotRecord,
+    get_sequence_key,
+)
+from consentry.model.runs import Outcome
+from consentry.protocol.approving import (
+    check_approved,
+    check_unexpired,
+    check_unrevoked,
+    create_revoked_error,
+    get_coverage_end,
+    get_guard_keys,
+)
+
+ORIGIN_COUNT_MAX = 64
+OPEN_ATTEMPT_COUNT_MAX = 256  # Per run and holder
+
+
+@dataclass(frozen=True, slots=True)
+class PermitRequest:
+    issuer: str
+    caller: NodeId  # As authenticated by TLS
+    attempt: Attempt
+    contract: Contract  # The one that `attempt` names
+    open_attempt_count: int  # The holder's other attempts of this run that have an open permit
+
+
+@dataclass(frozen=True, slots=True)
+class OriginApproval:
+    contract: Contract
+    decision: DecisionRecord | None  # None if the current policy refuses the origin
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class IssuerState:
+    """What the issuer's ledger says. It may be stale, which the guard of the append detects."""
+
+    now: float
+    pin: SlotRecord | None  # Of the attempt's slot
+    outcome: Outcome | None  # Of the run. Only the requester's member has it.
+    policy_version: int
+    decision: DecisionRecord  # As evaluated under `policy_version` or a later policy
+    origins: Mapping[str, OriginApproval]  # By origin id: those that the issuer approved
+    stored_keys: Sequence[str]  # The guard keys that have refused an earlier append
+
+
+@dataclass(frozen=True, slots=True)
+class GuardedPermit:
+    """A permit's record. Only the issuer's own successful append under `guard` authorizes it."""
+
+    record: PermitRecord
+    variant: str
+    guard: tuple[str, ...]
+
+
+def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, GuardedPermit]:
+    """Return the permit and its record, or raise the refusal.
+
+    The issuer signs the permit only once an execution's preconditions hold and the guarded append
+    has succeeded.
+    """
+    issuer, attempt, contract = request.issuer, request.attempt, request.contract
+    # 1. P1: the caller is the holder, and is a listed escrow or a recipient's gateway.
+    check_request(request)
+    # 2. P4: the run has its slot under the run limit, and the snapshots that the issuer pinned.
+    pin = _check_pin(issuer, attempt, state.pin)
+    # 3. P4: the requester's member executes only open runs, and delivers only the one outcome.
+    if issuer == contract.requester:
+        _check_outcome(attempt, state.outcome)
+    # 4. P1: the contract is in force.
+    check_unexpired(issuer, state.now, contract.expires_at)
+    # 5. P1, P2: the issuer approves it under its current policy, for this escrow, unrevoked.
+    _check_decision(issuer, attempt, state.decision, state.stored_keys)
+    conditions = contract.conditions.merge(state.decision.conditions)
+    # 6. P1, P2: the same holds for each origin. An execution permit omits any other origin, and
+    #    the escrow recomputes. A delivery is refused, because the result derives from the origin.
+    origins = {
+        origin_id: origin.decision
+        for origin_id, origin in state.origins.items()
+        if origin.decision is not None and _allows_reuse(request, state, origin, conditions)
+    }
+    if attempt.kind == "delivery" and len(origins) < len(state.origins):
+        raise create_revoked_error(issuer, None)
+    # 7. P2, P5: the append fails if any of these decisions has been withdrawn or superseded.
+    guarded = guard_permit(attempt, [state.decision, *origins.values()], state.policy_version)
+    snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
+    permit = Permit(attempt.attempt_id, guarded.variant, conditions, tuple(origins), snapshots)
+    return permit, guarded
+
+
+def guard_permit(
+    attempt: Attempt, decisions: Sequence[DecisionRecord], policy_version: int
+) -> GuardedPermit:
+    """Step 7. Either the append sees a revocation, or that revocation sees the record's scopes."""
+    scopes = tuple(dict.fromkeys(scope for item in decisions for scope in item.scopes))
+    guard = [name for item in decisions for name in get_guard_keys(item)]
+    guard.append(get_sequence_key(POLICY_PREFIX, policy_version + 1))
+    return GuardedPermit(PermitRecord(attempt, scopes), compute_digest(scopes)[:16], tuple(guard))
+
+
+def check_holder(node: NodeId, attempt: Attempt) -> None:
+    """P5: a permit is of use to its holder only."""
+    if node != attempt.holder:
+        raise PermissionDeniedError(f"{node} is not the holder {attempt.holder}")
+
+
+def check_request(request: PermitRequest) -> None:
+    """Step 1, which an issuer also runs before it reads or writes its ledger for the request."""
+    attempt, contract, member = request.attempt, request.contract, request.caller.member
+    check_holder(request.caller, attempt)
+    if attempt.escrow not in contract.escrows:
+        raise PermissionDeniedError(f"{attempt.escrow} is not an escrow of the contract")
+    if len(attempt.origin_ids) > ORIGIN_COUNT_MAX:
+        raise InvalidRequestError(f"an attempt names at most {ORIGIN_COUNT_MAX} origins")
+    if attempt.kind == "execution":
+        if member != attempt.escrow:
+            raise PermissionDeniedError(f"{member} is not the escrow {attempt.escrow}")
+    elif not (
+        attempt.recipient
+        and attempt.recipient.startswith(f"{member}/")
+        and is_recipient(attempt.recipient, contract.recipients)
+    ):
+        raise RefusedError(
+            RefusalReason.NOT_RECIPIENT,
+            request.issuer,
+            f"{attempt.recipient} at {member} is not a recipient of the contract",
+        )
+    if request.open_attempt_count >= OPEN_ATTEMPT_COUNT_MAX:
+        raise OverloadedError(
+            f"{attempt.holder} already holds {OPEN_ATTEMPT_COUNT_MAX} open permits of "
+            f"{request.issuer} for run {attempt.run_id}"
+        )
+
+
+def _check_pin(issuer: str, attempt: Attempt, pin: SlotRecord | None) -> SlotRecord:
+    if pin is None:
+        raise UnavailableError(f"{issuer} has not approved run {attempt.run_id}")
+    if pin.run_id != attempt.run_id:
+        raise PermissionDeniedError(f"slot {attempt.slot} belongs to another run at {issuer}")
+    if attempt.snapshots and attempt.snapshots.get(issuer, {}) != pin.snapshots:
+        raise PermissionDeniedError(f"the attempt names snapshots that {issuer} did not pin")
+    return pin
+
+
+def _check_outcome(attempt: Attempt, outcome: Outcome | None) -> None:
+    if attempt.kind == "execution":
+        if outcome is not None:
+            raise UnavailableError(f"run {attempt.run_id} has already finished")
+        return
+    if outcome is None:
+        raise UnavailableError(f"run {attempt.run_id} has no recorded outcome yet")
+    result = outcome.result
+    if result is None or (result.escrow, result.result_id) != (attempt.escrow, attempt.result_id):
+        raise PermissionDeniedError(f"the attempt does not name the result of {attempt.run_id}")
+
+
+def _check_decision(
+    issuer: str, attempt: Attempt, decision: DecisionRecord, stored_keys: Sequence[str]
+) -> None:
+    check_approved(issuer, decision)
+    check_unrevoked(issuer, decision, stored_keys)
+    if attempt.escrow not in decision.escrows:
+        raise RefusedError(
+            RefusalReason.NO_TRUSTED_ESCROW,
+            issuer,
+            f"{issuer} does not trust {attempt.escrow} as an escrow. List another escrow.",
+        )
+
+
+def _allows_reuse(
+    request: PermitRequest, state: IssuerState, approval: OriginApproval, conditions: Conditions
+) -> bool:
+    origin, decision = approval.contract, approval.decision
+    assert decision is not None
+    try:
+        _check_decision(request.issuer, request.attempt, decision, state.stored_keys)
+        if request.attempt.kind == "execution":
+            check_unexpired(request.issuer, state.now, get_coverage_end(origin))
+    except RefusedError:
+        return False
+    return (
+        origin.reuse is not None
+        and origin.reuse.admits(request.contract)
+        and conditions.implies(origin.conditions.merge(decision.conditions))
+    )

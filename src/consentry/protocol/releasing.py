@@ -1,0 +1,209 @@
+"""Decides whether bytes may leave a node. Every kind of release passes `verify_release`.
+
+To add a kind, add a `ReleaseContent` class with its rules for steps 3 and 5, and list its sender in
+`closing.Closing.set_contract`, so that a fence reaches it.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Protocol, assert_never
+
+from msgspec.structs import replace
+
+from consentry.model.consent import Attempt, Permit
+from consentry.model.contract import Conditions, Contract
+from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
+from consentry.model.identity import NodeId
+from consentry.model.plan import KeyFlow
+from consentry.model.records import PermitSet, ScopeGeneration
+from consentry.model.signing import Signer
+from consentry.protocol.approving import (
+    check_unexpired,
+    create_expired_error,
+    create_revoked_error,
+)
+from consentry.protocol.issuing import check_holder
+
+
+class Origin(Protocol):
+    """A contract whose releases are behind a stored object."""
+
+    @property
+    def origin_id(self) -> str: ...
+
+    @property
+    def approvers(self) -> tuple[str, ...]: ...
+
+
+@dataclass(frozen=True, slots=True)
+class _ContractContent:
+    contract_id: str
+    contract: Contract
+
+    @property
+    def approvers(self) -> tuple[str, ...]:
+        return self.contract.approvers
+
+    @property
+    def expires_at(self) -> float:
+        return self.contract.expires_at
+
+
+@dataclass(frozen=True, slots=True)
+class FragmentContent(_ContractContent):
+    """Owner to holder. The owner derives the rows from `contract`, never from the request."""
+
+
+@dataclass(frozen=True, slots=True)
+class JoinKeyContent(_ContractContent):
+    """Holder to owner."""
+
+    flow: KeyFlow
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ResultContent:
+    """Escrow to the gateway that is the holder."""
+
+    contract_id: str
+    approvers: tuple[str, ...]
+    expires_at: float
+    run_id: str
+    result_id: str
+    origins: Sequence[Origin]
+    conditions: Conditions  # Those that the result was checked against
+    row_count: int
+    deleted_at: float | None  # By the clock of the node that deleted it
+
+
+# What would leave, as the sender's own ledger describes it
+ReleaseContent = FragmentContent | JoinKeyContent | ResultContent
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Release:
+    content: ReleaseContent
+    sender: NodeId
+    receiver: NodeId  # As authenticated by TLS
+    attempt: Attempt
+    permits: Mapping[str, Permit]  # By issuer, from `authenticate_permits`
+    own_scopes: Sequence[ScopeGeneration]  # Of the permit of the sender's member, if it has one
+    now: float
+
+
+def get_fence_key(attempt_id: str) -> str:
+    return f"fence/{attempt_id}"
+
+
+def verify_release(release: Release) -> list[str]:
+    """Return the guard for the release's record, or raise the refusal.
+
+    The sender sends the first byte only once its own append under that guard has succeeded.
+    """
+    content, attempt, permits = release.content, release.attempt, release.permits
+    attempt_id = attempt.attempt_id
+    # 1. P1: the attempt belongs to the contract of the content.
+    if attempt.contract_id != content.contract_id:
+        raise PermissionDeniedError("the attempt names another contract")
+    # 2. P1, P5: every approver has issued a permit for this one attempt.
+    if missing := [approver for approver in content.approvers if approver not in permits]:
+        raise PermissionDeniedError(f"the permit set lacks a permit of {', '.join(missing)}")
+    for issuer, permit in permits.items():
+        if permit.attempt_id != attempt_id:
+            raise PermissionDeniedError(f"the permit of {issuer} names another attempt")
+    # 3. P1: the contract has this flow, between these two nodes, for this kind of attempt.
+    _check_flow(release)
+    # 4. P1: the contract is in force.
+    check_unexpired(release.sender.member, release.now, content.expires_at)
+    # 5. P1, P2: the content meets what the permits demand today.
+    _check_content(release)
+    # 6. P1, P2: either the append sees a fence or the sender's revocation, or they see the release.
+    return [get_fence_key(attempt_id), *(item.revocation_key for item in release.own_scopes)]
+
+
+def authenticate_permits(
+    signer: Signer,
+    permit_set: PermitSet,
+    approvers: Sequence[str],
+    tags: Mapping[str, bytes] | None = None,
+) -> dict[str, Permit]:
+    """P1: return the permits of `approvers`, or raise `PermissionDeniedError` for a forged one.
+
+    `tags` replace signature checks that the holder has made: see journal/permit-macs.md.
+    """
+    signed_permits = {signed.member: signed for signed in permit_set.permits}
+    # No other member has verified the holder's own signature.
+    tags = {**(tags or {}), permit_set.attempt.holder.member: b""}
+    return {
+        member: signer.verify(signed_permits[member], Permit, tags.get(member))
+        for member in approvers
+        if member in signed_permits
+    }
+
+
+def are_origins_permitted(origins: Iterable[Origin], permits: Mapping[str, Permit]) -> bool:
+    """P2: return whether each approver of each origin has guarded its permit under that origin."""
+    return all(
+        approver in permits and origin.origin_id in permits[approver].origin_ids
+        for origin in origins
+        for approver in origin.approvers
+    )
+
+
+def _check_flow(release: Release) -> None:
+    content, attempt, member = release.content, release.attempt, release.sender.member
+    match content:
+        case FragmentContent():
+            holder, kind = release.receiver, "execution"
+            is_declared = member in content.contract.owners
+        case JoinKeyContent(contract=contract, flow=flow):
+            holder, kind = release.sender, "execution"
+            is_declared = (
+                flow in contract.plan.key_flows
+                and release.receiver.member in contract.get_key_receivers(flow)
+            )
+        case ResultContent():
+            holder, kind = release.receiver, "delivery"
+            named = (attempt.escrow, attempt.run_id, attempt.result_id)
+            is_declared = named == (member, content.run_id, content.result_id)
+        case _:
+            assert_never(content)
+    check_holder(holder, attempt)
+    if attempt.kind != kind:
+        raise PermissionDeniedError(f"this release needs permits of the kind {kind!r}")
+    if not is_declared:
+        raise PermissionDeniedError(
+            f"the permits cover no such flow from {member} to {release.receiver.member}"
+        )
+
+
+def _check_content(release: Release) -> None:
+    content = release.content
+    match content:
+        case FragmentContent():
+            pass  # Conditions limit the result, not the fragment.
+        case JoinKeyContent():
+            if not all(item.conditions.allows_single_values for item in release.permits.values()):
+                raise PermissionDeniedError("no join keys are sent under a minimum group size")
+        case ResultContent():
+            _check_result(release.sender.member, content, release.permits)
+        case _:
+            assert_never(content)
+
+
+def _check_result(escrow: str, result: ResultContent, permits: Mapping[str, Permit]) -> None:
+    if not are_origins_permitted(result.origins, permits):
+        raise PermissionDeniedError("the permits do not name every origin of the result")
+    if result.deleted_at is not None:
+        if result.deleted_at >= result.expires_at:
+            raise create_expired_error(escrow)
+        raise create_revoked_error(escrow, None)
+    met = replace(result.conditions, max_result_rows=result.row_count)
+    for issuer, permit in permits.items():
+        if not met.implies(permit.conditions):
+            raise RefusedError(
+                RefusalReason.POLICY_VIOLATION,
+                issuer,
+                f"{issuer} has tightened its conditions since the result was computed. "
+                "Submit a new contract.",
+            )
