@@ -54,6 +54,33 @@ Further probes found three silent misreads, now errors: a preamble padded to the
 header; Parquet's interval type dropped microseconds; and an overeager title rule skipped the header and a row
 of a file whose second column was unnamed.
 
+## Exact or refused
+
+Release 0.3.0 still altered data silently. Each case is now read exactly, or refused with the option that decides it.
+
+| Case | Options | Choice |
+|---|---|---|
+| No header, and only text | A warning; a list of common column names; requiring evidence | Evidence: the first line must differ from the rows (digits, letter case, `@`), be lower-case identifiers, or have a name that the table or the mapping knows. A warning does not stop the loss of a row. The price: `Name,City` above `Anna,Bonn` needs `skip_lines=0` once. `anna,bonn` still passes as a header |
+| A column without values | Refusing the first file; `VARCHAR` with a flag; the type `"NULL"` | The type. Optional columns are often empty in a first file, and a flag cannot travel in a Parquet part. Parts are read with the table's schema, so determining the type later rewrites nothing. That reading took 0.021 s against 0.020 s for a selective scan of 6 million rows |
+| A footer | Skipping every short last line; only an option | Skip text that follows an empty line or is unlike the first column. The last line of a truncated file is short too, and stays an error |
+| A total row | Skipping it; refusing it | Refuse: `Total` is also a company. It is recognized by its label, or by a column's sum next to an empty cell. Subtotals between the rows are not recognized |
+| Page checksums, which DuckDB ignores | Decoding every file with Arrow as well; only chunks whose first page has one | The latter. Most writers store none, and then the check reads 24 bytes per column chunk |
+| A local time that occurs twice | ICU's choice, the later one; refusing | Refuse: the order of two transfers can depend on it |
+| A reused idempotency key after a replacement | Loading again; an error | An error. A delayed retry would otherwise add rows to the replaced table |
+
+Python's newline translation and the removal of blank lines also changed quoted fields. One regular expression
+now separates the fields that have line breaks from the rest. A 95 MB file whose quoted lines look like rows
+then showed that DuckDB's parallel reader fails when a thread starts within such a field. Reading every file
+that has a quoted line break with one thread would slow common exports, so only a failed check is repeated that way.
+
+CPU seconds to convert 2 million rows of 15 columns, single runs at a load average near 100:
+
+| File | 0.3.0 | Now |
+|---|---|---|
+| Parquet, 121 MB | 8.8 (the first run, with cold caches) | 5.0; 5.8 with a time zone |
+| CSV, 295 MB | 47.9 | 43.7 |
+| CSV with every field quoted and CRLF, 353 MB | 41.0 | 43.6 |
+
 ## PostgreSQL
 
 The ADBC driver streams Arrow without Python touching a row. `numeric` is fetched as text and goes through the

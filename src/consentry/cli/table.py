@@ -69,12 +69,16 @@ def table() -> None:
     help="Rename a column.",
 )
 @click.option("--column", "columns", multiple=True, help="Load only these columns (new names).")
+@click.option("--time-zone", help="Of the times without a UTC offset, such as Europe/Berlin.")
 @click.option("--idempotency-key", help="Repeating a load with this key has no further effect.")
 @click.option("--source-table", help="PostgreSQL table to read.")
 @click.option("--query", help="PostgreSQL query to read.")
 @click.option("--delimiter", help="CSV field separator. Default: comma, semicolon, tab or |.")
 @click.option("--encoding", default="utf-8-sig", help="CSV encoding. Default: UTF-8.")
 @click.option("--skip-lines", type=click.IntRange(min=0), help="Lines above the CSV header.")
+@click.option(
+    "--skip-footer-lines", type=click.IntRange(min=0), help="Non-empty lines below the last row."
+)
 @click.option("--column-names", help="Comma-separated names for a CSV file without a header.")
 @click.option("--decimal-separator", type=click.Choice([".", ","]))
 @click.option("--date-format", help="Such as %d/%m/%Y.")
@@ -87,6 +91,7 @@ def load_table(
     types: dict[str, str],
     rename: dict[str, str],
     columns: tuple[str, ...],
+    time_zone: str | None,
     idempotency_key: str | None,
     source_table: str | None,
     query: str | None,
@@ -106,18 +111,22 @@ def load_table(
         raise click.UsageError("--source-table and --query need a postgresql:// SOURCE")
     schema = _read_schema(schema_path) if schema_path else {}
     names = [name.strip() for name in column_names.split(",")] if column_names else []
+    client = connect()
     with _show_progress() as report_progress:
-        info = connect().load_table(
+        info = client.load_table(
             name,
             data,
             mode,
             schema=schema | types,
             rename=rename,
             columns=columns or list(schema),
+            time_zone=time_zone,
             csv=CsvOptions(column_names=names, **csv_arguments),
             idempotency_key=idempotency_key,
             on_progress=report_progress,
         )
+    if idempotency_key:  # A repetition returns the snapshot that the first load created.
+        info = next((item for item in client.list_tables() if item.name == info.name), info)
     print_result(info, lambda: _print_columns(info))
 
 

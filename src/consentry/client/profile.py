@@ -33,7 +33,8 @@ def load_profile(path: str | os.PathLike[str] | None = None) -> Profile:
     if not path:
         raise InvalidRequestError(f"no profile: pass its path or set {PROFILE_VARIABLE}")
     try:
-        profile = msgspec.toml.decode(Path(path).expanduser().read_bytes(), type=Profile)
+        text = Path(path).expanduser().read_text(encoding="utf-8-sig")
+        profile = msgspec.toml.decode(text, type=Profile)
         check_format_version(profile.format_version, PROFILE_FORMAT_VERSION)
     except (ValueError, InvalidRequestError) as error:
         raise InvalidRequestError(f"invalid profile {path}: {error}") from None

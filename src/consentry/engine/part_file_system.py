@@ -19,6 +19,7 @@ from consentry.model.part_files import (
     PartFile,
     compute_block_checksum,
 )
+from consentry.model.plan import Column
 from consentry.model.sql import quote_literal
 
 _PROTOCOL = "part"
@@ -62,11 +63,20 @@ def mount_parts(parts: Sequence[PartFile]) -> Iterator[None]:
                     del _mounts[mount.part.blob_id]
 
 
-def format_relation(parts: Sequence[PartFile]) -> str:
-    """Return the SQL relation that reads `parts` while they are mounted."""
+def format_relation(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
+    """Return the SQL relation that reads `columns` of `parts` while they are mounted.
+
+    A column is NULL in the parts that were written before it was added, or got its type.
+    """
+    fields = ", ".join(
+        f"{(name := quote_literal(column.name))}: "
+        f"{{name: {name}, type: {quote_literal(column.type)}, default_value: NULL}}"
+        for column in columns
+    )
     urls = ", ".join(quote_literal(URL_PREFIX + part.blob_id) for part in parts)
     # Other writers leave NaN out of a column's bounds, from which DuckDB would decide a filter.
-    return f"read_parquet([{urls}], hive_partitioning = false, can_have_nan = true)"
+    options = "hive_partitioning = false, can_have_nan = true"
+    return f"read_parquet([{urls}], schema = MAP {{{fields}}}, {options})"
 
 
 @cache

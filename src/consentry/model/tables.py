@@ -23,6 +23,8 @@ LOAD_PARTS_MAX = 5000
 COLUMN_COUNT_MAX = 1000
 COLUMN_NAME_LENGTH_MAX = 128
 OWNER_COLUMN_NAME = "_owner"
+# The type of a column that has had neither a value nor a declared type. An append determines it.
+UNDETERMINED_TYPE = '"NULL"'
 
 _TABLE_NAME_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,62}")
 
@@ -67,15 +69,25 @@ def check_column_names(names: Sequence[str]) -> None:
         seen_names.add(name.lower())
 
 
-def check_same_columns(table: str, expected: Sequence[Column], actual: Sequence[Column]) -> None:
-    """Raise `ConflictError` unless the columns are equal, ignoring their order and case."""
+def unite_columns(
+    table: str, expected: Sequence[Column], actual: Sequence[Column]
+) -> tuple[Column, ...]:
+    """Return `expected`, with the type of `actual` wherever it has `UNDETERMINED_TYPE`.
+
+    Raises `ConflictError` if the columns differ otherwise, ignoring their order and case.
+    """
+    columns = []
     actual_by_name = {column.name.lower(): column for column in actual}
     differences = []
     for column in expected:
         match = actual_by_name.pop(column.name.lower(), None)
         if match is None:
             differences.append(f"column {column.name!r} is missing from the new data")
-        elif match.type != column.type:
+        elif column.type == UNDETERMINED_TYPE:
+            columns.append(Column(column.name, match.type))
+        elif match.type in (column.type, UNDETERMINED_TYPE):
+            columns.append(column)
+        else:
             differences.append(
                 f"column {column.name!r} is {column.type} in the table but {match.type} in the "
                 "new data"
@@ -86,3 +98,4 @@ def check_same_columns(table: str, expected: Sequence[Column], actual: Sequence[
             f"the new data does not match table {table!r}: {'; '.join(differences)}. Rename or "
             "convert the columns with a schema, or change the table with mode 'replace'"
         )
+    return tuple(columns)

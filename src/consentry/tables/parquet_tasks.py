@@ -1,10 +1,12 @@
 """Reads and merges table parts. This module runs in engine workers, never in the node process."""
 
 import duckdb
+import pyarrow
 
 from consentry.engine.database import open_cursor
 from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.parquet_checks import check_page_checksums, find_inexact_columns
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
@@ -23,13 +25,14 @@ def describe_part(path: str) -> PartDescription:
                 "SELECT name, coalesce(num_children, 0) FROM parquet_schema($paths)", parameters
             ).fetchall()
             check_column_names(_get_top_level_names(fields))
+            _check_values(path)
             rows = cursor.execute(f"DESCRIBE FROM {_READ_PART}", parameters).fetchall()
             [(row_count, *_)] = cursor.execute(
                 f"SELECT count(*), max(hash(COLUMNS(*))) FROM {_READ_PART}", parameters
             ).fetchall()
-        except duckdb.OutOfMemoryException as error:
+        except (duckdb.OutOfMemoryException, MemoryError) as error:
             raise UnavailableError("not enough memory to validate the part") from error
-        except duckdb.Error as error:
+        except (duckdb.Error, pyarrow.ArrowException) as error:
             cause = str(error).splitlines()[0].replace(path, "part")
             raise InvalidRequestError(f"the part is not a valid Parquet file: {cause}") from None
     return PartDescription(
@@ -37,12 +40,21 @@ def describe_part(path: str) -> PartDescription:
     )
 
 
-def merge_parts(parts: tuple[PartFile, ...], output_path: str) -> None:
+def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output_path: str) -> None:
     """Write the rows of `parts`, in order, to one Parquet file. Columns are matched by name."""
     with mount_parts(parts), open_cursor() as cursor:
         cursor.execute(
-            f"COPY (FROM {format_relation(parts)}) TO $output_path ({PART_FORMAT_SQL})",
+            f"COPY (FROM {format_relation(parts, columns)}) TO $output_path ({PART_FORMAT_SQL})",
             {"output_path": output_path},
+        )
+
+
+def _check_values(path: str) -> None:
+    check_page_checksums(path)
+    for name, description in find_inexact_columns(path).items():
+        raise InvalidRequestError(
+            f"column {name!r} of the part holds {description}, which would not be read exactly. "
+            "Load the file with `consentry table load`, which converts it"
         )
 
 

@@ -8,6 +8,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.records import PART_GROUP, PART_PREFIX, Part, Upload, decode_value
@@ -28,11 +29,11 @@ class PartStore:
     async def receive(self, chunks: AsyncIterable[bytes]) -> Upload:
         return await self._create(lambda blob_id: self._blobs.receive(blob_id, chunks))
 
-    async def merge(self, parts: Sequence[Part]) -> Upload:
+    async def merge(self, parts: Sequence[Part], columns: tuple[Column, ...]) -> Upload:
         files = await self._blobs.get_part_files([part.blob for part in parts])
 
         async def write_file(blob_id: str) -> None:
-            arguments = (files, str(self._blobs.get_path(blob_id)))
+            arguments = (files, columns, str(self._blobs.get_path(blob_id)))
             with self._blobs.repair_on_corruption(files):
                 await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, type(None))
 

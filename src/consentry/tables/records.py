@@ -56,9 +56,20 @@ class Upload(StoredValue, frozen=True):
     uploaded_at: float
 
 
+class LoadSpan(Struct, frozen=True, array_like=True):
+    """The consecutive rows that remain of one load."""
+
+    load_id: str  # The id of the snapshot that the load created
+    row_count: int
+
+
 class Snapshot(StoredValue, frozen=True):
     table: TableInfo
     parts: tuple[Part, ...]
+    # The most recent loads, oldest first. Their rows are the last rows of the table.
+    loads: tuple[LoadSpan, ...] = ()
+    # The last catalog version that created or replaced the table, or removed rows from it
+    removal_version: int = 0
 
 
 class CatalogVersion(StoredValue, frozen=True):

@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterable, Sequence
 from contextlib import AbstractContextManager
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -24,20 +25,21 @@ from consentry.model.storage import TableInfo
 from consentry.model.tables import (
     LoadRequest,
     UploadedPart,
-    check_same_columns,
     normalize_table_name,
+    unite_columns,
 )
 from consentry.model.tasks import TaskSet
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.layout import find_merge_start, select_slice
 from consentry.tables.parts import PartStore
-from consentry.tables.records import CatalogVersion, Snapshot, Upload
+from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
 from consentry.tables.replica import LostBlobError
 from consentry.tables.retention import UPLOAD_LIFETIME_SECONDS, delete_expired_parts
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
 TABLE_COUNT_MAX = 1000
+LOAD_HISTORY_LENGTH_MAX = 500  # Every manifest lists this many recent loads
 
 
 class TableStore:
@@ -99,8 +101,9 @@ class TableStore:
         if len(set(request.part_ids)) < len(request.part_ids):
             raise InvalidRequestError("part_ids names a part more than once")
         uploads = await self._parts.read_uploads(request.part_ids)
+        columns = uploads[0].columns
         for upload in uploads[1:]:
-            check_same_columns(name, uploads[0].columns, upload.columns)
+            columns = unite_columns(name, columns, upload.columns)
         checksums = [upload.part.blob.checksum for upload in uploads]
         details = {
             "table": name,
@@ -108,13 +111,17 @@ class TableStore:
             "row_count": sum(upload.part.row_count for upload in uploads),
             "content_digest": compute_digest(checksums),
         }
+        created_ids = set()
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
             self._check_upload_times(current, uploads)
             if len(current.snapshot_ids.keys() | {name}) > TABLE_COUNT_MAX:
                 raise InvalidRequestError(f"a member has at most {TABLE_COUNT_MAX} tables")
             base_id = current.snapshot_ids.get(name) if request.mode == "append" else None
-            snapshot_id = await self._create_snapshot(user, name, base_id, uploads)
+            snapshot_id = await self._create_snapshot(
+                user, name, base_id, uploads, columns, current.number + 1
+            )
+            created_ids.add(snapshot_id)
             return replace(
                 current,
                 snapshot_ids={**current.snapshot_ids, name: snapshot_id},
@@ -128,6 +135,12 @@ class TableStore:
             raise ConflictError(
                 f"idempotency_key={request.idempotency_key!r} was used for another load: "
                 f"{recorded['mode']} of {recorded['row_count']} rows to {recorded['table']!r}"
+            )
+        if recorded["snapshot_id"] not in created_ids and not await self._has_rows_of(recorded):
+            raise ConflictError(
+                f"idempotency_key={request.idempotency_key!r} was used for this load before table "
+                f"{name!r} was replaced or dropped, or rows were removed from it. Nothing was "
+                "loaded now; use a new key to load the rows again"
             )
         return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
 
@@ -150,6 +163,17 @@ class TableStore:
     async def apply_retention(self) -> None:
         await delete_expired_parts(self._environment, self._catalog, self._parts)
 
+    async def _has_rows_of(self, load_details: dict[str, Any]) -> bool:
+        """Return whether the table is known to still have every row of a recorded load."""
+        snapshot_id = (await self._catalog.read_current()).snapshot_ids.get(load_details["table"])
+        if snapshot_id is None:
+            return False
+        snapshot = await self._catalog.read_snapshot(snapshot_id)
+        return (
+            load_details["catalog_version"] >= snapshot.removal_version
+            or LoadSpan(load_details["snapshot_id"], load_details["row_count"]) in snapshot.loads
+        )
+
     def _check_upload_times(self, current: CatalogVersion, uploads: Sequence[Upload]) -> None:
         oldest = min(uploads, key=lambda upload: upload.uploaded_at)
         expired_until = self._environment.get_time() - UPLOAD_LIFETIME_SECONDS
@@ -157,30 +181,39 @@ class TableStore:
             raise ConflictError(f"part {oldest.part.blob.blob_id} has expired; upload it again")
 
     async def _create_snapshot(
-        self, user: User, name: str, base_id: str | None, uploads: Sequence[Upload]
+        self,
+        user: User,
+        name: str,
+        base_id: str | None,
+        uploads: Sequence[Upload],
+        columns: tuple[Column, ...],
+        version_number: int,
     ) -> str:
         """Store a manifest of the parts of snapshot `base_id` and `uploads`, and return its id."""
-        columns = uploads[0].columns
+        snapshot_id = self._environment.create_id()
         parts = [upload.part for upload in uploads if upload.part.row_count]
+        loads: tuple[LoadSpan, ...] = (LoadSpan(snapshot_id, sum(p.row_count for p in parts)),)
+        removal_version = version_number
         if base_id is not None:
             base = await self._catalog.read_snapshot(base_id)
-            check_same_columns(name, base.table.columns, columns)
-            columns, parts = base.table.columns, [*base.parts, *parts]
+            columns, parts = unite_columns(name, base.table.columns, columns), [*base.parts, *parts]
+            loads = (*base.loads, *loads)[-LOAD_HISTORY_LENGTH_MAX:]
+            removal_version = base.removal_version
         if (start_index := find_merge_start(parts)) is not None:
-            merged = await self._parts.merge(parts[start_index:])
+            merged = await self._parts.merge(parts[start_index:], columns)
             # DuckDB writes a few types differently from how it reads them. Such parts stay apart.
             if _get_types(merged.columns) == _get_types(columns):
                 parts[start_index:] = [merged.part]
         table = TableInfo(
             name,
             columns,
-            snapshot_id=self._environment.create_id(),
+            snapshot_id=snapshot_id,
             row_count=sum(part.row_count for part in parts),
             byte_count=sum(part.blob.byte_count for part in parts),
             loaded_at=self._environment.get_time(),
             loaded_by=user.name,
         )
-        await self._catalog.write_snapshot(Snapshot(table, tuple(parts)))
+        await self._catalog.write_snapshot(Snapshot(table, tuple(parts), loads, removal_version))
         return table.snapshot_id
 
 

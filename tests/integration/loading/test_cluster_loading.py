@@ -1,12 +1,13 @@
 import json
 import subprocess
 import sys
+from decimal import Decimal
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
-from consentry import ConflictError, InvalidRequestError, PermissionDeniedError
+from consentry import ConflictError, InvalidRequestError, PermissionDeniedError, connect
 from consentry.model.tables import PART_ROWS_TARGET
 
 
@@ -83,3 +84,25 @@ def test_merged_and_large_parts_survive_corruption_and_a_dead_node(alliance):
         alliance, "SELECT count(*) AS n, sum(id)::BIGINT AS total FROM bank_01.numbers"
     ) == [{"n": row_count, "total": row_count * (row_count - 1) // 2}]
     alliance.restart_node("bank_01", 2)
+
+
+def test_empty_first_file_leaves_the_types_to_later_files(alliance, tmp_path):
+    admin, path = alliance.connect("bank_01", "admin"), tmp_path / "fees.csv"
+    sql = "SELECT * FROM bank_01.fees WHERE amount > 9.5 OR amount IS NULL ORDER BY id"
+    for rows, expected_amounts in [
+        ("", []),
+        ("1,\n", [None]),
+        ("2,100.50\n3,9.00\n", [None, Decimal("100.50")]),
+    ]:
+        path.write_text(f"id,amount\n{rows}")
+        table = admin.load_table("fees", path)
+        assert [row["amount"] for row in query(alliance, sql)] == expected_amounts
+    assert [column.type for column in table.columns] == ["BIGINT", "DECIMAL(18,2)"]
+    assert query(alliance, "SELECT id FROM bank_01.fees WHERE amount > 10") == [{"id": 2}]
+
+
+def test_profile_may_start_with_a_byte_order_mark(alliance, tmp_path):
+    path = tmp_path / "admin.toml"
+    path.write_text(alliance.get_profile_path("bank_01", "admin").read_text(), "utf-8-sig")
+    with connect(path) as admin:
+        assert admin.list_tables() == alliance.connect("bank_01", "admin").list_tables()

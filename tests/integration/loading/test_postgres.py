@@ -23,6 +23,7 @@ SETUP_STATEMENTS = [
          '192.0.2.1', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '', 1),
         (NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""",
     "CREATE SEQUENCE counter",
+    "CREATE DATABASE legacy ENCODING 'LATIN1' TEMPLATE template0",
 ]
 
 
@@ -76,6 +77,11 @@ def test_table_keeps_exact_values(uri):
     assert convert(PostgresSource(uri, table='core."Transfers"')) == {
         name: (sql_type, [value, None]) for name, (sql_type, value) in expected.items()
     }
+
+
+def test_database_in_another_encoding_is_converted(uri):
+    source = PostgresSource(uri.replace("/postgres?", "/legacy?"), query="SELECT chr(252) AS größe")
+    assert convert(source) == {"größe": ("VARCHAR", ["ü"])}
 
 
 @pytest.mark.parametrize("row_count", [0, 50_000])

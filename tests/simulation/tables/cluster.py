@@ -66,8 +66,10 @@ class StorageMachine(Machine):
     async def read_values(self, snapshot_id=None, column="id"):
         snapshot_id = snapshot_id or (await self.tables.list_tables())["transfers"].snapshot_id
         parts = await self.tables.get_parts(snapshot_id, 0, 1)
+        table = (await self.tables._catalog.read_snapshot(snapshot_id)).table
+        relation = format_relation(parts, table.columns)
         with self.tables.repair_on_corruption(parts), mount_parts(parts), open_cursor() as cursor:
-            rows = cursor.execute(f"SELECT {column} FROM {format_relation(parts)}").fetchall()
+            rows = cursor.execute(f"SELECT {column} FROM {relation}").fetchall()
         return [value for (value,) in rows]
 
     async def restart(self):

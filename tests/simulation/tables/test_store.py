@@ -98,6 +98,32 @@ def test_idempotency_key_survives_later_loads_and_rejects_other_data(simulate):
     simulate(run_scenario)
 
 
+def test_idempotency_key_is_refused_once_its_rows_are_gone(simulate):
+    async def run_scenario(machines):
+        await machines[0].load({"id": [1]}, idempotency_key="monday")
+        await machines[1].load({"id": [2]}, idempotency_key="tuesday")
+        table = await machines[2].load({"id": [1]}, "replace", idempotency_key="repair")
+        with pytest.raises(ConflictError, match="was used for this load before"):
+            await machines[0].load({"id": [2]}, idempotency_key="tuesday")
+        assert await machines[1].load({"id": [1]}, "replace", idempotency_key="repair") == table
+        await machines[2].tables.drop_table(ADMIN, "transfers", table.snapshot_id)
+        with pytest.raises(ConflictError, match="was used for this load before"):
+            await machines[0].load({"id": [1]}, "replace", idempotency_key="repair")
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_column_without_values_takes_the_type_of_a_later_append(simulate):
+    async def run_scenario(machines):
+        notes = [None, None, "x", None, *"abcdefgh"]
+        for index, note in enumerate(notes):
+            table = await machines[0].load({"id": [index], "note": [note]})
+            assert await machines[1].read_values(column="note") == notes[: index + 1]
+        assert table.columns[1].type == "VARCHAR"
+
+    simulate(run_scenario, node_count=3)
+
+
 def test_small_appends_are_merged_in_order(simulate):
     async def run_scenario(machines):
         for index in range(40):
@@ -112,10 +138,10 @@ def test_small_appends_are_merged_in_order(simulate):
 def test_part_that_changes_during_a_merge_is_not_merged(simulate, monkeypatch):
     merge_parts = parquet_tasks.merge_parts
 
-    def merge_changed_parts(parts, output_path):
+    def merge_changed_parts(parts, *arguments):
         monkeypatch.setattr(parquet_tasks, "merge_parts", merge_parts)
         pq.write_table(pa.table({"id": [-1]}), parts[0].path)
-        merge_parts(parts, output_path)
+        merge_parts(parts, *arguments)
 
     async def run_scenario(machines):
         failure_count = 0

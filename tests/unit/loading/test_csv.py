@@ -1,6 +1,7 @@
 import pyarrow as pa
 import pytest
 
+from consentry.client.loading import csv_source
 from consentry.model.errors import ConflictError, InvalidRequestError
 from tests.unit.loading.conversion import convert
 
@@ -21,10 +22,21 @@ EXPORTS = {
     "header_case": PLAIN.replace(b"account_id,amount", b'"Account\nID", AMOUNT '),
     "trailing_delimiter": PLAIN.replace(b"\n", b",\n"),
     "padding": PLAIN.replace(b",", b" , ").replace(b"\n", b"\n  \n"),
+    "end_of_file_byte": PLAIN.replace(b"\n", b"\r\n") + b"\x1a",
+    "end_of_file_byte_in_last_line": PLAIN.rstrip() + b"\x1a",
+    "carriage_returns": PLAIN.replace(b"\n", b"\r"),
+    "footer": PLAIN + b'\n"For information only, as of today."\nPage 1 of 1\n\n',
+    "adjacent_footer": PLAIN + b"(2 rows)",
+    "padded_footer": PLAIN + b",,\nEnd of report,,\n",
+    "separator_hint": b"sep=;\n" + PLAIN.replace(b",", b";"),
     "tabs": PLAIN.replace(b",", b"\t"),
     "german": b"account_id;amount;booked_on\n007;1.234,50;13.01.2026\n120;0,10-;01.02.2026\n",
     "american": b'account_id,amount,booked_on\n007,"1,234.50",1/13/2026\n120,(0.10),2/1/2026',
 }
+
+
+def quote_field(text):
+    return '"' + text.replace('"', '""') + '"'
 
 
 def create_column(*values):
@@ -78,7 +90,22 @@ def test_compressed_file_loads_unless_truncated(tmp_path, suffix):
         (["2-Jan-2026", "March 3, 2026"], {}, "DATE", ["2026-01-02", "2026-03-03"]),
         (["1/13/2026 3:04 PM"], {}, "TIMESTAMP", ["2026-01-13 15:04:00"]),
         (["2026-01-13T10:00:00+01:00"], {}, "TIMESTAMP WITH TIME ZONE", ["2026-01-13 09:00:00+00"]),
-        ([], {}, "VARCHAR", []),
+        ([], {}, '"NULL"', []),
+        (["", " "], {}, '"NULL"', [None, None]),
+        (["7 000", "12,50", "1 234,50"], {}, "DECIMAL(18,2)", ["7000.00", "12.50", "1234.50"]),
+        (["7\u00a0000", "-12 000", "1'500"], {}, "BIGINT", ["7000", "-12000", "1500"]),
+        (["100 000 000", "7 000"], {}, "BIGINT", ["100000000", "7000"]),
+        (["555 123 456", "555 123 457"], {}, "VARCHAR", None),
+        (
+            ["1234567890123456789"],
+            {"table_types": {"key": "BIGINT", "v": "BIGINT"}},
+            "BIGINT",
+            None,
+        ),
+        (["+5"], {"table_types": {"key": "BIGINT", "v": "DECIMAL(9,2)"}}, "DECIMAL(9,2)", ["5.00"]),
+        (["4.11111E+15"], {"schema": {"v": "VARCHAR"}}, "VARCHAR", None),
+        (["4.5E+15"], {"schema": {"v": "DOUBLE"}}, "DOUBLE", ["4500000000000000.0"]),
+        (["4111111111111110", "4111111111111111"], {}, "BIGINT", None),
     ],
 )
 def test_column_type_and_values(values, options, expected_type, expected_values):
@@ -104,6 +131,14 @@ def test_column_type_and_values(values, options, expected_type, expected_values)
         (["1", "1.5"], {"schema": {"v": "BIGINT"}}, "not exactly"),
         (["1.5", "01,50"], {"schema": {"v": "DOUBLE"}}, "not exactly"),
         (["", "$12.50"], {}, "currency symbol"),
+        (["", "4.11111E+15", "5.50001E+15"], {}, "spreadsheet"),
+        (["007", "4,11111E+15", "008"], {}, "spreadsheet"),
+        (["DE1", "4.1E+15"], {"table_types": {"key": "BIGINT", "v": "VARCHAR"}}, "spreadsheet"),
+        (["", "4111111111111110", "5500005555555550"], {}, "spreadsheet"),
+        (["12345678901234567.015", "1.5e-7"], {}, "would round"),
+        (["1", "+49151"], {"table_types": {"key": "BIGINT", "v": "BIGINT"}}, "plus sign"),
+        (["10:00", "10:00:00+02"], {"schema": {"v": "TIME"}}, "not exactly"),
+        (["10:00:00+02", "10:00:00"], {"schema": {"v": "TIMETZ"}}, "not exactly"),
         (["1", "300"], {"schema": {"v": "TINYINT"}}, "not exactly"),
     ],
 )
@@ -125,12 +160,70 @@ def test_bad_value_is_reported_with_line_and_column(values, options, expected_pr
         (b"Account;Main;\na;b;c\nx;y;z\n", "line 1, column 3: the column has values but no name"),
         (b"a,\nx,\ny,z\n", "line 1, column 2"),
         (b"\n\n", "no header"),
+        (b"DE89370400440532013000,Anna\n", "line 1, column 1: .* column_names"),
+        (b"Anna,A-17\nBOB,B-203\n", "line 1, column 2: .* column_names"),
+        (b"Anna Meier,Berlin\nBob,Paris\n", "line 1: .* may be the header or a row"),
+        (b"name\nMadonna\nCher\nSmith, John\nJones, Mary\n", "one column, set delimiter"),
+        (b"name\nSmith, John\nJONES, MARY\n", "one column, set delimiter"),
+        (b"name\nCher\nSmith, John\nMadonna\n", "line 3, .* one column, set delimiter"),
+        (b"address\nMain St, Berlin\nHigh St 5, Paris\n", "one column, set delimiter"),
+        (b"tags\nred;green\nblue;black\n", "one column, set delimiter"),
+        (b"Name, Vorname;Ort\nMeier, Anna;Bonn\n", "',' or ';'. Set delimiter"),
+        (b"name,amount\nAnna,5\nBob,6\nTotal,11\n", "line 4: 'Total' .* skip_footer_lines"),
+        (b"id;name;amount\n1;a;5\n\n;Summe:;5\n\nEnd of the report\n", "line 4: 'Summe:'"),
+        (b"id,amount\n1,5.5\n2,6.50\n,12\n", "line 4 looks like a total row"),
+        (b"a;b;c\nx;p;1,5\ny;q;2\nz;r;1\nRazem;;4,50\n", "line 5 looks like a total row"),
+        (b"name,n\nAnna,1\nExported by the bank,\n", "line 3: .* a row or a footer"),
+        (b"name,n\nAnna Meier,1\nBob Mei", "line 3, column 2: expected 2 fields"),
+        (b"id,n\n1,1\n\n2", "line 4, column 2: expected 2 fields"),
+        (b"a,b\nx,y\n\xef\xbb\xbfa,b\nz,w\n", "line 3 repeats the column names"),
         (b"_owner,b\nx,y\n", "reserved"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
 def test_bad_file_is_reported(content, expected_message):
     with pytest.raises(InvalidRequestError, match=expected_message):
+        convert(content)
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "expected"),
+    [
+        (b"Konto;Betrag, EUR\nA;1,50\n", {}, {"konto": ["A"], "betrag_eur": ["1.50"]}),
+        (b"A;1,50\n", {"column_names": ["a", "b"]}, {"a": ["A"], "b": ["1.50"]}),
+        (b"name\nCher\nSmith, John\n", {"delimiter": ";"}, {"name": ["Cher", "Smith, John"]}),
+        (b"Name,City\nAnna,Bonn\n", {"skip_lines": 0}, {"name": ["Anna"], "city": ["Bonn"]}),
+        (b"Name\nAnna\n", {"table_types": {"name": "VARCHAR"}}, {"name": ["Anna"]}),
+        (b"Name,Land\nAnna,DE\n", {}, {"name": ["Anna"], "land": ["DE"]}),
+        (b"a,n\nx,5\nTotal,5\n\nEnd\n", {"skip_footer_lines": 2}, {"a": ["x"], "n": ["5"]}),
+        (b"a,n\nTotal,5\n", {"skip_footer_lines": 0}, {"a": ["Total"], "n": ["5"]}),
+        (b"n,a\n1,x\n2,y\n3,\n", {}, {"n": ["1", "2", "3"], "a": ["x", "y", None]}),
+        (b"a,n\nBob,1\n\nAnna Meier,\n", {}, {"a": ["Bob", "Anna Meier"], "n": ["1", None]}),
+        (b'n,a\n1,"x\n\nend of the note"\n', {}, {"n": ["1"], "a": ["x\n\nend of the note"]}),
+    ],
+)
+def test_file_loads_every_row_and_nothing_else(content, options, expected):
+    assert {name: values for name, (_, values) in convert(content, **options).items()} == expected
+
+
+@pytest.mark.parametrize("line_ending", ["\n", "\r\n"])
+def test_quoted_line_breaks_are_kept_across_chunks(monkeypatch, line_ending):
+    monkeypatch.setattr(csv_source, "_COPY_CHARACTER_COUNT", 7)
+    notes = ["a\r\nb", "a\rb", "a\n  \nb", 'say "x,\r\n" now', "1,a\n2,b", '5" pipe'] * 40
+    quoted_notes = [note if "pipe" in note else quote_field(note) for note in notes]
+    lines = ["id,note", *(f"{index},{note}" for index, note in enumerate(quoted_notes))]
+    assert convert(line_ending.join(lines).encode())["note"] == ("VARCHAR", notes)
+
+
+def test_large_file_whose_quoted_lines_look_like_rows():
+    notes = [f"{index},x\n" * (1 + index % 400) + "y" for index in range(12_000)]
+    content = "".join(["id,note\n", *(f'{i},"{note}"\n' for i, note in enumerate(notes))])
+    assert convert(content.encode())["note"][1] == notes
+
+
+def test_unclosed_quote_at_the_end_of_a_large_file_is_reported():
+    content = b"id,note\n" + (b"1," + b"x" * 1000 + b"\n") * 40_000 + b'2,"y\n3,z\n'
+    with pytest.raises(InvalidRequestError, match="line 40002: a quoted field"):
         convert(content)
 
 

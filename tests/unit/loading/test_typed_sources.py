@@ -66,6 +66,9 @@ def test_declared_type_parses_a_string_column():
     ("data", "options", "expected_message"),
     [
         (pa.table({"delay": pa.array([1500], pa.duration("us"))}), {}, "row 1, column 'delay'"),
+        (pa.table({"delay": pa.array([1], pa.duration("ns"))}), {}, "'delay': .* would lose"),
+        (pa.table({"delay": pa.array([-1], pa.duration("s"))}), {}, "negative intervals"),
+        (pa.table({"a": pa.array([[1]], pa.list_(pa.duration("us")))}), {}, "contains duration"),
         (42, {}, "cannot load a int"),
         (pa.table(VALUES), {"schema": {"count": "MONEY"}}, "not a DuckDB type"),
         (pa.table(VALUES), {"schema": {"count": "HUGEINT"}}, "cannot store HUGEINT"),

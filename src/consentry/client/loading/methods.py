@@ -49,6 +49,7 @@ class TableMethods(ClientBase):
         schema: Mapping[str, str] | None = None,
         rename: Mapping[str, str] | None = None,
         columns: Sequence[str] = (),
+        time_zone: str | None = None,
         csv: CsvOptions | None = None,
         idempotency_key: str | None = None,
         on_progress: ProgressCallback | None = None,
@@ -57,9 +58,11 @@ class TableMethods(ClientBase):
 
         `data` is the path of a Parquet or CSV file, a `PostgresSource`, a pandas or Polars data
         frame, or an Arrow table or stream. `rename` maps its column names to the table's, `columns`
-        selects some of the renamed columns, and `schema` gives some of them a DuckDB type. A value
+        selects some of the renamed columns, and `schema` gives some of them a DuckDB type.
+        `time_zone`, such as "Europe/Berlin", is that of the times without a UTC offset. A value
         that cannot be converted exactly fails the load. Repeating a load with the same
-        `idempotency_key` has no further effect. `on_progress` is called from other threads.
+        `idempotency_key` has no further effect, and is a `ConflictError` once its rows have been
+        removed. `on_progress` is called from other threads.
         """
         name = normalize_table_name(name)
         if mode not in ("append", "replace"):
@@ -67,7 +70,7 @@ class TableMethods(ClientBase):
         if not isinstance(schema or {}, Mapping):
             raise InvalidRequestError("schema must map column names to DuckDB types")
         table = await self._find_table(name) if mode == "append" else None
-        mapping = ColumnMapping(rename or {}, columns, schema or {})
+        mapping = ColumnMapping(rename or {}, columns, schema or {}, time_zone)
         report_progress = on_progress or (lambda progress: None)
 
         def iter_encoded_parts() -> Generator["EncodedPart"]:

@@ -15,6 +15,7 @@ class CsvOptions:
     delimiter: str | None = None
     encoding: str = "utf-8-sig"  # UTF-8, with or without a byte-order mark
     skip_lines: int | None = None  # Lines above the header
+    skip_footer_lines: int | None = None  # Non-empty lines below the last row
     column_names: Sequence[str] = ()  # For a file that has no header
     decimal_separator: Literal[".", ","] | None = None
     date_format: str | None = None  # Such as "%d/%m/%Y"; a time of day may follow the date
@@ -33,6 +34,8 @@ class CsvOptions:
             )
         if self.skip_lines is not None and self.skip_lines < 0:
             raise InvalidRequestError(f"skip_lines={self.skip_lines} is negative")
+        if self.skip_footer_lines is not None and self.skip_footer_lines < 0:
+            raise InvalidRequestError(f"skip_footer_lines={self.skip_footer_lines} is negative")
         if isinstance(self.null_values, str) or isinstance(self.column_names, str):
             raise InvalidRequestError("null_values and column_names are lists of strings")
 
@@ -57,6 +60,7 @@ class ColumnMapping:
     rename: Mapping[str, str]
     columns: Sequence[str]  # Empty: all
     schema: Mapping[str, str]  # DuckDB types; other columns keep or infer theirs
+    time_zone: str | None = None  # Of the times that have no UTC offset
 
 
 @dataclass(frozen=True)

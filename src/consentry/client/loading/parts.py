@@ -3,7 +3,7 @@
 import os
 import tempfile
 from collections.abc import Generator, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +11,7 @@ import duckdb
 import pyarrow
 import pyarrow.parquet
 
+from consentry.client.loading.arrow_source import open_parquet, open_stream, open_table
 from consentry.client.loading.csv_source import open_csv
 from consentry.client.loading.options import (
     ColumnMapping,
@@ -20,14 +21,9 @@ from consentry.client.loading.options import (
     ProgressCallback,
 )
 from consentry.client.loading.projection import Projection
-from consentry.client.loading.source import (
-    Source,
-    Workspace,
-    open_parquet,
-    open_stream,
-    open_table,
-)
+from consentry.client.loading.source import Source, Workspace, normalize_header
 from consentry.model.errors import InvalidRequestError
+from consentry.model.parquet_checks import find_inexact_columns
 from consentry.model.sql import quote_literal
 from consentry.model.storage import TableInfo
 from consentry.model.tables import PART_BYTES_TARGET, PART_FORMAT_SQL, PART_ROWS_TARGET
@@ -54,10 +50,12 @@ def iter_parts(
     try:
         if isinstance(data, str | os.PathLike):
             data = Path(data)
-            needs_conversion = table or mapping.rename or mapping.columns or mapping.schema
-            if _is_parquet(data) and not needs_conversion:
+            if _is_parquet(data) and table is None and not any(vars(mapping).values()):
                 row_count = pyarrow.parquet.read_metadata(data).num_rows
-                if row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET:
+                is_small = (
+                    row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET
+                )
+                if is_small and not find_inexact_columns(data):
                     yield EncodedPart(data.read_bytes(), row_count)
                     return
         with (
@@ -65,7 +63,7 @@ def iter_parts(
             _connect(directory) as connection,
         ):
             workspace = Workspace(connection, Path(directory), report_progress)
-            source = _open_source(workspace, data, csv_options)
+            source = _open_source(workspace, data, csv_options, _list_known_names(mapping, table))
             report_progress(LoadProgress("checking"))
             yield from _convert(workspace, Projection(connection, source, mapping, table))
     except (duckdb.Error, pyarrow.ArrowException, UnicodeError) as error:
@@ -96,30 +94,38 @@ def _is_parquet(path: Path) -> bool:
         return path.suffix.lower() == ".parquet" or file.read(5) == b"PAR1\x15"
 
 
-def _open_source(workspace: Workspace, data: object, csv_options: CsvOptions) -> Source:
+def _list_known_names(mapping: ColumnMapping, table: TableInfo | None) -> set[str]:
+    table_names = [column.name for column in table.columns] if table else []
+    names = [*mapping.rename, *mapping.columns, *mapping.schema, *table_names]
+    return set(map(normalize_header, names)) - {""}
+
+
+def _open_source(
+    workspace: Workspace, data: object, csv_options: CsvOptions, known_names: set[str]
+) -> Source:
     if isinstance(data, PostgresSource):
         from consentry.client.loading.postgres_source import open_postgres
 
         return open_postgres(workspace, data)
+    if isinstance(data, Path) and not _is_parquet(data):
+        return open_csv(workspace, data, csv_options, known_names)
+    return replace(_open_typed_source(workspace, data), text_options=csv_options)
+
+
+def _open_typed_source(workspace: Workspace, data: object) -> Source:
     if isinstance(data, Path):
-        if not _is_parquet(data):
-            return open_csv(workspace, data, csv_options)
-        names = pyarrow.parquet.read_schema(data).names
-        open_parquet(workspace, data, names)
-        return Source(names, csv_options)
+        return open_parquet(workspace, data)
     if isinstance(data, pyarrow.Table):
-        open_table(workspace, data)
-        return Source(data.column_names, csv_options)
+        return open_table(workspace, data)
     if not hasattr(data, "__arrow_c_stream__"):
         raise InvalidRequestError(
             f"cannot load a {type(data).__name__}: pass a path, a PostgresSource, a data frame, or "
             "an Arrow table or stream"
         )
-    reader = pyarrow.RecordBatchReader.from_stream(data)
-    open_stream(workspace, reader)
+    source = open_stream(workspace, pyarrow.RecordBatchReader.from_stream(data))
     # pandas appends an unnamed index under such a name once rows have been filtered or sorted.
-    names = [name for name in reader.schema.names if not name.startswith("__index_level_")]
-    return Source(names, csv_options)
+    names = [name for name in source.names if not name.startswith("__index_level_")]
+    return replace(source, names=names)
 
 
 def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPart]:

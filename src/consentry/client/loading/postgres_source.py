@@ -4,8 +4,9 @@ from typing import Any
 
 import adbc_driver_postgresql.dbapi as postgresql
 
+from consentry.client.loading.arrow_source import open_stream
 from consentry.client.loading.options import CsvOptions, PostgresSource
-from consentry.client.loading.source import Source, Workspace, open_stream
+from consentry.client.loading.source import Source, Workspace
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 
@@ -33,6 +34,7 @@ def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
     try:
         with postgresql.connect(source.uri) as connection, connection.cursor() as cursor:
             cursor.execute("SET TRANSACTION READ ONLY")
+            cursor.execute("SET LOCAL client_encoding = 'UTF8'")
             cursor.execute("SET LOCAL standard_conforming_strings = on")
             query = _get_query(cursor, source)
             cursor.execute(f"SELECT * FROM {query} AS q LIMIT 0")

@@ -16,15 +16,22 @@ from consentry.client.loading.text_column import (
     TextColumn,
     compute_profiles,
 )
-from consentry.client.loading.text_forms import clean_text
+from consentry.client.loading.text_forms import ROUNDED_PATTERN, ROUNDED_PROBLEM, clean_text
+from consentry.client.loading.time_zones import (
+    LOCAL_TIME_PROBLEM,
+    LOCAL_TYPE_IDS,
+    MISSING_ZONE_PROBLEM,
+    ZONED_TYPE,
+    ZONED_TYPE_IDS,
+    check_time_zone,
+    convert_local_time,
+)
 from consentry.model.conversion import suggest_name
 from consentry.model.errors import InvalidRequestError
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 from consentry.model.storage import TableInfo
-from consentry.model.tables import check_column_names, check_same_columns
-
-_TIMESTAMP_TYPE_IDS = frozenset({"timestamp", "timestamp_s", "timestamp_ms", "timestamp_ns"})
+from consentry.model.tables import UNDETERMINED_TYPE, check_column_names, unite_columns
 
 
 @dataclass
@@ -53,6 +60,9 @@ class Projection:
     ) -> None:
         self._connection = connection
         self._source = source
+        self._time_zone = mapping.time_zone
+        if mapping.time_zone is not None:
+            check_time_zone(connection, mapping.time_zone)
         self._outputs = self._select_outputs(mapping)
         self._assign_types(mapping, table.columns if table else ())
         self.row_count = self._plan_conversions()
@@ -69,11 +79,17 @@ class Projection:
                     f"column {column.name!r}: Parquet cannot store {column.type} exactly. Declare "
                     "the column as DECIMAL(38,0) in schema"
                 )
+        type_ids = {connection.sqltype(column.type).id for column in self.columns}
+        if self._time_zone and type_ids & LOCAL_TYPE_IDS and not type_ids & ZONED_TYPE_IDS:
+            raise InvalidRequestError(
+                "time_zone has no effect: the table or schema gives every time the type TIMESTAMP, "
+                "which has no zone. Omit time_zone, or load the column as TIMESTAMPTZ"
+            )
         if table is not None:
             # The node checks the types, since Parquet stores some under another name.
             types = {column.name.lower(): column.type for column in table.columns}
             stored = [Column(c.name, types.get(c.name.lower(), c.type)) for c in self.columns]
-            check_same_columns(table.name, table.columns, stored)
+            unite_columns(table.name, table.columns, stored)
 
     def get_sql(self) -> str:
         """Return the query of the table's rows. It fails on a value that cannot be converted."""
@@ -95,7 +111,8 @@ class Projection:
                 self._reject_first(
                     output,
                     f"{conversion.value} IS NOT NULL AND {conversion.sql} IS NULL",
-                    f"is not exactly representable as {conversion.type}. Correct the value, or "
+                    conversion.problem
+                    or f"is not exactly representable as {conversion.type}. Correct the value, or "
                     "declare another type in schema",
                 )
 
@@ -107,12 +124,22 @@ class Projection:
         indexes = [_find_column("columns", name, names) for name in mapping.columns]
         outputs = [_Output(i, names[i], types[i]) for i in indexes or range(len(names))]
         check_column_names([output.name for output in outputs])
+        for output in outputs:
+            if problem := self._source.problems.get(output.index):
+                raise InvalidRequestError(
+                    f"column {output.name!r}: {problem}. Export it in another type, or select the "
+                    "other columns"
+                )
         return outputs
 
     def _assign_types(self, mapping: ColumnMapping, table_columns: Sequence[Column]) -> None:
         table_types = {column.name.lower(): column.type for column in table_columns}
         for output in self._outputs:
-            if type_name := table_types.get(output.name.lower()):
+            type_name = table_types.get(output.name.lower(), UNDETERMINED_TYPE)
+            if type_name == UNDETERMINED_TYPE:
+                if self._time_zone and output.source_type.id in LOCAL_TYPE_IDS:
+                    output.target_type = self._connection.sqltype(ZONED_TYPE)
+            else:
                 table_type = self._connection.sqltype(type_name)
                 type_ids = {table_type.id, output.source_type.id}
                 # Other conversions, such as from a number to text, need the user's declaration.
@@ -120,7 +147,7 @@ class Projection:
                     output.index in self._source.text_indexes
                     or output.source_type.id == "null"
                     or type_ids <= NUMBER_TYPE_IDS
-                    or type_ids <= _TIMESTAMP_TYPE_IDS
+                    or type_ids <= LOCAL_TYPE_IDS | ZONED_TYPE_IDS
                 ):
                     output.target_type = table_type
         names = [output.name for output in self._outputs]
@@ -146,19 +173,18 @@ class Projection:
                 # Parquet stores milliseconds.
                 sql = f"CASE WHEN microsecond({output.column}) % 1000 = 0 THEN {output.column} END"
                 output.conversion = Conversion("INTERVAL", sql, output.column)
+            is_text = output.index in self._source.text_indexes
             if target_type == source_type:
-                continue
-            if output.index in self._source.text_indexes or (
-                source_type.id == "varchar" and target_type is not None
-            ):
+                if is_text and not output.is_declared:
+                    output.conversion = self._refuse_rounded_numbers(output)
+            elif is_text or (source_type.id == "varchar" and target_type is not None):
                 reject = partial(self._reject, output)
-                column = TextColumn(output.column, self._source.text_options, target_type, reject)
+                column = TextColumn(
+                    output.column, self._source.text_options, target_type, self._time_zone, reject
+                )
                 text_columns.append((output, column))
             elif target_type is not None:
-                cast = f"TRY_CAST({output.column} AS {target_type})"
-                is_exact = f"TRY_CAST({cast} AS {source_type}) = {output.column}"
-                sql = cast if source_type.id == "null" else f"CASE WHEN {is_exact} THEN {cast} END"
-                output.conversion = Conversion(str(target_type), sql, output.column)
+                output.conversion = self._convert_typed_column(output, target_type)
         columns = [column for _, column in text_columns]
         row_count, profiles = compute_profiles(self._connection, columns, self._source.text_options)
         for (output, column), profile in zip(text_columns, profiles, strict=True):
@@ -168,6 +194,37 @@ class Projection:
                 is_decimal=output.index in self._source.decimal_indexes,
             )
         return row_count
+
+    def _refuse_rounded_numbers(self, output: _Output) -> Conversion:
+        value = clean_text(output.column, self._source.text_options)
+        is_rounded = f"regexp_full_match({value}, '{ROUNDED_PATTERN}')"
+        # `contains` spares nearly every value the pattern.
+        is_rounded = f"CASE WHEN contains({output.column}, 'E+') THEN {is_rounded} END"
+        return Conversion("VARCHAR", f"if({is_rounded}, NULL, {value})", value, ROUNDED_PROBLEM)
+
+    def _convert_typed_column(self, output: _Output, target_type: DuckDBPyType) -> Conversion:
+        source_type, column = output.source_type, output.column
+        if source_type.id == "null":
+            return Conversion(str(target_type), f"NULL::{target_type}", column)
+        is_local = source_type.id in LOCAL_TYPE_IDS | {"date"}
+        if is_local and target_type.id in ZONED_TYPE_IDS:
+            if self._time_zone is None:
+                self._reject(output, f"{column} IS NOT NULL", MISSING_ZONE_PROBLEM)
+            instant = convert_local_time(
+                _cast_exactly(column, source_type, "TIMESTAMP"), self._time_zone
+            )
+            return Conversion(
+                str(target_type), f"{instant}::{target_type}", column, LOCAL_TIME_PROBLEM
+            )
+        if source_type.id in ZONED_TYPE_IDS and target_type.id in LOCAL_TYPE_IDS | {"date"}:
+            self._reject(
+                output,
+                f"{column} IS NOT NULL",
+                f"has a time zone, which {target_type} cannot store. Declare the column as "
+                "TIMESTAMPTZ, or derive it",
+            )
+        sql = _cast_exactly(column, source_type, str(target_type))
+        return Conversion(str(target_type), sql, column)
 
     def _reject(self, output: _Output, condition: str, problem: str) -> NoReturn:
         self._reject_first(output, condition, problem)
@@ -182,6 +239,12 @@ class Projection:
             position = self._source.describe_position(row_number - 1)
             name = self._source.names[output.index]
             raise InvalidRequestError(f"{position}, column {name!r}: {value[:80]!r} {problem}")
+
+
+def _cast_exactly(column: str, source_type: DuckDBPyType, target_type: str) -> str:
+    """Return SQL for `column` as `target_type`, or NULL if that changes the value."""
+    cast = f"TRY_CAST({column} AS {target_type})"
+    return f"CASE WHEN TRY_CAST({cast} AS {source_type}) = {column} THEN {cast} END"
 
 
 def _find_column(parameter: str, name: str, names: Sequence[str]) -> int:

@@ -13,23 +13,33 @@ from consentry.client.loading.text_forms import (
     CODE_FORMS,
     DATE_FORMS,
     NUMBER_FORMS,
+    ROUNDED_PROBLEM,
+    TIME_PATTERNS,
     Form,
     classify_text,
     clean_text,
     normalize_number,
     parse_date,
 )
+from consentry.client.loading.time_zones import (
+    LOCAL_TIME_PROBLEM,
+    MISSING_ZONE_PROBLEM,
+    ZONED_TYPE,
+    ZONED_TYPE_IDS,
+    convert_local_time,
+)
+from consentry.model.tables import UNDETERMINED_TYPE
 
 INTEGER_TYPE_IDS = frozenset(
     sign + size for sign in ("", "u") for size in ("tinyint", "smallint", "integer", "bigint")
 )
 NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "float", "double"}
-ZONED_TYPE = "TIMESTAMP WITH TIME ZONE"
-DATE_TYPE_IDS = frozenset({"date", "timestamp", "timestamp_ns", ZONED_TYPE.lower()})
+DATE_TYPE_IDS = ZONED_TYPE_IDS | {"date", "timestamp", "timestamp_ns"}
 
 # Money gets the same type in every file and at every member, whatever its values happen to be.
 _SCALE_MIN = 2
 _PRECISIONS = (18, 38)
+_DOUBLE_DIGIT_COUNT = 15  # Also what a spreadsheet keeps of a longer number
 _FORMS_HINT = "Correct the value, add it to null_values, or declare the column as VARCHAR in schema"
 
 
@@ -40,12 +50,15 @@ class Conversion:
     type: str
     sql: str
     value: str
+    problem: str | None = None  # Describes such a value
 
 
 @dataclass(frozen=True)
 class TextProfile:
     form_counts: dict[Form, int]
     has_time: bool
+    # Whether several integers have over 15 digits, and each has only zeros after the fifteenth
+    has_truncated_integers: bool
     # For each decimal separator, the most characters before it and after it in any number.
     number_lengths: dict[str, tuple[int, int]]
 
@@ -58,12 +71,14 @@ class TextColumn:
         column: str,
         options: CsvOptions,
         target_type: DuckDBPyType | None,
+        time_zone: str | None,
         reject: Callable[[str, str], NoReturn],
     ) -> None:
         self.name = column
         self.value = clean_text(column, options)
         self._options = options
         self._target_type = target_type
+        self._time_zone = time_zone
         self._reject = reject
         self.is_date = target_type is not None and target_type.id in DATE_TYPE_IDS
 
@@ -73,19 +88,39 @@ class TextColumn:
         """Return None if the column stays text. `is_declared`: the user chose the target type."""
         forms = frozenset(profile.form_counts)
         target_type = self._target_type
+        if not is_declared and (target_type is None or target_type.id not in ("float", "double")):
+            self._check_spreadsheet_rounding(profile, is_decimal)
         if target_type is None:
             return self._infer_conversion(profile, is_decimal)
         if target_type.id in NUMBER_TYPE_IDS:
+            hint = "Replace the table with this column as VARCHAR, or declare its type in schema"
             if Form.CODE in forms and not is_declared:
                 self._reject_forms(
-                    [Form.CODE],
-                    f"would lose its leading zeros as {target_type}. Replace the table "
-                    "with this column as VARCHAR, or declare its type in schema",
+                    [Form.CODE], f"would lose its leading zeros as {target_type}. {hint}"
                 )
-            return self._convert_number(profile, NUMBER_FORMS | CODE_FORMS)
+            if Form.PLUS_INTEGER in forms and not is_declared and not _get_scale(target_type):
+                self._reject_forms(
+                    [Form.PLUS_INTEGER], f"would lose its plus sign as {target_type}. {hint}"
+                )
+            valid_forms = NUMBER_FORMS | CODE_FORMS | {Form.ROUNDED}
+            return self._convert_number(profile, valid_forms, is_decimal=is_decimal)
         if self.is_date:
             return self._convert_date(profile)
-        return Conversion(str(target_type), f"TRY_CAST({self.value} AS {target_type})", self.value)
+        sql = f"TRY_CAST({self.value} AS {target_type})"
+        if pattern := TIME_PATTERNS.get(target_type.id):
+            # The cast alone would drop or assume an offset, and drop a date or nanoseconds.
+            sql = f"CASE WHEN regexp_full_match({self.value}, '{pattern}') THEN {sql} END"
+        return Conversion(str(target_type), sql, self.value)
+
+    def _check_spreadsheet_rounding(self, profile: TextProfile, is_decimal: bool) -> None:
+        if Form.ROUNDED in profile.form_counts:
+            self._reject_forms([Form.ROUNDED], ROUNDED_PROBLEM)
+        if profile.has_truncated_integers and not is_decimal and self._target_type is None:
+            self._reject(
+                f"regexp_full_match({self.value}, '\\d{{{_DOUBLE_DIGIT_COUNT + 1},}}')",
+                f"may have been rounded by a spreadsheet: no value has over {_DOUBLE_DIGIT_COUNT} "
+                "significant digits. Export it again, or declare the column's type in schema",
+            )
 
     def _infer_conversion(self, profile: TextProfile, is_decimal: bool) -> Conversion | None:
         counts = profile.form_counts
@@ -96,18 +131,24 @@ class TextColumn:
         has_fractions = counts.keys() & {Form.POINT, Form.COMMA, Form.POINT_OR_COMMA}
         if is_decimal:
             return self._convert_number(profile, NUMBER_FORMS | CODE_FORMS, is_decimal=True)
-        valid_forms = NUMBER_FORMS | {Form.PLUS_INTEGER}
-        if is_majority(valid_forms) and (has_fractions or not CODE_FORMS & counts.keys()):
+        if not counts:
+            return Conversion(UNDETERMINED_TYPE, f"NULL::{UNDETERMINED_TYPE}", "NULL")
+        valid_forms = NUMBER_FORMS | {Form.PLUS_INTEGER, Form.LONG_INTEGER}
+        # Three groups of three digits are a sum only next to other numbers.
+        has_codes = CODE_FORMS & counts.keys() or counts.keys() == {Form.DIGIT_GROUPS}
+        if is_majority(valid_forms) and (has_fractions or not has_codes):
             is_exact = Form.INTEGER in counts or has_fractions
             if (
                 Form.EXPONENT in counts
                 and is_exact
                 and profile.number_lengths["."][1] <= _SCALE_MIN
             ):
+                self._reject_forms([Form.EXPONENT], ROUNDED_PROBLEM)
+            if Form.EXPONENT in counts and profile.number_lengths["."][0] > _DOUBLE_DIGIT_COUNT:
                 self._reject_forms(
                     [Form.EXPONENT],
-                    "may be a number that a spreadsheet has rounded. Export it again, or "
-                    "declare the column as DOUBLE in schema",
+                    "needs DOUBLE, which would round other values of the column. Declare the "
+                    "column as DOUBLE or VARCHAR in schema",
                 )
             return self._convert_number(profile, valid_forms)
         if is_majority([Form.CURRENCY]):
@@ -128,7 +169,7 @@ class TextColumn:
         forms = frozenset(profile.form_counts)
         if invalid_forms := forms - valid_forms:
             self._reject_forms(invalid_forms, f"is not a number. {_FORMS_HINT}")
-        separator = self._choose_decimal_separator(profile.form_counts)
+        separator = "." if is_decimal else self._choose_decimal_separator(profile.form_counts)
         number = normalize_number(self.value, separator)
         whole_length, scale = profile.number_lengths[separator]
         target_type = self._target_type
@@ -136,8 +177,8 @@ class TextColumn:
             sql_type = str(target_type)
             if target_type.id not in ("float", "double"):
                 # A cast would round, so digits beyond the scale of the type must be zeros.
-                type_scale = dict(target_type.children)["scale"] if "(" in sql_type else 0
-                if scale > int(str(type_scale)) or forms & {Form.EXPONENT, Form.CODE}:
+                type_scale = _get_scale(target_type)
+                if scale > type_scale or forms & {Form.EXPONENT, Form.ROUNDED, Form.CODE}:
                     is_exact = (
                         rf"regexp_full_match({number}, '[-+]?\d*(\.\d{{0,{type_scale}}}0*)?')"
                     )
@@ -195,28 +236,54 @@ class TextColumn:
                 ambiguous_forms,
                 "is an ambiguous date. Set date_format, for example to %d/%m/%Y or %m/%d/%y",
             )
-        is_zoned = Form.ZONED in forms or "%z" in (self._options.date_format or "")
-        sql_type = ZONED_TYPE if is_zoned else "TIMESTAMP" if profile.has_time else "DATE"
+        return self._parse_dates(profile)
+
+    def _parse_dates(self, profile: TextProfile) -> Conversion:
+        forms = frozenset(profile.form_counts)
+        has_offset_format = "%z" in (self._options.date_format or "").lower()
+        zoned_forms = forms & {Form.ZONED, *([Form.DATE_FORMAT] if has_offset_format else [])}
+        has_time = profile.has_time or (
+            Form.DATE_FORMAT in forms and "%M" in (self._options.date_format or "")
+        )
+        local_forms = forms - zoned_forms
         if self._target_type is not None:
-            sql_type = str(self._target_type)
-            if Form.ZONED in forms and sql_type != ZONED_TYPE:
-                self._reject_forms([Form.ZONED], f"has a time zone, which {sql_type} cannot store")
-        elif Form.ZONED in forms and len(forms) > 1:
-            self._reject_forms(
-                forms - {Form.ZONED},
-                "has no time zone, unlike other rows. Declare TIMESTAMPTZ to read it as UTC",
-            )
-        if sql_type == "DATE" and profile.has_time:
-            timestamp = parse_date(self.value, forms, self._options, "TIMESTAMP")
-            sql = f"CASE WHEN {timestamp} = {timestamp}::DATE THEN {timestamp}::DATE END"
+            sql_type, is_zoned = str(self._target_type), self._target_type.id in ZONED_TYPE_IDS
         else:
-            sql = parse_date(self.value, forms, self._options, sql_type)
+            is_zoned = bool(zoned_forms or (has_time and self._time_zone))
+            sql_type = ZONED_TYPE if is_zoned else "TIMESTAMP" if has_time else "DATE"
+        if zoned_forms and not is_zoned:
+            self._reject_forms(
+                zoned_forms,
+                f"has a time zone, which {sql_type} cannot store. Declare the column as "
+                "TIMESTAMPTZ, or derive it",
+            )
+        timestamp = parse_date(self.value, forms, self._options, "TIMESTAMP")
+        sql = parse_date(self.value, forms, self._options, sql_type)
+        if is_zoned and local_forms:
+            if self._time_zone is None:
+                self._reject_forms(local_forms, MISSING_ZONE_PROBLEM)
+            instant = f"{convert_local_time(timestamp, self._time_zone)}::{sql_type}"
+            if zoned_forms:
+                is_local = self._format_form_test(local_forms)
+                instant = f"CASE WHEN {is_local} THEN {instant} ELSE {sql} END"
+            return Conversion(sql_type, instant, self.value, LOCAL_TIME_PROBLEM)
+        if sql_type == "DATE" and has_time:
+            sql = f"CASE WHEN {timestamp} = {timestamp}::DATE THEN {timestamp}::DATE END"
         return Conversion(sql_type, sql, self.value)
 
     def _reject_forms(self, forms: Iterable[Form], problem: str) -> NoReturn:
+        self._reject(self._format_form_test(forms), problem)
+
+    def _format_form_test(self, forms: Iterable[Form]) -> str:
         values = ", ".join(f"{item:d}" for item in forms)
-        form = classify_text(self.value, self._options, str(self.is_date))
-        self._reject(f"{form} IN ({values})", problem)
+        return f"{classify_text(self.value, self._options, str(self.is_date))} IN ({values})"
+
+
+def _get_scale(number_type: DuckDBPyType) -> int:
+    """Return the number of decimal places that every value of `number_type` keeps."""
+    if number_type.id in ("float", "double"):
+        return _SCALE_MIN
+    return int(str(dict(number_type.children)["scale"])) if number_type.id == "decimal" else 0
 
 
 def compute_profiles(
@@ -234,6 +301,9 @@ def compute_profiles(
             f"max(CASE WHEN {is_number} THEN coalesce({position} - 1, strlen(value)) END)",
             f"max(CASE WHEN {is_number} AND {position} > 0 THEN {length} - {position} END)",
         ]
+    is_integer = f"form IN ({Form.INTEGER:d}, {Form.LONG_INTEGER:d})"
+    is_long = f"{is_integer} AND strlen(value) > {_DOUBLE_DIGIT_COUNT}"
+    significant_length = f"CASE WHEN {is_long} THEN strlen(rtrim(value, '0')) END"
     date_indexes = [-1, *(index for index, column in enumerate(columns) if column.is_date)]
     form = classify_text("value", options, f"index IN ({', '.join(map(str, date_indexes))})")
     # All cells pass through one expression, because DuckDB compiles each occurrence of a pattern
@@ -241,6 +311,8 @@ def compute_profiles(
     rows = connection.execute(f"""
         SELECT count(*), histogram(form),
                bool_or(CASE WHEN form >= {Form.YEAR_FIRST:d} THEN contains(value, ':') END),
+               count({significant_length}) > 1
+                   AND max({significant_length}) <= {_DOUBLE_DIGIT_COUNT},
                {", ".join(lengths)}
         FROM (SELECT *, {form} AS form
               FROM (SELECT index, {clean_text("cell", options)} AS value
@@ -249,14 +321,17 @@ def compute_profiles(
                           FROM {SOURCE_VIEW})))
         GROUP BY index ORDER BY index
     """).fetchall()
-    rows = rows or [(0, None, False, 0, 0, 0, 0)] * len(columns)
+    rows = rows or [(0, None, False, False, 0, 0, 0, 0)] * len(columns)
     return rows[0][0], [_create_profile(*row[1:]) for row in rows]
 
 
 def _create_profile(
-    histogram: dict[int, int] | None, has_time: bool | None, *lengths: int | None
+    histogram: dict[int, int] | None,
+    has_time: bool | None,
+    is_truncated: bool | None,
+    *lengths: int | None,
 ) -> TextProfile:
     form_counts = {Form(form): count for form, count in (histogram or {}).items()}
     point_whole, point_scale, comma_whole, comma_scale = (length or 0 for length in lengths)
     number_lengths = {".": (point_whole, point_scale), ",": (comma_whole, comma_scale)}
-    return TextProfile(form_counts, bool(has_time), number_lengths)
+    return TextProfile(form_counts, bool(has_time), bool(is_truncated), number_lengths)

@@ -11,11 +11,14 @@ class Form(IntEnum):
     TEXT = auto()
     INTEGER = auto()
     PLUS_INTEGER = auto()  # An amount or a telephone number
-    CODE = auto()  # Digits with a leading zero, or too many for BIGINT
+    CODE = auto()  # Digits with a leading zero
+    LONG_INTEGER = auto()  # Over 18 digits
+    DIGIT_GROUPS = auto()  # 555 123 456: an amount, a telephone number or an id
     POINT = auto()  # 1,234.5
     COMMA = auto()  # 1.234,5
     POINT_OR_COMMA = auto()  # 1.234 or 1,234
     EXPONENT = auto()
+    ROUNDED = auto()  # 4.11111E+15, as a spreadsheet displays a long number
     CURRENCY = auto()  # $12.50
     BOOLEAN = auto()
     YEAR_FIRST = auto()
@@ -28,16 +31,27 @@ class Form(IntEnum):
     DATE_FORMAT = auto()  # Matches `CsvOptions.date_format`
 
 
-NUMBER_FORMS = frozenset({Form.INTEGER, Form.POINT, Form.COMMA, Form.POINT_OR_COMMA, Form.EXPONENT})
-CODE_FORMS = frozenset({Form.PLUS_INTEGER, Form.CODE})
+NUMBER_FORMS = frozenset(
+    {Form.INTEGER, Form.DIGIT_GROUPS, Form.POINT, Form.COMMA, Form.POINT_OR_COMMA, Form.EXPONENT}
+)
+CODE_FORMS = frozenset({Form.PLUS_INTEGER, Form.CODE, Form.LONG_INTEGER})
 DATE_FORMS = frozenset(form for form in Form if form >= Form.YEAR_FIRST)
+
+ROUNDED_PATTERN = r"\d([.,]\d{1,5})?E\+(1[1-9]|[23]\d)"
+ROUNDED_PROBLEM = (
+    "may be a number that a spreadsheet has rounded. Export it again, or declare the column as "
+    "DOUBLE or VARCHAR in schema"
+)
+OFFSET_PATTERN = r"(Z|[-+]\d\d(:?\d\d)?| UTC)"
 
 _SPACING_CHARACTERS = " '\u2019\u00a0\u202f"
 _CLOCK = r"\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?)?"  # TIMESTAMP has microsecond resolution
 _TIME = rf"( {_CLOCK}( [AaPp][Mm])?)?"
+_SPACED_DIGITS = rf"[1-9]\d{{0,2}}([{_SPACING_CHARACTERS}]\d{{3}})+"
 _OVER_TWELVE = "(1[3-9]|2[0-9]|3[01])"
 _MONTH = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _TIME_FORMATS = ("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%n", " %I:%M %p", " %I:%M:%S %p")
+TIME_PATTERNS = {"time": _CLOCK, "time with time zone": _CLOCK + OFFSET_PATTERN}
 
 
 def _add_signs(number: str) -> str:
@@ -45,14 +59,16 @@ def _add_signs(number: str) -> str:
 
 
 def _create_decimal_pattern(separator: str, groups: str) -> str:
-    whole = rf"0|[1-9]\d*|[1-9]\d{{0,2}}([{_SPACING_CHARACTERS}]\d{{3}})+"
+    whole = rf"0|[1-9]\d*|{_SPACED_DIGITS}"
     return _add_signs(rf"({whole})?{separator}\d+|[1-9]\d{{0,2}}{groups}({separator}\d+)?")
 
 
 # The first match wins.
 _PATTERNS = (
     (Form.INTEGER, r"-?(0|[1-9]\d{0,17})"),
-    (Form.PLUS_INTEGER, r"\+(0|[1-9]\d{0,17})"),
+    (Form.PLUS_INTEGER, r"\+(0|[1-9]\d*)"),
+    (Form.LONG_INTEGER, r"-?[1-9]\d*"),
+    (Form.DIGIT_GROUPS, r"[1-9]\d\d( \d{3}){2,5}"),
     (Form.CODE, r"[-+]?\d+|0\d+[.,]\d+"),
     (Form.YEAR_FIRST, rf"\d{{4}}(-\d\d?-\d\d?|/\d\d?/\d\d?)([T ]{_CLOCK})?"),
     (Form.POINT_OR_COMMA, _add_signs(r"[1-9]\d{0,2}[.,]\d{3}")),
@@ -60,9 +76,10 @@ _PATTERNS = (
     # Four groups without a fraction are more likely an IP address than an amount.
     (Form.TEXT, r"\d{1,3}(\.\d{3}){3}"),
     (Form.COMMA, _create_decimal_pattern(",", r"(\.\d{3})+")),
-    (Form.INTEGER, _add_signs(r"0|[1-9]\d{0,17}")),
+    (Form.INTEGER, _add_signs(rf"0|[1-9]\d{{0,17}}|{_SPACED_DIGITS}")),
+    (Form.ROUNDED, ROUNDED_PATTERN),
     (Form.EXPONENT, r"[-+]?\d(\.\d+)?[eE][-+]\d{1,3}|[-+]?\d\.\d+[eE]\d{1,3}"),
-    (Form.ZONED, rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}(Z|[-+]\d\d(:?\d\d)?| UTC)"),
+    (Form.ZONED, rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}{OFFSET_PATTERN}"),
     (Form.DAY_FIRST, rf"(\d\d?\.\d\d?\.|{_OVER_TWELVE}[-/]\d\d?[-/])\d{{4}}{_TIME}"),
     (Form.MONTH_FIRST, rf"\d\d?[-/]{_OVER_TWELVE}[-/]\d{{4}}{_TIME}"),
     (Form.DAY_OR_MONTH_FIRST, rf"\d\d?[-/]\d\d?[-/]\d{{4}}{_TIME}"),

@@ -45,7 +45,7 @@ def open_source(scan: Scan) -> Iterator[database.Cursor]:
 def format_source(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
     """Return a query for `columns` of the mounted `parts`, with their declared types."""
     if parts:
-        relation = format_relation(parts)
+        relation = format_relation(parts, columns)
     else:
         names = (quote_identifier(column.name) for column in columns)
         relation = f"(SELECT {', '.join(f'NULL AS {name}' for name in names)} LIMIT 0)"

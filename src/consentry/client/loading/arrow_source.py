@@ -1,0 +1,103 @@
+"""Exposes Parquet files and Arrow data as the source view, without altering a value."""
+
+from pathlib import Path
+
+import pyarrow
+import pyarrow.compute
+import pyarrow.parquet
+
+from consentry.client.loading.options import LoadProgress
+from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace
+from consentry.model.errors import InvalidRequestError
+from consentry.model.parquet_checks import (
+    check_page_checksums,
+    exceeds_nanosecond_range,
+    find_inexact_columns,
+    is_wide_decimal,
+    iter_leaf_types,
+)
+from consentry.model.sql import quote_literal
+
+
+def open_parquet(workspace: Workspace, path: Path) -> Source:
+    check_page_checksums(path)
+    if descriptions := find_inexact_columns(path):
+        has_nanoseconds = any("INT96" in description for description in descriptions.values())
+        if has_nanoseconds and exceeds_nanosecond_range(path):
+            raise InvalidRequestError(
+                "the file's INT96 timestamps have both nanoseconds and years outside 1677 to "
+                "2262, which no type stores together. Export them in microseconds"
+            )
+        unit = "ns" if has_nanoseconds else "us"
+        with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit=unit) as file:
+            batches = file.iter_batches()
+            reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
+            return open_stream(workspace, reader)
+    names = pyarrow.parquet.read_schema(path).names
+    # DuckDB would interpret `*`, `[` and `name=value` in the original path.
+    link = workspace.directory / "source.parquet"
+    link.symlink_to(path.resolve())
+    aliases = ", ".join(f"c{index}" for index in range(len(names)))
+    workspace.connection.execute(
+        f"CREATE VIEW {SOURCE_VIEW} AS FROM read_parquet({quote_literal(str(link))}, "
+        f"hive_partitioning = false, can_have_nan = true) AS t({aliases})"
+    )
+    return Source(names)
+
+
+def open_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> Source:
+    """Spool `reader`, which can be read only once, to a temporary Arrow file."""
+    path = str(workspace.directory / "source.arrow")
+    row_count = 0
+    # Unlike the file format, the stream format lets each batch have its own dictionary.
+    with pyarrow.ipc.new_stream(path, reader.schema) as writer:
+        for batch in reader:
+            writer.write_batch(batch)
+            row_count += batch.num_rows
+            workspace.report_progress(LoadProgress("reading", row_count))
+    return open_table(workspace, pyarrow.ipc.open_stream(pyarrow.memory_map(path)).read_all())
+
+
+def open_table(workspace: Workspace, table: pyarrow.Table) -> Source:
+    columns, problems = {}, {}
+    for index, column in enumerate(table.columns):
+        try:
+            columns[f"c{index}"] = _convert_column(column)
+        except pyarrow.ArrowInvalid as error:
+            columns[f"c{index}"] = pyarrow.nulls(table.num_rows)
+            problems[index] = f"{column.type} cannot be stored exactly: {error}"
+    workspace.connection.register(SOURCE_VIEW, pyarrow.table(columns))
+    indexes = frozenset(i for i, field in enumerate(table.schema) if is_wide_decimal(field.type))
+    return Source(
+        table.column_names, text_indexes=indexes, decimal_indexes=indexes, problems=problems
+    )
+
+
+def _convert_column(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:
+    """Return the same values in a type that DuckDB reads exactly, or raise `ArrowInvalid`."""
+    data_type = column.type
+    if is_wide_decimal(data_type):
+        return pyarrow.chunked_array(map(_format_decimals, column.chunks), pyarrow.string())
+    if pyarrow.types.is_decimal256(data_type):
+        return column.cast(pyarrow.decimal128(data_type.precision, data_type.scale))
+    if pyarrow.types.is_float16(data_type):
+        return column.cast(pyarrow.float32())
+    if pyarrow.types.is_duration(data_type):
+        return column.cast(pyarrow.duration("us"))
+    for leaf_type in iter_leaf_types(data_type):
+        if pyarrow.types.is_duration(leaf_type) or pyarrow.types.is_decimal256(leaf_type):
+            raise pyarrow.ArrowInvalid(f"it contains {leaf_type}")
+    return column
+
+
+def _format_decimals(array: pyarrow.Array) -> pyarrow.Array:
+    """Return `array` as text without trailing zeros. Arrow's own cast may write an exponent."""
+    compute, scale = pyarrow.compute, array.type.scale
+    integers = array.view(pyarrow.decimal256(array.type.precision, 0))
+    if scale <= 0:
+        return array.cast(pyarrow.string())
+    digits = compute.utf8_lpad(compute.abs(integers).cast(pyarrow.string()), scale + 1, "0")
+    text = compute.utf8_replace_slice(digits, -scale, -scale, ".")
+    text = compute.utf8_rtrim(compute.utf8_rtrim(text, "0"), ".")
+    is_negative = compute.equal(compute.sign(integers), -1)
+    return compute.if_else(is_negative, compute.utf8_replace_slice(text, 0, 0, "-"), text)

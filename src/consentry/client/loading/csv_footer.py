@@ -1,0 +1,141 @@
+"""Removes the notices below the rows of a CSV file, and refuses a total row."""
+
+import logging
+import re
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from duckdb import DuckDBPyConnection
+
+from consentry.client.loading.csv_records import NUMBER_PATTERN, parse_records
+from consentry.client.loading.source import SOURCE_VIEW
+from consentry.client.loading.text_forms import normalize_number
+from consentry.model.errors import InvalidRequestError
+
+FOOTER_HINT = "Set skip_footer_lines to the number of non-empty lines below the last row, or to 0"
+
+_TAIL_BYTES = 1 << 20
+_TOTAL_LABEL_PATTERN = re.compile(
+    r"((grand|sub)[ -]?)?(total[es]?|totaal|totaux|sum|summe|suma|somme|gesamt(summe|betrag)?)"
+    r"( (amount|général))?( ?\(.*\))? ?:?",
+    re.IGNORECASE,
+)
+
+_logger = logging.getLogger(__name__)
+
+
+def remove_footer(
+    path: Path,
+    delimiter: str,
+    line_count: int | None,
+    sample_rows: Sequence[list[str]],
+    describe_offset: Callable[[int], str],
+) -> list[str]:
+    """Truncate the normalized rows in `path`. Return the last row's cells if it may be a total.
+
+    `line_count` is `skip_footer_lines`, and `sample_rows` are the first rows of the file.
+    """
+    with path.open("r+b") as file:
+        start = file.seek(max(0, path.stat().st_size - _TAIL_BYTES))
+        tail = file.read()
+        # DOS programs end a text file with this byte.
+        if (stripped := tail.rstrip(b" \n")).endswith(b"\x1a"):
+            tail = stripped.rstrip(b"\x1a")
+        lines = tail.splitlines(keepends=True)
+        empty_characters = f' "\n{delimiter}'.encode()
+        indexes = [i for i, line in enumerate(lines) if not _is_empty(line, empty_characters)]
+
+        def get_offset(index: int) -> int:
+            return start + sum(map(len, lines[:index]))
+
+        def get_cells(index: int) -> list[str]:
+            """Return no cells for the last line of a field that has line breaks."""
+            text = lines[index].decode(errors="replace")
+            return [] if text.count('"') % 2 else next(parse_records([text], delimiter)).cells
+
+        if line_count is not None:
+            if line_count > len(indexes):
+                raise InvalidRequestError(f"skip_footer_lines={line_count} exceeds the rows")
+            del indexes[len(indexes) - line_count :]
+        notice_index = len(indexes)
+        while (
+            line_count is None and notice_index and _is_text(get_cells(indexes[notice_index - 1]))
+        ):
+            notice_index -= 1
+        is_separated = False
+        samples = [row[0] for row in sample_rows if any(row[1:])]
+        for position in range(notice_index, len(indexes)) if samples and notice_index else ():
+            index, cells = indexes[position], get_cells(indexes[position])
+            is_separated |= indexes[position - 1] + 1 < index
+            is_prose = _is_prose(cells[0], samples, is_complete=lines[index].endswith(b"\n"))
+            if cells[1:] and is_prose and not is_separated:
+                raise InvalidRequestError(
+                    f"{describe_offset(get_offset(index))}: {cells[0][:80]!r} may be a row or a "
+                    f"footer. {FOOTER_HINT}"
+                )
+            if is_prose or (is_separated and not cells[1:]):
+                for skipped_index in indexes[position:]:
+                    _logger.warning("skipped the footer line %.80r", get_cells(skipped_index)[0])
+                del indexes[position:]
+                break
+            if not cells[1:]:
+                break  # The reader reports the missing fields.
+        file.truncate(get_offset(indexes[-1] + 1) if indexes else start)
+    if line_count is not None or len(indexes) < 2:
+        return []
+    cells = [cell.strip() for cell in get_cells(indexes[-1])]
+    labels = [cell for cell in cells if _TOTAL_LABEL_PATTERN.fullmatch(cell)]
+    is_ordinary_value = sum(labels[0] in row for row in sample_rows) > 1 if labels else False
+    if labels and not is_ordinary_value and any(map(NUMBER_PATTERN.fullmatch, cells)):
+        raise InvalidRequestError(
+            f"{describe_offset(get_offset(indexes[-1]))}: {labels[0]!r} looks like the label of a "
+            f"total row. {FOOTER_HINT}"
+        )
+    return cells
+
+
+def check_total_row(
+    connection: DuckDBPyConnection,
+    cells: Sequence[str],
+    value_counts: Sequence[int],
+    describe_row: Callable[[int], str],
+) -> None:
+    """Refuse a last row that has the sum of a column, and lacks a value that all others have."""
+    row_count = max(value_counts)
+    gaps = [i for i, cell in enumerate(cells) if not cell and value_counts[i] == row_count - 1]
+    # Among very few rows, such as 1, 2 and 3, a sum is often a coincidence.
+    if not gaps or row_count < (3 if gaps[0] == 0 else 4):
+        return
+
+    def parse_number(text: str, separator: str) -> str:
+        return f"TRY_CAST({normalize_number(text, separator)} AS DECIMAL(38,8))"
+
+    tests = [
+        f"sum({parse_number(f'trim(c{index})', separator)}) = "
+        f"2 * nullif({parse_number(repr(cell), separator)}, 0) AND count(c{index}) > 2"
+        for index, cell in enumerate(cells)
+        if NUMBER_PATTERN.fullmatch(cell) and cell.isascii()
+        for separator in ".,"
+    ]
+    if tests and any(connection.sql(f"SELECT {', '.join(tests)} FROM {SOURCE_VIEW}").fetchall()[0]):
+        raise InvalidRequestError(
+            f"{describe_row(row_count - 1)} looks like a total row: it has the sum of a column, "
+            f"and column {gaps[0] + 1} is empty. {FOOTER_HINT}"
+        )
+
+
+def _is_empty(line: bytes, empty_characters: bytes) -> bool:
+    return not line.strip(empty_characters) and not line.count(b'"') % 2
+
+
+def _is_text(cells: list[str]) -> bool:
+    """Return whether only the first of `cells` has a value, and that value has a letter."""
+    return bool(cells) and any(map(str.isalpha, cells[0])) and not "".join(cells[1:]).strip()
+
+
+def _is_prose(cell: str, samples: Sequence[str], *, is_complete: bool) -> bool:
+    """Return whether `cell` is unlike the first column's `samples`, even if they were truncated."""
+    word_count = len(cell.split())
+    if not any(character.isalpha() for sample in samples for character in sample):
+        return is_complete or word_count > 1
+    return word_count > 1 + max(len(sample.split()) for sample in samples)

@@ -1,0 +1,50 @@
+"""Converts local times to instants. No time zone is ever assumed."""
+
+import duckdb
+
+from consentry.model.errors import InvalidRequestError
+from consentry.model.sql import quote_literal
+
+ZONED_TYPE = "TIMESTAMP WITH TIME ZONE"
+ZONED_TYPE_IDS = frozenset({ZONED_TYPE.lower(), "timestamptz_ns"})
+LOCAL_TYPE_IDS = frozenset({"timestamp", "timestamp_s", "timestamp_ms", "timestamp_ns"})
+
+MISSING_ZONE_PROBLEM = "has no time zone. Set time_zone, for example to Europe/Berlin or UTC"
+LOCAL_TIME_PROBLEM = (
+    "is not a valid time in microseconds, or occurs twice or not at all in time_zone because of "
+    "daylight saving time. Export it with its UTC offset, or derive the column with timezone()"
+)
+
+_DAY_MICROSECONDS = 86_400_000_000
+
+
+def check_time_zone(connection: duckdb.DuckDBPyConnection, time_zone: str) -> None:
+    # An abbreviation such as IST or CST has several meanings.
+    rows = connection.execute(
+        "FROM pg_timezone_names() WHERE lower(name) = lower(?) "
+        "AND (name = 'UTC' OR name LIKE '%/%')",
+        [time_zone],
+    ).fetchall()
+    if not rows:
+        raise InvalidRequestError(
+            f"{time_zone=} is not UTC or a name of the form Area/City, such as Europe/Berlin"
+        )
+
+
+def convert_local_time(timestamp: str, time_zone: str) -> str:
+    """Return SQL for the instant of `timestamp`, or NULL unless there is exactly one."""
+    zone = quote_literal(time_zone)
+
+    def convert_with_offset_after(day_count: int) -> str:
+        instant = f"epoch_us(timezone({zone}, t + INTERVAL ({day_count}) DAY))"
+        return f"make_timestamptz({instant} - ({day_count * _DAY_MICROSECONDS}))"
+
+    # The two candidates differ only within a day of a change of the offset.
+    candidates = f"[{convert_with_offset_after(-1)}, {convert_with_offset_after(1)}]"
+    matches = [f"(timezone({zone}, z[{index}]) = t)" for index in (1, 2)]
+    choice = (
+        f"CASE WHEN z[1] = z[2] THEN z[1] WHEN {matches[0]} AND NOT {matches[1]} THEN z[1] "
+        f"WHEN {matches[1]} AND NOT {matches[0]} THEN z[2] END"
+    )
+    # The lambdas bind names, so that each expression is evaluated once.
+    return f"apply([{timestamp}], lambda t: apply([{candidates}], lambda z: {choice})[1])[1]"

@@ -1,0 +1,110 @@
+"""Finds what DuckDB's Parquet reader would misread. The node process must not import it."""
+
+import os
+import re
+from collections.abc import Iterator
+from typing import Any
+
+import pyarrow
+import pyarrow.compute
+import pyarrow.parquet
+
+from consentry.model.errors import InvalidRequestError
+
+_PRECISION_MAX = 38  # Of DuckDB's DECIMAL
+# A page header is a Thrift struct. Its fourth consecutive 32-bit field is the optional checksum.
+_CHECKSUMMED_PAGE_PATTERN = re.compile(rb"(\x15[\x80-\xff]*[\x00-\x7f]){4}")
+_PAGE_HEADER_PREFIX_BYTES = 24
+_NANOSECOND_RANGE_MICROSECONDS = 2**63 // 1000
+
+
+def check_page_checksums(path: str | os.PathLike[str]) -> None:
+    """Verify the pages that have a checksum. Most writers store none, which costs no decoding."""
+    with (
+        pyarrow.parquet.ParquetFile(path, page_checksum_verification=True) as parquet,
+        open(path, "rb") as file,
+    ):
+        for group_index in range(parquet.num_row_groups):
+            for column_index in range(len(parquet.schema)):
+                chunk = parquet.metadata.row_group(group_index).column(column_index)
+                header = os.pread(file.fileno(), _PAGE_HEADER_PREFIX_BYTES, chunk.data_page_offset)
+                if not _CHECKSUMMED_PAGE_PATTERN.match(header):
+                    continue
+                try:
+                    _read_chunk(parquet, group_index, column_index)
+                except OSError as error:
+                    raise InvalidRequestError(
+                        f"column {chunk.path_in_schema!r} of row group {group_index} is corrupt: "
+                        f"{str(error).splitlines()[0]}. Copy or export the Parquet file again"
+                    ) from None
+
+
+def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
+    """Return, by column, a description of the values that DuckDB would not read exactly."""
+    with pyarrow.parquet.ParquetFile(path) as parquet:
+        descriptions = {
+            field.name: str(leaf_type)
+            for field in parquet.schema_arrow
+            for leaf_type in iter_leaf_types(field.type)
+            # DuckDB reads a duration as an integer without its unit, and a wide decimal as DOUBLE.
+            if pyarrow.types.is_duration(leaf_type) or is_wide_decimal(leaf_type)
+        }
+        for name, nanoseconds, microseconds in _iter_int96_chunks(path, parquet):
+            # Outside the range of nanoseconds, both sides wrap around alike.
+            is_equal = pyarrow.compute.equal(
+                nanoseconds, pyarrow.compute.multiply(microseconds, 1000)
+            )
+            if is_equal.false_count:
+                descriptions[name] = "INT96 timestamps with nanoseconds"
+    return descriptions
+
+
+def exceeds_nanosecond_range(path: str | os.PathLike[str]) -> bool:
+    """Return whether an INT96 timestamp lies outside the years 1677 to 2262."""
+    with pyarrow.parquet.ParquetFile(path) as parquet:
+        return any(
+            (pyarrow.compute.max(pyarrow.compute.abs(microseconds)).as_py() or 0)
+            >= _NANOSECOND_RANGE_MICROSECONDS
+            for _, _, microseconds in _iter_int96_chunks(path, parquet)
+        )
+
+
+def is_wide_decimal(data_type: pyarrow.DataType) -> bool:
+    return isinstance(data_type, pyarrow.Decimal256Type) and data_type.precision > _PRECISION_MAX
+
+
+def iter_leaf_types(data_type: pyarrow.DataType) -> Iterator[pyarrow.DataType]:
+    if pyarrow.types.is_dictionary(data_type):
+        yield from iter_leaf_types(data_type.value_type)
+    elif not data_type.num_fields:
+        yield data_type
+    for index in range(data_type.num_fields):
+        yield from iter_leaf_types(data_type.field(index).type)
+
+
+def _iter_int96_chunks(
+    path: str | os.PathLike[str], parquet: pyarrow.parquet.ParquetFile
+) -> Iterator[tuple[str, pyarrow.Array, pyarrow.Array]]:
+    """Yield each INT96 chunk's column, and its values in nanoseconds and in microseconds."""
+    indexes = [i for i, column in enumerate(parquet.schema) if column.physical_type == "INT96"]
+    if not indexes:
+        return
+    with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit="us") as truncating:
+        for group_index in range(parquet.num_row_groups):
+            for index in indexes:
+                exact, truncated = (
+                    _read_chunk(file, group_index, index) for file in (parquet, truncating)
+                )
+                yield exact.column_names[0], _get_integers(exact), _get_integers(truncated)
+
+
+def _read_chunk(parquet: pyarrow.parquet.ParquetFile, group_index: int, column_index: int) -> Any:
+    return parquet.reader.read_row_group(group_index, [column_index], use_threads=False)
+
+
+def _get_integers(chunk: pyarrow.Table) -> pyarrow.Array:
+    """Return the values of the only leaf column of `chunk`."""
+    array = chunk.column(0).combine_chunks()
+    while array.type.num_fields:
+        array = array.field(0) if pyarrow.types.is_struct(array.type) else array.values
+    return array.view(pyarrow.int64())
