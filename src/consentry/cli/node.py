@@ -113,4 +113,6 @@ def _probe_node(config: "NodeConfig") -> tuple[str, str]:
         return "ready", ""
     if b"storage_error" in body:
         return "storage_error", "it cannot write its ledger; `consentry health` gives the cause"
+    if b"no_sandbox" in body:
+        return "no_sandbox", "it cannot confine its workers; `consentry health` gives the cause"
     return "waiting", "it needs more of its member's nodes; `consentry health` names them"

@@ -16,7 +16,9 @@ FETCH_ID_HEADER = "Consentry-Fetch-Id"
 WAIT_SECONDS_MAX = 60.0
 PAGE_SIZE_MAX = 1000
 
-NodeState = Literal["ready", "recovering", "no_quorum", "storage_error", "unreachable"]
+NodeState = Literal[
+    "ready", "recovering", "no_quorum", "storage_error", "no_sandbox", "unreachable"
+]
 WaitSeconds = Annotated[float, Meta(ge=0, le=WAIT_SECONDS_MAX)]
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Reason = Annotated[str, Meta(max_length=2000)]

@@ -10,6 +10,7 @@ import msgspec
 import psutil
 from msgspec import Struct, field
 
+from consentry.engine.config import JOB_DISK_BYTES, JOB_TIMEOUT_SECONDS, RESULT_BYTES
 from consentry.model.conversion import convert_document
 from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.model.files import check_format_version, read_versioned_file
@@ -42,6 +43,9 @@ class NodeLimits(Struct, frozen=True, kw_only=True):
     job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
     intermediate_bytes: int = 20 * 1024**3
     partition_bytes: int = 8 * 1024**3  # Arrow size of the inputs above which a run is partitioned
+    job_disk_bytes: int = JOB_DISK_BYTES
+    result_bytes: int = RESULT_BYTES
+    job_timeout_seconds: int = JOB_TIMEOUT_SECONDS
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():

@@ -159,6 +159,9 @@ def _create_context(
         thread_count=limits.thread_count,
         memory_bytes=limits.memory_bytes,
         job_count=limits.job_count,
+        job_disk_bytes=limits.job_disk_bytes,
+        result_bytes=limits.result_bytes,
+        job_timeout_seconds=limits.job_timeout_seconds,
     )
     engine = WorkerEngine(environment, engine_config, template=template)
     blobs = ReplicatedBlobStore(environment, transport, ledger, blob_directory)

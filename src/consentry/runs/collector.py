@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
 
 from consentry.consent.contracts import SignedContract
 from consentry.consent.messages import ApprovalReply, RequestApproval, WithdrawReview
@@ -18,6 +17,7 @@ from consentry.model.errors import (
 from consentry.model.runs import RunRecord
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
+from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
 from consentry.runs.routing import Router
 
@@ -27,10 +27,16 @@ _APPROVAL_TIMEOUT_SECONDS = 30.0
 
 class ApprovalCollector:
     def __init__(
-        self, resources: Resources, router: Router, run: RunRecord, progress: Progress
+        self,
+        resources: Resources,
+        router: Router,
+        poller: ApprovalPoller,
+        run: RunRecord,
+        progress: Progress,
     ) -> None:
         self._resources = resources
         self._router = router
+        self._poller = poller
         self._run = run
         self._progress = progress
         self.approvals: dict[str, tuple[Signed, Approval]] = {}
@@ -71,18 +77,20 @@ class ApprovalCollector:
 
     async def _watch_approvals(self, entry: SignedContract, slot: int) -> list[None]:
         """Raise once an approver that has already approved reports a refusal."""
-        changed = self._changed
+        loop = asyncio.get_running_loop()
+        changed, asked_at = self._changed, loop.time()
         while True:
-            await self._wait_for_change(changed, _POLL_INTERVAL_SECONDS_MAX)
-            changed = self._changed
+            await self._poller.wait_for_turn(
+                self._run,
+                entry.contract.approvers,
+                changed,
+                _POLL_INTERVAL_SECONDS_MAX,
+                asked_at=asked_at,
+            )
+            changed, asked_at = self._changed, loop.time()
             await gather_or_cancel(
                 self._wait_for_approval(entry, approver, slot) for approver in list(self.approvals)
             )
-
-    async def _wait_for_change(self, changed: asyncio.Event, timeout_seconds: float) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds):
-                await changed.wait()
 
     async def _wait_for_approval(
         self, entry: SignedContract, approver: str, slot: int | None
@@ -93,7 +101,7 @@ class ApprovalCollector:
         retry_backoff = Backoff(random)
         poll_backoff = Backoff(random, 1.0, _POLL_INTERVAL_SECONDS_MAX)
         while True:
-            changed = self._changed
+            changed, asked_at = self._changed, asyncio.get_running_loop().time()
             try:
                 reply = await self._router.call_approver(
                     approver, request, _APPROVAL_TIMEOUT_SECONDS
@@ -115,7 +123,10 @@ class ApprovalCollector:
                 message = f"{approver} refused the contract: {error}"
                 raise RefusedError(RefusalReason.REJECTED, approver, message) from None
             self._progress.window_entry.remove()
-            await self._wait_for_change(changed, delay_seconds)
+            is_retry = approver in self._progress.unreachable_members
+            await self._poller.wait_for_turn(
+                self._run, (approver,), changed, delay_seconds, asked_at=asked_at, is_retry=is_retry
+            )
 
     def accept_reply(self, approver: str, reply: ApprovalReply, slot: int | None) -> None:
         if reply.is_busy:

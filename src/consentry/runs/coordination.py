@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+from collections import Counter
 from contextlib import AbstractAsyncContextManager, suppress
 from dataclasses import dataclass
 from typing import ClassVar
 
 from msgspec import Struct
 
+from consentry.consent.changes import ChangeLog
 from consentry.consent.contracts import Contracts
 from consentry.consent.issued import IssuedPermits
 from consentry.consent.messages import AnnounceResult, NotifyChange, Ping, ReportApprovals
@@ -36,15 +38,18 @@ from consentry.model.runs import (
 )
 from consentry.model.views import RunStatus
 from consentry.runs.driver import Driver, read_outcome
+from consentry.runs.open_runs import RUN_GROUP, OpenRuns
+from consentry.runs.polling import ApprovalPoller
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
 from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
-RUN_GROUP = "run"
 RUNNING_COUNT_MAX = 512
 OPEN_COUNT_MAX = 10_000  # Including the runs that wait for approval
+# Past that count, analysts with fewer open runs than this are admitted, up to twice the count.
+OPEN_COUNT_PER_USER_MIN = 100
 _TAKEOVER_INTERVAL_SECONDS = 2.0
 _TAKEOVER_TIMEOUT_SECONDS = 5.0
 _CACHE_SIZE = 1024
@@ -104,26 +109,31 @@ class Coordinator:
         self._permits = permits
         self._active: dict[str, _ActiveRun] = {}
         self._finished: LruCache[str, RunReport] = LruCache(_CACHE_SIZE)
-        self._has_open_runs = asyncio.Event()
+        self._user_run_counts: Counter[str] = Counter()
+        self._open_runs = OpenRuns(resources.ledger)
+        self._poller = ApprovalPoller(resources)
 
     def start(self) -> None:
         resources = self._resources
         self._window.start()
+        self._open_runs.start()
+        ChangeLog(resources).start()
         resources.transport.register(WaitForRun, self._handle_wait)
         resources.transport.register(TakeOverRuns, self._handle_takeover)
         resources.transport.register(NotifyChange, self._handle_change)
         resources.transport.register(ReportApprovals, self._handle_report)
         resources.transport.register(AnnounceResult, self._handle_result)
-        resources.ledger.add_listener(get_run_key(""), lambda _: self._has_open_runs.set())
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
 
-    def admit_run(self) -> AbstractAsyncContextManager[None]:
+    def admit_run(self, user: str) -> AbstractAsyncContextManager[None]:
         """Return the context in which to record a new run, or raise `OverloadedError`."""
-        if len(self._active) >= OPEN_COUNT_MAX:
+        user_run_count = self._user_run_counts[user]
+        is_light_user = user_run_count < min(OPEN_COUNT_PER_USER_MIN, OPEN_COUNT_MAX)
+        if len(self._active) >= OPEN_COUNT_MAX * (2 if is_light_user else 1):
             raise OverloadedError(
-                f"this node is already driving {OPEN_COUNT_MAX} unfinished runs; "
-                "cancel those that no longer need approval"
+                f"this node is already driving {len(self._active)} unfinished runs, "
+                f"{user_run_count} of them yours; cancel those that no longer need approval"
             )
         if len(self._active) >= RUNNING_COUNT_MAX and (
             sum(active.driver.is_executing for active in self._active.values()) >= RUNNING_COUNT_MAX
@@ -133,15 +143,22 @@ class Coordinator:
 
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:
-            driver = Driver(self._resources, self._contracts, self._router, self._window, run)
+            driver = Driver(
+                self._resources, self._contracts, self._router, self._window, self._poller, run
+            )
 
             async def drive_to_outcome() -> None:
                 self.finish_run(run, await driver.drive_run())
 
             task = self._resources.tasks.start(drive_to_outcome())
             self._active[run.run_id] = _ActiveRun(driver, task)
-            task.add_done_callback(lambda _: self._active.pop(run.run_id))
-            task.add_done_callback(lambda _: driver.progress.window_entry.remove())
+            self._user_run_counts[run.user] += 1
+            task.add_done_callback(lambda _: self._remove_driver(driver))
+
+    def _remove_driver(self, driver: Driver) -> None:
+        del self._active[driver.run.run_id]
+        self._user_run_counts[driver.run.user] -= 1
+        driver.progress.window_entry.remove()
 
     def finish_run(self, run: RunRecord, outcome: Outcome) -> RunReport:
         report = create_report(run, outcome)
@@ -276,31 +293,23 @@ class Coordinator:
 
     async def _monitor_drivers(self) -> None:
         """Drive each open run for which every earlier node in its takeover order is silent."""
-        resources = self._resources
-        known_runs: dict[str, RunRecord] = {}
         while True:
+            await self._open_runs.wait_for_run()
             await asyncio.sleep(_TAKEOVER_INTERVAL_SECONDS)
             self._request_takeovers()
-            self._has_open_runs.clear()
-            earlier_runs = known_runs
-            known_runs = {
-                record.key: earlier_runs.get(record.key) or decode(record.value, RunRecord)
-                for record in resources.ledger.list_open_local(RUN_GROUP)
-            }
-            if not known_runs:
-                await self._has_open_runs.wait()
             # A run that was not open at the last check will probably finish by itself.
             orders = [
-                (run, self._rank_drivers(run)[:-1])
-                for key, run in known_runs.items()
-                if key in earlier_runs and run.run_id not in self._active
+                (runs, self._rank_drivers(next(iter(runs.values())))[:-1])
+                for runs in self._open_runs.collect_lasting_runs()
+                if not runs.keys() <= self._active.keys()
             ]
             nodes = sorted({node for _, predecessors in orders for node in predecessors})
             answers = await asyncio.gather(*map(self._is_serving, nodes))
             serving = {node for node, answer in zip(nodes, answers, strict=True) if answer}
-            for run, predecessors in orders:
+            for runs, predecessors in orders:
                 if serving.isdisjoint(predecessors):
-                    self.drive_run(run)
+                    for run in list(runs.values()):
+                        self.drive_run(run)
 
     def _request_takeovers(self) -> None:
         """Offer stalled runs to other nodes, which would otherwise see only a healthy driver."""

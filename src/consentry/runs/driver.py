@@ -38,6 +38,7 @@ from consentry.model.runs import (
 from consentry.model.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.collector import ApprovalCollector
+from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.status import create_status
@@ -76,6 +77,7 @@ class Driver:
         contracts: Contracts,
         router: Router,
         window: RunWindow,
+        poller: ApprovalPoller,
         run: RunRecord,
     ) -> None:
         self._router = router
@@ -84,7 +86,7 @@ class Driver:
         self._resources = resources
         self._contracts = contracts
         self.progress = Progress(resources.environment, {resources.member: None}, window.add_run())
-        self.collector = ApprovalCollector(resources, router, run, self.progress)
+        self.collector = ApprovalCollector(resources, router, poller, run, self.progress)
         # The result that will probably be committed. It is set only once.
         self.expected_result: ResultReference | None = None
         self.has_expected_result = asyncio.Event()

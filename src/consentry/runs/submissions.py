@@ -18,7 +18,8 @@ from consentry.model.errors import ConflictError, ConsentryError, UnavailableErr
 from consentry.model.identity import User
 from consentry.model.runs import RefusedSubmission, RunRecord, get_run_key
 from consentry.model.views import RunStatus
-from consentry.runs.coordination import RUN_GROUP, Coordinator
+from consentry.runs.coordination import Coordinator
+from consentry.runs.open_runs import RUN_GROUP
 
 RUN_TOPIC = "run"
 REFUSAL_COUNT_MAX = 100  # Per idempotency key, since each request reads all earlier refusals
@@ -66,7 +67,9 @@ class Submissions:
                 record, is_new = self._resources.ledger.get_local(get_run_key(run_id)), False
                 if record is None:
                     if proposal is None:
-                        await stack.enter_async_context(self._coordinator.admit_run())
+                        await stack.enter_async_context(
+                            self._coordinator.admit_run(submission.user.name)
+                        )
                         proposal = await _create_proposal(submission, get_contract)
                     record, is_new = await self._decide_run(submission, run_id, proposal)
                 if record.group == RUN_GROUP:

@@ -25,7 +25,7 @@ async def check_liveness(call: Call) -> dict[str, str]:
 
 @router.route("GET", "/v1/health/ready", is_public=True, needs_ledger=False)
 async def check_readiness(call: Call) -> dict[str, str]:
-    """Fail with status 503 while the node recovers, lacks a majority or cannot write its ledger."""
+    """Fail with status 503 unless the node is ready. `GET /v1/health` gives the cause."""
     state, _ = _get_state(call.context)
     if state != "ready":
         raise UnavailableError(f"the node is not ready: {state}")
@@ -88,4 +88,6 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "no_quorum", f"no answer from {', '.join(suspected_nodes)}"
     if context.blobs.is_restoring:
         return "recovering", "copying table parts and results from the member's other nodes"
+    if (sandbox_error := context.engine.get_sandbox_error()) is not None:
+        return "no_sandbox", sandbox_error
     return "ready", ""

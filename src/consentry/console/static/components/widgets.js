@@ -17,6 +17,7 @@ const TONES = {
     "revoked",
     "revocation",
     "no_quorum",
+    "no_sandbox",
     "storage_error",
   ],
   info: ["running", "release", "join_keys", "delivery"],

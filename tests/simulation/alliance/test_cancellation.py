@@ -1,0 +1,41 @@
+"""A cancellation ends the work that is queued at an escrow, as well as the work that is running."""
+
+import asyncio
+
+import pytest
+
+from consentry.escrow.attempts import AttemptRunner
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.test_escrow_work import slow_computations
+from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.workload import REQUESTER
+from tests.simulation.runner import run_simulation
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True], ids=["whole", "partitioned"])
+def test_queued_work_of_a_cancelled_run_never_starts(is_partitioned, monkeypatch):
+    computations = slow_computations(monkeypatch, 100)
+    run_attempt, cancelled_ids, late_run_ids = AttemptRunner.run_attempt, set(), []
+
+    def record_attempt(runner, entry, request, *arguments, **options):
+        if request.run_id in cancelled_ids:
+            late_run_ids.append(request.run_id)
+        return run_attempt(runner, entry, request, *arguments, **options)
+
+    monkeypatch.setattr(AttemptRunner, "run_attempt", record_attempt)
+
+    async def run_scenario():
+        async with start_workload(0, is_partitioned=is_partitioned) as workload:
+            analysts = [Analyst(workload.world, REQUESTER) for _ in range(20)]
+            for analyst in analysts:
+                await analyst.submit(workload.create_draft())
+            await asyncio.sleep(20)
+            assert 0 < len(computations) < len(analysts)  # The others are queued
+            for analyst in reversed(analysts):
+                await analyst.cancel()
+                cancelled_ids.add(analyst.status.run_id)
+                await asyncio.sleep(1)
+            await asyncio.sleep(20)
+            assert late_run_ids == []
+
+    run_simulation(run_scenario())
