@@ -123,8 +123,14 @@ class Permits:
             permit, guarded = decide_permit(self.check_attempt(peer, attempt, contract), state)
             assert pin is not None
             if attempt.kind == "execution":
-                preconditions = permit.conditions.pre
-                await enforce_preconditions(resources, contract, preconditions, pin.snapshots)
+                await enforce_preconditions(
+                    resources,
+                    contract,
+                    permit.conditions.pre,
+                    pin.snapshots,
+                    attempt,
+                    guarded.guard,
+                )
             if write is None or write.guarded != guarded:
                 write = self._start_append(entry, guarded)
             if not (refusals := await write.refusals):

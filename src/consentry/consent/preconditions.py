@@ -1,12 +1,21 @@
 """Evaluates preconditions on the rows that an owner would release."""
 
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NoReturn
+
+from consentry.consent.messages import StopAttempts
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Scan
+from consentry.model.consent import Attempt
 from consentry.model.contract import Contract
-from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Fragment
-from consentry.model.tasks import gather_or_cancel
+from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.policy.preconditions import find_failed_precondition
+
+_WATCH_INTERVAL_SECONDS = 0.25
 
 
 async def create_scan(
@@ -33,7 +42,10 @@ async def enforce_preconditions(
     contract: Contract,
     expressions: tuple[str, ...],
     snapshots: dict[str, str],
+    attempt: Attempt,
+    guard: Sequence[str],
 ) -> None:
+    """`attempt` and `guard` are those of the permit that depends on the answer."""
     fragments = contract.get_fragments(resources.member)
     if not expressions or not fragments:
         return
@@ -44,7 +56,9 @@ async def enforce_preconditions(
             return await resources.engine.count_rows(scan)
 
     row_counts: dict[str, list[int]] = {}
-    counts = await gather_or_cancel(map(count_rows, fragments))
+    counts = await wait_for_first(
+        [gather_or_cancel(map(count_rows, fragments)), _watch_attempt(resources, attempt, guard)]
+    )
     for fragment, row_count in zip(fragments, counts, strict=True):
         row_counts.setdefault(fragment.table, []).append(row_count)
     # Fragments of one table may overlap, so its distinct rows lie between these two bounds.
@@ -60,3 +74,14 @@ async def enforce_preconditions(
             f"the precondition {expression!r} does not hold at {resources.member}. "
             "Widen the query's filters or remove that owner.",
         )
+
+
+async def _watch_attempt(resources: Resources, attempt: Attempt, guard: Sequence[str]) -> NoReturn:
+    """Raise once the permit is no longer needed. It does not exist yet, so nothing closes it."""
+    is_live, probe = True, StopAttempts((attempt.attempt_id,), is_probe=True)
+    while is_live and not any(map(resources.ledger.get_local, guard)):
+        await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
+        with suppress(ConsentryError):
+            reply = resources.transport.call(attempt.holder, probe, _WATCH_INTERVAL_SECONDS)
+            is_live = bool(await reply)
+    raise UnavailableError(f"attempt {attempt.attempt_id} has ended, or its approval has changed")

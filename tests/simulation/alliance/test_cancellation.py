@@ -1,14 +1,15 @@
-"""A cancellation ends the work that is queued at an escrow, as well as the work that is running."""
+"""A cancellation also ends the work of a run that no permit covers yet."""
 
 import asyncio
 
 import pytest
 
 from consentry.escrow.attempts import AttemptRunner
-from tests.simulation.alliance.scenarios import start_workload
+from consentry.model.contract import Conditions
+from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.users import Analyst
-from tests.simulation.alliance.workload import REQUESTER
+from tests.simulation.alliance.workload import OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
 
@@ -37,5 +38,30 @@ def test_queued_work_of_a_cancelled_run_never_starts(is_partitioned, monkeypatch
                 await asyncio.sleep(1)
             await asyncio.sleep(20)
             assert late_run_ids == []
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("action", ["cancel", "revoke"])
+def test_owner_stops_counting_rows_for_a_precondition(action):
+    counting_tasks = []
+
+    async def count_endlessly(scan):
+        counting_tasks.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [owner] = workload.world.list_machines(OWNERS[0])
+            owner.engine.count_rows = count_endlessly
+            analyst = Analyst(workload.world, REQUESTER)
+            conditions = Conditions(pre=("input.row_count >= 1",))
+            await analyst.submit(workload.create_draft(owners=OWNERS[:1], conditions=conditions))
+            await asyncio.sleep(5)
+            assert [task.done() for task in counting_tasks] == [False]
+            officer = workload.officers[OWNERS[0]]
+            await (analyst.cancel() if action == "cancel" else officer.revoke(SCOPE))
+            await asyncio.sleep(1)
+            assert [task.done() for task in counting_tasks] == [True]
 
     run_simulation(run_scenario())
