@@ -1,7 +1,6 @@
 """Prints a result, or writes it to a Parquet or CSV file."""
 
 import json
-import math
 from collections.abc import Iterable, Iterator
 from itertools import chain, count
 from pathlib import Path
@@ -11,6 +10,7 @@ import pyarrow
 from pyarrow import types
 
 from consentry.cli.common import print_line, print_table
+from consentry.cli.values import convert_to_values, is_beyond_arrow_text
 from consentry.client.files import replace_file
 from consentry.model.errors import InvalidRequestError
 from consentry.model.text import FORMULA_PATTERN, escape_formula
@@ -23,7 +23,7 @@ def collect_batches(batches: Iterable[pyarrow.RecordBatch]) -> pyarrow.Table:
 
 
 def print_rows(table: pyarrow.Table) -> None:
-    columns = map(_convert_to_values, table.slice(0, PRINTED_ROW_COUNT_MAX).columns)
+    columns = map(convert_to_values, table.slice(0, PRINTED_ROW_COUNT_MAX).columns)
     rows = zip(*columns, strict=True)
     print_table(table.column_names, ([_format_cell(cell) for cell in row] for row in rows))
     if table.num_rows > PRINTED_ROW_COUNT_MAX:
@@ -35,44 +35,19 @@ def print_rows(table: pyarrow.Table) -> None:
         print_line(f"{table.num_rows:,} row{'' if table.num_rows == 1 else 's'}", "dim")
 
 
-def _convert_to_values(column: pyarrow.Array | pyarrow.ChunkedArray) -> list[Any]:
-    """Return the cells, as text where a Python or JSON type cannot hold every value."""
-    if types.is_interval(column.type):
-        return [value and _format_interval(value) for value in column.to_pylist()]
-    if types.is_temporal(column.type):  # `datetime` has no nanoseconds, and no year after 9999
-        column = column.cast(pyarrow.string())
-    values: list[Any] = column.to_pylist()
-    if types.is_floating(column.type):
-        return [value if value is None or math.isfinite(value) else str(value) for value in values]
-    return values
-
-
-def _format_interval(interval: pyarrow.MonthDayNano) -> str:
-    """Return text that DuckDB casts back to the same INTERVAL."""
-    seconds, microseconds = divmod(abs(interval.nanoseconds) // 1000, 1_000_000)
-    sign = "-" if interval.nanoseconds < 0 else ""
-    parts = [
-        f"{interval.months} months " if interval.months else "",
-        f"{interval.days} days " if interval.days else "",
-        f"{sign}{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}",
-        f".{microseconds:06}" if microseconds else "",
-    ]
-    return "".join(parts)
-
-
 def _format_cell(value: object) -> str:
     return "NULL" if value is None else _format_value(value)
 
 
 def _format_value(value: object) -> str:
     if isinstance(value, list | dict):
-        return json.dumps(value, default=str, ensure_ascii=False)
+        return json.dumps(value, default=_format_value, ensure_ascii=False)
     return value.hex() if isinstance(value, bytes) else str(value)
 
 
 def convert_to_records(table: pyarrow.Table) -> list[dict[str, Any]]:
     names = _get_unique_names(table)
-    rows = zip(*map(_convert_to_values, table.columns), strict=True)
+    rows = zip(*map(convert_to_values, table.columns), strict=True)
     return [dict(zip(names, row, strict=True)) for row in rows]
 
 
@@ -105,7 +80,7 @@ def write_batches(batches: Iterable[pyarrow.RecordBatch], path: Path) -> int:
                 for batch in chain([first_batch], converted):
                     writer.write_batch(batch)
                     row_count += batch.num_rows
-        except pyarrow.ArrowNotImplementedError as error:
+        except (pyarrow.ArrowNotImplementedError, pyarrow.ArrowInvalid) as error:
             raise InvalidRequestError(
                 f"{path.suffix} cannot store a column of this result; cast it in the SQL: {error}"
             ) from None
@@ -121,7 +96,7 @@ def _convert_for_parquet(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
 
 
 def _convert_to_text(column: pyarrow.Array) -> pyarrow.Array:
-    values = _convert_to_values(column)
+    values = convert_to_values(column)
     texts = [None if value is None else _format_value(value) for value in values]
     return pyarrow.array(texts, pyarrow.string())
 
@@ -136,6 +111,8 @@ def _convert_column_for_csv(column: pyarrow.Array) -> pyarrow.Array:
 
     column_type = column.type
     is_temporal = types.is_temporal(column_type) and not types.is_interval(column_type)
+    if is_temporal and is_beyond_arrow_text(column):
+        return _convert_to_text(column)
     is_number = types.is_integer(column_type) or types.is_floating(column_type)
     if is_temporal or is_number or types.is_decimal(column_type) or types.is_boolean(column_type):
         return column

@@ -23,6 +23,7 @@ from consentry.consent.messages import (
 from consentry.consent.permits import Permits, PermitWrite
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
+from consentry.consent.schemas import check_catalog_is_current
 from consentry.ledger.interface import Record
 from consentry.model.consent import Approval, Attempt
 from consentry.model.contract import Contract
@@ -157,6 +158,9 @@ class Approvals:
         tables = await tables_future
 
         decision = assessment.decision
+        if decision is None and tables:  # Later runs of an approved contract keep its columns.
+            self._check_schemas(entry.contract, tables)
+            await check_catalog_is_current(resources, entry.contract, tables)
         if decision is not None:
             check_approved(member, decision)
             stored = await resources.ledger.read(get_guard_keys(decision))

@@ -156,6 +156,12 @@ class Engine(Protocol):
     ) -> list[tuple[str | None, str]]:
         """Return the (owner, table) pairs that `queries` name, in lower case. Memoized."""
 
+    async def check_draft(self, request: PlanRequest, parameters: tuple[Parameter, ...]) -> bool:
+        """Raise `InvalidContractError` for invalid SQL, or an invalid or ambiguous constant.
+
+        Returns whether the result depends on columns that the SQL does not name. Memoized.
+        """
+
     async def create_plan(self, request: PlanRequest) -> Plan:
         """Raises `InvalidContractError`. Memoized."""
 

@@ -23,11 +23,12 @@ from consentry.engine.supervisor import Supervisor
 from consentry.engine.template import Template
 from consentry.engine.workers import Worker
 from consentry.engine.workspace import AttemptWorkspace
+from consentry.model.draft_checks import DraftChecks
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.plan import Column, PartitionPlan, Plan, PlanRequest, ReuseRequest
+from consentry.model.plan import Column, Parameter, PartitionPlan, Plan, PlanRequest, ReuseRequest
 from consentry.model.storage import Blob
 
 ResultT = TypeVar("ResultT")
@@ -85,6 +86,14 @@ class WorkerEngine:
         self, queries: tuple[tuple[str, str], ...]
     ) -> list[tuple[str | None, str]]:
         return list(await self._plan("find_tables", (queries,), list[tuple[str | None, str]]))
+
+    async def check_draft(self, request: PlanRequest, parameters: tuple[Parameter, ...]) -> bool:
+        checks: DraftChecks = await self._plan("find_draft_checks", (request,), DraftChecks)
+        if checks.constants:
+            names = {name for check in checks.constants for name in check.parameter_names}
+            used = [parameter for parameter in parameters if parameter.name.lower() in names]
+            await self._plan("run_checks", (checks.constants, used), None)
+        return checks.has_unnamed_columns
 
     async def create_plan(self, request: PlanRequest) -> Plan:
         return cast("Plan", await self._plan("create_plan", (request,), Plan))

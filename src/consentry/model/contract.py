@@ -104,6 +104,8 @@ class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     recipients: tuple[str, ...]
     escrows: tuple[str, ...]
     computation: PlanRequest
+    # By owner: identifies all columns of its tables in the catalog that `computation` is based on
+    schema_digests: dict[str, str] = {}
     function: Function | None = None
     parameters: tuple[Parameter, ...] = ()
     plan: Plan

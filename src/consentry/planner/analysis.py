@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import get_args
 
 from consentry.model.errors import InvalidContractError
@@ -47,6 +48,7 @@ class AnalyzedQuery:
     removed_conjuncts: set[int]  # Indexes into `statement.conjuncts`; the owners evaluate these
 
 
+@lru_cache(maxsize=1)  # A gateway checks a draft, and then plans it
 def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
     """Raises `InvalidContractError`."""
     if not 1 <= request.planner_version <= PLANNER_VERSION:

@@ -1,11 +1,15 @@
 """The planner's entry points. They share one DuckDB instance, so calls must not overlap."""
 
+from consentry.model.draft_checks import DraftChecks
 from consentry.model.plan import Column, PlanRequest, TableSchema
+from consentry.planner.analysis import analyze_request
 from consentry.planner.binding import report_sql_errors
+from consentry.planner.constants import check_literals, run_checks
 from consentry.planner.database import SESSION_SQL
 from consentry.planner.planning import create_partition_plans, create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
 from consentry.planner.statements import find_table_reads
+from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import parse_select
 
 __all__ = [
@@ -14,7 +18,9 @@ __all__ = [
     "create_partition_plans",
     "create_plan",
     "create_reuse_plan",
+    "find_draft_checks",
     "find_tables",
+    "run_checks",
     "warm_up",
 ]
 
@@ -26,6 +32,17 @@ def find_tables(queries: tuple[tuple[str, str], ...]) -> list[tuple[str | None, 
         with report_sql_errors(name, sql):
             keys |= {key for _, key in find_table_reads(parse_select(sql))}
     return sorted(keys, key=lambda key: (key[0] or "", key[1]))
+
+
+def find_draft_checks(request: PlanRequest) -> DraftChecks:
+    """Raise `InvalidContractError` for invalid SQL or literals, and return the remaining checks."""
+    queries = analyze_request(request)
+    types = {name.lower(): type_name for name, type_name in request.parameter_types}
+    nodes = iter_nodes([query.statement.root for query in queries])
+    return DraftChecks(
+        tuple(check for query in queries for check in check_literals(query, types)),
+        any(node.get("class") == "STAR" or node.get("ref_type") == "NATURAL" for node in nodes),
+    )
 
 
 def warm_up() -> None:

@@ -39,6 +39,7 @@ class BoundStatement:
     columns: tuple[Column, ...]
     tables: list[TableSchema]  # One per table reference
     conjunct_counts: list[int]  # How often the binder emitted each conjunct
+    plan: Json
 
 
 @contextmanager
@@ -100,7 +101,7 @@ def bind_statement(
         for column, type_name in zip(columns, root.types, strict=True)
     )
     conjunct_counts = [markers[f"{CONJUNCT_PREFIX}{i}"] for i in range(len(statement.conjuncts))]
-    return BoundStatement(root, columns, tables, conjunct_counts)
+    return BoundStatement(root, columns, tables, conjunct_counts, plan)
 
 
 def _bind_variants(

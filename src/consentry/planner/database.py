@@ -46,6 +46,8 @@ def get_connection() -> duckdb.DuckDBPyConnection:
             "enable_external_access": False,
             "autoinstall_known_extensions": False,
             "autoload_known_extensions": False,
+            # An internal error in one statement must not fail the following ones.
+            "disable_database_invalidation": True,
         }
     )
     # `delim_join_as_cte` only changes how a bound plan represents correlated subqueries.

@@ -1,9 +1,11 @@
 """The gateway's copies of the members' catalogs.
 
-A stale copy cannot cause a release: each approver checks a contract against its own current state.
+An outdated copy causes neither a release nor a wrong result: each owner checks a contract against
+its own tables. See journal/catalog-freshness.md.
 """
 
 import asyncio
+import math
 from collections.abc import Iterable, Sequence
 
 from consentry.consent.messages import CATALOG_LIFETIME_SECONDS, GetCatalog, InvalidateCatalog
@@ -20,16 +22,16 @@ class Catalogs:
         self._router = router
         self._catalogs: dict[str, Catalog] = {}
         # The latest request for each catalog that is not invalidated, and its start time
-        self._requests: dict[str, tuple[asyncio.Task[None], float]] = {}
+        self._requests: dict[str, tuple[asyncio.Task[Catalog], float]] = {}
 
     def start(self) -> None:
         self._resources.transport.register(
-            InvalidateCatalog, lambda peer, request: self.invalidate_catalogs([peer.member])
+            InvalidateCatalog, lambda peer, request: self._invalidate_catalog(peer.member)
         )
 
-    def invalidate_catalogs(self, members: Iterable[str]) -> None:
-        for member in members:
-            self._requests.pop(member, None)
+    def _invalidate_catalog(self, member: str) -> None:
+        self._requests.pop(member, None)
+        self._catalogs.pop(member, None)
 
     def prefetch_catalogs(self, members: Iterable[str]) -> None:
         """Start the requests that `get_catalogs` would wait for."""
@@ -41,15 +43,15 @@ class Catalogs:
 
     async def get_first_catalogs(self, members: Sequence[str]) -> dict[str, Catalog]:
         """Return the known catalogs, which may be stale. If there is none, wait for one reply."""
+        requests = {member: self._start_request(member) for member in members}
         if not any(map(self.has_catalog, members)):
-            requests = map(self._start_request, members)
-            await asyncio.wait(list(requests), return_when=asyncio.FIRST_COMPLETED)
-        return self._get_known_catalogs(members)
+            await asyncio.wait(requests.values(), return_when=asyncio.FIRST_COMPLETED)
+        return self._get_known_catalogs(requests)
 
     async def get_catalogs(self, members: Iterable[str]) -> dict[str, Catalog]:
         """Return the current catalogs, or the last known one of a member that does not answer.
 
-        Omits a member that does not answer and whose catalog is unknown.
+        Omits a member that does not answer and whose catalog is unknown or invalidated.
         """
         requests = {member: self._start_request(member) for member in members}
         if pending := [task for task in requests.values() if not task.done()]:
@@ -58,23 +60,42 @@ class Catalogs:
             await asyncio.wait(unknown)
         return self._get_known_catalogs(requests)
 
-    def _get_known_catalogs(self, members: Iterable[str]) -> dict[str, Catalog]:
-        return {member: self._catalogs[member] for member in members if member in self._catalogs}
+    async def confirm_catalogs(
+        self, members: Sequence[str], oldest_time: float
+    ) -> dict[str, Catalog]:
+        """Like `get_catalogs`, but wait for requests that started at `oldest_time` or later.
 
-    def _start_request(self, member: str) -> asyncio.Task[None]:
+        An invalidation is lost if its sender has restarted, or cannot reach this node.
+        """
+        requests = {member: self._start_request(member, oldest_time) for member in members}
+        await asyncio.wait(requests.values())
+        return self._get_known_catalogs(requests)
+
+    def _get_known_catalogs(self, requests: dict[str, asyncio.Task[Catalog]]) -> dict[str, Catalog]:
+        # A reply that was invalidated meanwhile is still recent enough for those that awaited it.
+        replies = {member: task.result() for member, task in requests.items() if _has_reply(task)}
+        known = self._catalogs | replies
+        return {member: known[member] for member in requests if member in known}
+
+    def _start_request(self, member: str, oldest_time: float = -math.inf) -> asyncio.Task[Catalog]:
         now = asyncio.get_running_loop().time()
         if member in self._requests:
             task, started_at = self._requests[member]
-            has_failed = task.done() and (task.cancelled() or task.exception() is not None)
-            if not has_failed and now - started_at < CATALOG_LIFETIME_SECONDS:
+            has_failed = task.done() and not _has_reply(task)
+            if not has_failed and started_at >= max(oldest_time, now - CATALOG_LIFETIME_SECONDS):
                 return task
         task = self._resources.tasks.start(self._request_catalog(member))
         self._requests[member] = task, now
         return task
 
-    async def _request_catalog(self, member: str) -> None:
+    async def _request_catalog(self, member: str) -> Catalog:
         catalog = await self._router.call_approver(member, GetCatalog())
         latest = self._requests.get(member)
-        # A reply to an earlier request must not replace that of a later one.
-        if latest is None or latest[0] is asyncio.current_task() or member not in self._catalogs:
+        # The reply to a request that was invalidated or superseded may predate a change.
+        if latest is not None and latest[0] is asyncio.current_task():
             self._catalogs[member] = catalog
+        return catalog
+
+
+def _has_reply(task: asyncio.Task[Catalog]) -> bool:
+    return task.done() and not task.cancelled() and task.exception() is None

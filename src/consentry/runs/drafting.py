@@ -1,11 +1,13 @@
 """Turns an analyst's draft into a signed contract, using the owners' catalogs."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PrestartTemplate
 from consentry.consent.resources import Resources
 from consentry.consent.reviews import check_conditions
+from consentry.consent.schemas import compute_schema_digest
 from consentry.model.contract import Contract, ContractDraft, ReuseTerms, get_format_version
 from consentry.model.conversion import suggest_name
 from consentry.model.durations import parse_duration
@@ -43,15 +45,8 @@ class Drafter:
         self._resources.engine.prestart_template()
 
     async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
-        try:
-            return await self._create_contract(user, draft)
-        except InvalidContractError:
-            # The cause may be a cached catalog whose invalidation was lost.
-            self._catalogs.invalidate_catalogs(draft.owners)
-            return await self._create_contract(user, draft)
-
-    async def _create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
         resources, member = self._resources, self._resources.member
+        started_at = asyncio.get_running_loop().time()
         self._check_members(draft)
         recipients = draft.recipients or (f"{member}/{user.name}",)
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
@@ -63,6 +58,15 @@ class Drafter:
         if not all(map(self._catalogs.has_catalog, draft.owners)):
             resources.tasks.start(self._prefetch_plan(draft.owners, create_request))
         catalogs = await self._catalogs.get_catalogs(members)
+        try:
+            is_confirmation_needed = await resources.engine.check_draft(
+                create_request(catalogs), parameters
+            )
+        except InvalidContractError:  # The cause may be a catalog whose invalidation was lost.
+            is_confirmation_needed = True
+        if is_confirmation_needed:
+            catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
+            await resources.engine.check_draft(create_request(catalogs), parameters)
         computation = create_request(catalogs)
         plan = await resources.engine.create_plan(computation)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
@@ -80,6 +84,11 @@ class Drafter:
             recipients=recipients,
             escrows=escrows,
             computation=computation,
+            schema_digests={
+                owner: compute_schema_digest(computation, owner, catalogs[owner].tables)
+                for owner in draft.owners
+                if owner in catalogs
+            },
             function=draft.function,
             parameters=parameters,
             plan=plan,

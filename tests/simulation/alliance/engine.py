@@ -133,6 +133,9 @@ class FakeEngine:
     async def find_tables(self, queries):
         return planner.find_tables(queries)
 
+    async def check_draft(self, request, parameters):
+        return False
+
     async def create_plan(self, request):
         return planner.create_plan(request)
 

@@ -61,7 +61,7 @@ def compute_result(
             session.drop_relations_except("result")
             check_postconditions(session, request.conditions)
             sql = "FROM result"
-        with session.export_query(sql) as (schema, batches):
+        with session.export_query(sql, query.columns) as (schema, batches):
             fields = zip(schema, query.columns, strict=True)
             schema = pyarrow.schema([field.with_name(column.name) for field, column in fields])
             return write_result(schema, batches, request.conditions, target), steps
@@ -72,7 +72,8 @@ def compute_partial(
 ) -> tuple[ObjectSummary, StepSummaries]:
     """Store the output of one partition. The job that merges them checks the conditions."""
     with _open_job(request) as (session, steps):
-        reader = session.open_reader(_get_result_query(request).sql, is_lossless=True)
+        query = _get_result_query(request)
+        reader = session.open_reader(query.sql, query.columns, is_lossless=True)
         (summary,) = write_intermediate(reader, [target], session.executor, 0, is_replicated=True)
         return summary, steps
 
@@ -94,7 +95,7 @@ def export_queries(request: ComputeRequest, files: dict[str, io.FileIO]) -> Step
             # A function can return any row that it reads, so its inputs must meet the group size.
             sql = check_group_size(session, query, request.conditions)
             with (
-                session.export_query(sql) as (schema, batches),
+                session.export_query(sql, query.columns) as (schema, batches),
                 open(files[query.name].fileno(), "wb", closefd=False) as sink,
                 pyarrow.ipc.new_stream(sink, schema) as writer,
             ):
@@ -166,7 +167,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
                 session.create_table(step.name, step.sql)
                 continue
             stripes = request.steps[step.name]
-            reader = session.open_reader(step.sql, is_lossless=True)
+            reader = session.open_reader(step.sql, step.columns, is_lossless=True)
             expected_bytes = row_count * _STEP_BYTES_PER_INPUT_ROW
             steps[step.name] = write_intermediate(reader, stripes, session.executor, expected_bytes)
             session.add_source(step.name, open_intermediate([stripes], prefetcher), step.columns)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from consentry.engine import database
 from consentry.engine.interface import Scan
 from consentry.engine.worker.column_cache import ColumnCache
+from consentry.engine.worker.exact_export import format_exact_query
 from consentry.engine.worker.pruning import PartFilter
 from consentry.engine.worker.segments import (
     EncodedSegment,
@@ -119,7 +120,14 @@ class ScanReader:
     def _run_query(self, parts: tuple[PartFile, ...]) -> Iterator[pyarrow.RecordBatch]:
         scan = replace(self._scan, parts=parts)
         with open_source(scan) as self._cursor:
-            with database.open_reader(self._cursor, format_query(scan), self._values) as reader:
+            sql = format_exact_query(
+                self._cursor,
+                format_query(scan),
+                self._values,
+                scan.fragment.columns,
+                is_lossless=True,
+            )
+            with database.open_reader(self._cursor, sql, self._values) as reader:
                 yield from map(clear_null_slots, reader)
             with self._interrupt_lock:
                 self._cursor = None  # Another scan may take it

@@ -11,6 +11,7 @@ import pyarrow
 
 from consentry.engine import database
 from consentry.engine.messages import MemoryLimitError
+from consentry.engine.worker import exact_export
 from consentry.engine.worker.relations import BatchSource
 from consentry.engine.worker.segments import clear_null_slots
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
@@ -71,15 +72,24 @@ class Session:
         """Return the row of an aggregate query that has no parameters."""
         return self._cursor.execute(sql).fetchall()[0]
 
-    def open_reader(self, sql: str, *, is_lossless: bool = False) -> pyarrow.RecordBatchReader:
+    def open_reader(
+        self, sql: str, columns: Sequence[Column] = (), *, is_lossless: bool = False
+    ) -> pyarrow.RecordBatchReader:
+        """Given the `columns` of `sql`, the reader fails rather than change a value."""
         database.set_lossless_export(is_lossless)
+        sql = exact_export.format_exact_query(
+            self._cursor, sql, self._parameters, columns, is_lossless=is_lossless
+        )
         return database.open_reader(self._cursor, sql, self._parameters)
 
     @contextlib.contextmanager
-    def export_query(self, sql: str) -> Iterator[tuple[pyarrow.Schema, Batches]]:
+    def export_query(
+        self, sql: str, columns: Sequence[Column]
+    ) -> Iterator[tuple[pyarrow.Schema, Batches]]:
         """Yield the schema and batches of a query for a recipient or a contract function."""
-        with self.open_reader(sql) as reader:
-            yield reader.schema, map(clear_null_slots, reader)
+        with self.open_reader(sql, columns) as reader:
+            batches = map(clear_null_slots, reader)
+            yield reader.schema, (exact_export.check_result_batch(b, columns) for b in batches)
 
     def _register(self, name: str, relation: object) -> None:
         self._cursor.register(name, relation)
@@ -116,6 +126,8 @@ def _translate_error(error: BaseException, sources: list[BatchSource]) -> Except
     for source in sources:
         if source.error is not None:
             return source.error
+    if exact_export.is_inexact_error(error):
+        return exact_export.create_inexact_refusal()
     if database.is_memory_error(error):
         return MemoryLimitError("the memory limit")
     if database.is_storage_error(error):

@@ -1,0 +1,26 @@
+"""What the planner leaves for the gateway to check before it proposes a contract."""
+
+from msgspec import Struct
+
+
+class Conversion(Struct, frozen=True):
+    """A cast of text, which must succeed and keep what the text says."""
+
+    type: str
+    is_explicit: bool  # The author wrote the cast, so rounding and truncation are intended
+    may_fail: bool  # Under TRY or TRY_CAST
+
+
+class ConstantCheck(Struct, frozen=True):
+    """An expression over literals and parameters, which must evaluate without an error."""
+
+    query_name: str
+    sql: str
+    parameter_names: tuple[str, ...]
+    conversion: Conversion | None = None  # Applies to each text in the value of `sql`
+
+
+class DraftChecks(Struct, frozen=True):
+    constants: tuple[ConstantCheck, ...]  # Those that depend on the values of parameters
+    # Whether a star or a NATURAL join makes the result depend on columns that the SQL does not name
+    has_unnamed_columns: bool

@@ -1,0 +1,89 @@
+"""Follows text from VALUES, list parameters and constant select items to the casts of it."""
+
+from collections.abc import Iterator
+
+from consentry.planner.expressions import Expression, get_column_indexes, has_template
+from consentry.planner.relations import (
+    Aggregate,
+    Extend,
+    Filter,
+    Join,
+    Project,
+    Relation,
+    Saved,
+    SetOperation,
+    Sort,
+    Values,
+    list_relations,
+)
+
+
+def iter_constant_column_casts(root: Relation) -> Iterator[tuple[Expression, Expression]]:
+    """Yield each constant text that reaches a cast through a column, with that cast.
+
+    A list stands for its items. Text behind a filter or a CASE may not reach the cast.
+    """
+    for relation in list_relations([root]):
+        for cast in _iter_casts(_get_expressions(relation)):
+            (operand,) = cast.children
+            if operand.kind == "column" and operand.type == "VARCHAR":
+                for text in _iter_constants(relation.inputs, operand, set()):
+                    yield text, cast
+
+
+def _get_expressions(relation: Relation) -> tuple[Expression, ...]:
+    match relation:
+        case Project() | Extend():
+            return relation.expressions
+        case Filter():
+            return relation.predicates
+        case Join():
+            return relation.conditions
+        case Aggregate():
+            return relation.keys + relation.aggregates
+    return ()
+
+
+def _iter_casts(expressions: tuple[Expression, ...]) -> Iterator[Expression]:
+    for expression in expressions:
+        if expression.kind == "cast":
+            yield expression
+        if (expression.kind, expression.name) not in (("operator", "CASE"), ("operator", "TRY")):
+            yield from _iter_casts(expression.children)
+
+
+def _iter_constants(
+    inputs: tuple[Relation, ...], expression: Expression, visited: set[tuple[Relation, int]]
+) -> Iterator[Expression]:
+    """Yield the constant values of `expression`, which reads the columns of `inputs`."""
+    if has_template(expression, "unnest({})"):
+        yield from _iter_constants(inputs, expression.children[0], visited)
+    elif expression.kind == "column":
+        index = expression.index
+        for relation in inputs:
+            if 0 <= index < len(relation.types) and (relation, index) not in visited:
+                visited.add((relation, index))
+                yield from _iter_column_constants(relation, index, visited)
+            index -= len(relation.types)
+    elif expression.kind not in ("aggregate", "window") and not get_column_indexes(expression):
+        yield expression
+
+
+def _iter_column_constants(
+    relation: Relation, index: int, visited: set[tuple[Relation, int]]
+) -> Iterator[Expression]:
+    inputs, column = relation.inputs, relation.columns[index]
+    sources: list[tuple[tuple[Relation, ...], Expression]] = []
+    match relation:
+        case Values():
+            sources = [((), row[index]) for row in relation.rows]
+        case Project() | Aggregate():
+            sources = [(inputs, _get_expressions(relation)[index])]
+        case Extend():
+            sources = [(inputs, (inputs[0].columns + relation.expressions)[index])]
+        case Join() | Saved() | Sort():
+            sources = [(inputs, column)]
+        case SetOperation() if relation.keyword.startswith("UNION"):
+            sources = [((child,), column) for child in inputs]
+    for source in sources:
+        yield from _iter_constants(*source, visited)
