@@ -164,13 +164,22 @@ def test_revocation_waits_while_both_ends_of_a_stream_are_paused(testbed, users)
     assert list_transfers(testbed, OTHER_OWNER, acknowledged_at) == []
 
 
+def list_delivery_permits(users, proposal):
+    records = list_records(users, REVOKER, proposal, "permit")
+    return [record for record in records if record.details["attempt_kind"] == "delivery"]
+
+
 @pytest.mark.parametrize("paused_role", ["gateway", "escrow_node"])
 def test_node_paused_between_a_delivery_permit_and_its_use(testbed, users, executor, paused_role):
     proposal = submit_analysis(users, "rows")
     users.wait_for_run(proposal)
     nodes = {"gateway": GATEWAY, "escrow_node": wait_for_permits(users, proposal, "execution")}
-    with ExitStack() as pause, testbed.stall_traffic([GATEWAY], testbed.list_nodes(ESCROW)):
-        download = executor.submit(users.download, proposal, GATEWAY_INDEX)
+    with ExitStack() as pause, ExitStack() as stall:
+        # The gateway takes permits only once the escrow has answered it.
+        with testbed.stall_traffic([GATEWAY], testbed.list_nodes(OTHER_OWNER)):
+            download = executor.submit(users.download, proposal, GATEWAY_INDEX)
+            wait_until(lambda: list_delivery_permits(users, proposal), "the first permit")
+            stall.enter_context(testbed.stall_traffic([GATEWAY], testbed.list_nodes(ESCROW)))
         wait_for_permits(users, proposal, "delivery")
         pause.enter_context(testbed.pause_nodes([nodes[paused_role]]))
         revoke_contract(users, proposal)

@@ -88,6 +88,10 @@ class Fetch:
         self._has_relayed_all = False
         self._closed = asyncio.Event()
 
+    @property
+    def is_closed(self) -> bool:
+        return self._closed.is_set()
+
     async def prefetch_chunk(self) -> None:
         """Obtain the next chunk, with a new attempt if the current one fails."""
         if self._buffered is None:

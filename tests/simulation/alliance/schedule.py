@@ -3,9 +3,9 @@
 import asyncio
 from random import Random
 
-from consentry.consent.open_permits import PERMIT_GROUP
 from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.dishonest import DishonestRequester
+from tests.simulation.alliance.outages import run_outage, wait_for_closed_permits
 from tests.simulation.alliance.workload import MEMBERS, Workload
 from tests.simulation.faults import FaultInjector
 
@@ -14,6 +14,7 @@ FAULT_SECONDS_MAX = 15.0
 LIVENESS_SECONDS = 180.0
 # Bytes that are still buffered when the last call returns are checked during this time.
 _SETTLING_SECONDS = 3.0
+_OUTAGE_PROBABILITY = 0.05
 
 
 async def _wait_for_tasks(workload):
@@ -42,13 +43,6 @@ async def finish_workload(workload, injector=None):
     await world.wait_for(_wait_for_tasks(workload), LIVENESS_SECONDS, "the final reads")
 
 
-async def _verify_permits_closed(world):
-    await asyncio.sleep(LIVENESS_SECONDS)
-    for machine in world.machines.values():
-        keys = [record.key for record in machine.ledger.list_open_local(PERMIT_GROUP)]
-        world.require(not keys, "liveness", f"{machine.node} still has the open permits {keys}")
-
-
 async def run_schedule(seed):
     random = Random(seed)
     node_counts = {member: random.choice([1, 1, 3, 3, 3, 5]) for member in MEMBERS}
@@ -65,8 +59,10 @@ async def run_schedule(seed):
         if random.random() < 0.25:
             DishonestRequester(workload, attack_count=4, attack_probability=0.3)
         workload.start_random_actions()
+        if random.random() < _OUTAGE_PROBABILITY:
+            await asyncio.sleep(random.choice([0.1, 1.0, 8.0]) * random.random())
+            await run_outage(workload)
         await finish_workload(workload, injector)
-        if random.random() < 0.1:
-            await _verify_permits_closed(world)
+        await wait_for_closed_permits(world, LIVENESS_SECONDS)
     world.counts["steps"] = world.loop.step_count
     return world.counts

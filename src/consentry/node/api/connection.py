@@ -1,6 +1,8 @@
 """A client's connection, which a revocation can reset."""
 
 import asyncio
+import socket
+import struct
 import weakref
 from typing import cast
 
@@ -8,6 +10,18 @@ from aiohttp import web
 
 from consentry.engine.sockets import disconnect_socket
 from consentry.runs.delivery import Fetch
+
+_POLL_SECONDS_MIN = 0.02
+_POLL_SECONDS_MAX = 0.5
+# `tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`
+_TCP_INFO = struct.Struct("=24xI92xQ16xI")
+
+
+def _get_acknowledged_count(tcp_socket: socket.socket) -> int | None:
+    """Return the bytes that the peer has acknowledged, or None while the kernel holds others."""
+    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    unacknowledged_count, acknowledged_count, unsent_count = _TCP_INFO.unpack(info)
+    return None if unacknowledged_count or unsent_count else int(acknowledged_count)
 
 
 class ClientConnection(web.RequestHandler):
@@ -35,6 +49,26 @@ class ClientConnection(web.RequestHandler):
         self._fetches.add(fetch)
         if not self.is_open:
             fetch.close()
+
+    def close_when_received(
+        self, fetch: Fetch, previous_count: int | None = None, delay_seconds: float = 0.0
+    ) -> None:
+        """Close `fetch`, whose last byte is written, once the client's machine has every byte.
+
+        The event loop may hold bytes while the kernel's queue is empty, but writes them when it
+        next polls. So two samples in different iterations must agree that nothing was sent.
+        """
+        if fetch.is_closed or not self.is_open:
+            return
+        count = _get_acknowledged_count(self._socket)
+        if count is not None and count == previous_count:
+            fetch.close()
+            return
+        delay_seconds = 0.0 if count is not None else min(2 * delay_seconds, _POLL_SECONDS_MAX)
+        delay_seconds = max(delay_seconds, _POLL_SECONDS_MIN)
+        asyncio.get_running_loop().call_later(
+            delay_seconds, self.close_when_received, fetch, count, delay_seconds
+        )
 
     def reset(self) -> None:
         """Discard every unsent byte, in this process and in the kernel, before returning."""

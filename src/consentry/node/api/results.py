@@ -18,6 +18,8 @@ from consentry.runs.delivery import Fetch
 
 router = Router()
 
+_PROXY_HEADERS = ("Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP")
+
 FetchId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
 
 
@@ -29,10 +31,15 @@ async def fetch_result(
 
     Every request obtains fresh permits from all approvers. If the delivery fails or is revoked
     midway, the connection is reset before the last HTTP chunk. `fetch_id` is a random value, new
-    for each request, that names it in a receipt.
+    for each request, that names it in a receipt. A request that shows a proxy is refused.
     """
     if call.request.version < HttpVersion11:
         raise InvalidRequestError("results need HTTP/1.1, whose chunks reveal a truncated response")
+    if header := next((name for name in _PROXY_HEADERS if name in call.request.headers), None):
+        raise InvalidRequestError(
+            f"the header {header} shows that this request passed a proxy, whose buffers a "
+            "revocation cannot discard; fetch results from a node directly"
+        )
     connection = call.request.protocol
     assert isinstance(connection, ClientConnection)
     fetch_id = fetch_id or call.context.environment.create_id()
@@ -57,6 +64,7 @@ async def fetch_result(
             call.metrics.record_result_bytes(len(chunk))
             chunk = await fetch.read_chunk()
         await response.write_eof()
+        connection.close_when_received(fetch)
     except BaseException as error:
         # The client repeats the request, and then receives the error, if it lasts.
         connection.reset()
