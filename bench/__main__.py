@@ -1,6 +1,5 @@
-"""The command line: `python -m bench COMMAND`."""
+"""Measures fixed costs on small tables: `python -m bench COMMAND`."""
 
-import asyncio
 import json
 import os
 import random
@@ -8,7 +7,6 @@ import resource
 import signal
 import subprocess
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
 from dataclasses import asdict, fields, replace
 from pathlib import Path
 from typing import Any
@@ -16,8 +14,7 @@ from typing import Any
 import click
 import uvloop
 
-from bench import alliance_size, consent, large_join, overload, reference, single
-from bench.disturbances import pause_nodes
+from bench import alliance_size, consent, fixed_cost
 from bench.report import Report, format_report
 from bench.testbed import CORE_COUNT, Settings
 from bench.workload import SIZE_CLASSES
@@ -50,17 +47,6 @@ _COMMON_OPTIONS = (
 )
 _rate = click.option("--rate", type=float, help="Analyses per second. Default: half of capacity.")
 _duration = click.option("--seconds", "duration_seconds", default=60.0, help="Of arrivals.")
-_wave = click.option("--wave", "wave_size", default=300, help="Analyses that start at once.")
-_trino = click.option(
-    "--trino-home",
-    type=_directory,
-    envvar="TRINO_HOME",
-    help="Conda environment with trino-server. Default: $TRINO_HOME.",
-)
-
-
-def _create_pause_option(default: float) -> Decorator:
-    return click.option("--pause-fraction", type=click.FloatRange(0, 0.5), default=default)
 
 
 def _create_repeats_option(default: int) -> Decorator:
@@ -107,60 +93,16 @@ def _describe_commit() -> str:
     return subprocess.run(command, cwd=directory, capture_output=True, text=True).stdout.strip()
 
 
+_add_measurement("fixed-cost", fixed_cost.measure_fixed_cost, _create_repeats_option(30))
 _add_measurement(
-    "run",
-    reference.measure_reference,
-    _rate,
-    _duration,
-    _create_pause_option(0.0),
-    _wave,
-    _create_repeats_option(1),
-)
-_add_measurement(
-    "t1",
-    reference.measure_faults,
-    _rate,
-    _duration,
-    _create_pause_option(0.01),
-    _create_repeats_option(3),
-)
-_add_measurement("t2", single.measure_fixed_cost, _create_repeats_option(30), _trino)
-_add_measurement("t3", reference.measure_waves, _wave, _create_repeats_option(3), _trino)
-_add_measurement(
-    "t4",
-    large_join.measure_large_join,
-    click.option(
-        "--gigabytes",
-        type=float,
-        help="Arrow size of the input. Default: the alliance's own data, else 50 times the scale.",
-    ),
-    click.option("--join", "join_name", type=click.Choice(large_join.JOINS), default="self"),
-    click.option("--escrow", help="The member that computes. Default: the gateway's choice."),
-    click.option(
-        "--check-windows",
-        "window_count",
-        type=click.IntRange(min=1),
-        help="Time no baseline, and compute the reference in this many parts, in less memory.",
-    ),
-    _create_repeats_option(3),
-    _trino,
-)
-_add_measurement(
-    "t5",
-    consent.measure_revocation,
-    click.option("--flows", "flow_count", default=200),
-    _create_repeats_option(30),
-)
-_add_measurement(
-    "t6",
+    "hot-owner",
     consent.measure_hot_owner,
     click.option("--proposals", "proposal_count", default=2000),
     click.option("--stored-contracts", "stored_count", default=100_000),
     _create_repeats_option(3),
 )
-_add_measurement("t7", single.measure_reuse, _create_repeats_option(5))
 _add_measurement(
-    "t8",
+    "alliance-size",
     alliance_size.measure_alliance_size,
     _rate,
     _duration,
@@ -168,26 +110,5 @@ _add_measurement(
     click.option("--larger-banks", "large_bank_count", default=200),
     click.option("--idle-seconds", default=128.0, help="Above the workers' timeout, or 0."),
 )
-_add_measurement("t9", single.measure_released_bytes, _create_repeats_option(3))
-_add_measurement(
-    "overload",
-    overload.measure_overload,
-    click.option("--factor", default=3.0, help="Arrival rate over capacity."),
-    _duration,
-    _create_repeats_option(3),
-)
-
-
-@main.command("pause")
-@click.argument("directory", type=_directory)
-@_create_pause_option(0.01)
-@_duration
-def pause_local_nodes(directory: Path, pause_fraction: float, duration_seconds: float) -> None:
-    """Pause this host's nodes at random. Run it on every host of an alliance that spans several."""
-    nodes = [node for node in LocalAlliance(directory).nodes if node.is_running]
-    with suppress(TimeoutError):
-        pauses = pause_nodes(nodes, pause_fraction, random.Random(), [])
-        asyncio.run(asyncio.wait_for(pauses, duration_seconds))
-
 
 main()

@@ -1,4 +1,4 @@
-"""T8: the same load on a larger alliance, and the cost of an idle node."""
+"""The same load on a larger alliance, and the cost of an idle node."""
 
 import asyncio
 import statistics
@@ -9,8 +9,9 @@ from dataclasses import replace
 import psutil
 
 from bench.disturbances import Disturbances
+from bench.outcomes import compute_p99_ratios, summarize_passes
 from bench.phases import measure_arrivals, measure_capacity, warm_up
-from bench.report import Report, compute_p99_ratios, summarize_passes, transpose_reports
+from bench.report import Report, transpose_reports
 from bench.testbed import Settings, Testbed, open_testbed
 from bench.workload import TableSet, Workload, create_dataset
 from consentry.devtools.processes import find_processes
@@ -30,7 +31,7 @@ async def measure_alliance_size(
     large_bank_count: int,
     idle_seconds: float,
 ) -> Report:
-    """T8: p99 of a larger alliance under the same load, and the cost of an idle node."""
+    """The p99 of a larger alliance under the same load, and the cost of an idle node."""
     reports = {}
     for name, bank_count in (("reference", settings.bank_count), ("larger", large_bank_count)):
         # With more banks, an analysis's owners are smaller on average. Keep its input the same.

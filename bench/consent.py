@@ -1,4 +1,4 @@
-"""Measurements of consent itself: revocation under load, and an owner with many proposals."""
+"""Measures an owner that receives many proposals."""
 
 import asyncio
 import os
@@ -11,13 +11,11 @@ from statistics import median
 import psutil
 
 from bench import driver
-from bench.disturbances import REVOCATION_TIMEOUT_SECONDS, check_fetch_refused, run_in_background
+from bench.disturbances import run_in_background
 from bench.proposers import send_proposals
-from bench.reference import warm_up
 from bench.report import Report, summarize_seconds, transpose_reports
 from bench.testbed import APPROVAL_RULE, Settings, Testbed, log_progress, open_testbed
-from bench.workload import Analysis, TableSet, Workload, create_analysis
-from consentry.client.runs import AsyncRun
+from bench.workload import Analysis, TableSet, create_analysis
 from consentry.devtools.synthetic.dataset import Dataset
 from consentry.model.errors import RefusalReason
 
@@ -30,82 +28,12 @@ _SCREENING_RULE = {
 _PROPOSAL_CONCURRENCY = 64
 _FLOOD_CONCURRENCY = 128
 _FLOOD_DRAIN_SECONDS = 2.0
-_PAUSED_REPEAT_COUNT = 5
-# For 5 s after a wave, gateways admit the next one so slowly that few of its runs overlap.
-_CONGESTION_RECOVERY_SECONDS = 5.5
-
-
-async def measure_revocation(settings: Settings, flow_count: int, repeat_count: int) -> Report:
-    """T5: time to acknowledge a revocation with many dependent runs, and with one finished run."""
-    async with open_testbed(settings) as testbed:
-        workload = await testbed.create_workload(is_reuse_allowed=False)
-        await warm_up(testbed, workload)
-        # Equal counts, because the p99 of under 100 samples is a maximum, which grows with them.
-        variants = {"idle": (repeat_count, 1, False), "loaded": (repeat_count, flow_count, False)}
-        if testbed.is_local:  # Nodes on other hosts cannot be paused from here.
-            variants["escrow_paused"] = (_PAUSED_REPEAT_COUNT, flow_count, True)
-        report = {}
-        for name, (count, *arguments) in variants.items():
-            log_progress(f"Timing {count} revocations ({name})")
-            samples = [await _time_revocation(testbed, workload, *arguments) for _ in range(count)]
-            seconds, run_counts = map(list, zip(*samples, strict=True))
-            report[name] = {**summarize_seconds(seconds), "runs": seconds, "unfinished": run_counts}
-        for name in ("p50", "p99"):
-            loaded, idle = (report[variant][f"{name}_seconds"] for variant in ("loaded", "idle"))
-            report[f"{name}_loaded_over_idle"] = loaded / idle
-        return report
-
-
-async def _time_revocation(
-    testbed: Testbed, workload: Workload, flow_count: int, is_escrow_paused: bool
-) -> tuple[float, int]:
-    """Start `flow_count` runs, and revoke their purpose once the first tenth of them is ready.
-
-    Return the seconds until the acknowledgment, and how many runs were recorded and unfinished.
-    """
-    if flow_count > 1:
-        await asyncio.sleep(_CONGESTION_RECOVERY_SECONDS)
-    runs: list[AsyncRun] = []
-    purpose = f"fraud_revocation_{time.time_ns()}"
-    escrow = testbed.banks[-1]
-
-    async def run_analysis(analysis: Analysis) -> None:
-        owners = {HOT_OWNER, *analysis.contract["owners"][1:]}
-        contract = {**analysis.contract, "purpose": purpose}
-        if is_escrow_paused:
-            owners.discard(escrow)
-            contract["escrows"] = [escrow]
-        analyst = testbed.get_client(max(owners))
-        run = await analyst.submit({**contract, "owners": sorted(owners)})
-        runs.append(run)
-        await run.wait(driver.ANALYSIS_TIMEOUT_SECONDS)
-
-    officer = testbed.get_client(HOT_OWNER, "officer")
-    tasks = [asyncio.create_task(run_analysis(a)) for a in workload.draw_analyses(flow_count)]
-    for finished in islice(asyncio.as_completed(tasks), max(1, flow_count // 10)):
-        await finished
-    unfinished_count = len(runs) - sum(task.done() for task in tasks)
-    paused_indexes = [
-        n.index for n in testbed.alliance.nodes if n.member == escrow and is_escrow_paused
-    ]
-    try:
-        for index in paused_indexes:
-            testbed.alliance.pause_node(escrow, index)
-        started_at = time.monotonic()
-        await officer.revoke(purpose=purpose, timeout_seconds=REVOCATION_TIMEOUT_SECONDS)
-        seconds = time.monotonic() - started_at
-    finally:
-        for index in paused_indexes:
-            testbed.alliance.resume_node(escrow, index)
-    await asyncio.gather(*tasks)
-    await asyncio.gather(*map(check_fetch_refused, runs))
-    return seconds, unfinished_count
 
 
 async def measure_hot_owner(
     settings: Settings, proposal_count: int, stored_count: int, repeat_count: int
 ) -> Report:
-    """T6: one owner's decision rate, with few and many stored contracts, and during a flood."""
+    """One owner's decision rate, with few and many stored contracts, and during a flood."""
     async with open_testbed(settings) as testbed:
         table_set = await testbed.load_dataset("tiny", Dataset(len(testbed.banks), 100))
         await testbed.apply_rules(HOT_OWNER, [_SCREENING_RULE, APPROVAL_RULE])

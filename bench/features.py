@@ -23,7 +23,7 @@ import pyarrow.parquet
 import yaml
 from playwright.sync_api import Browser, sync_playwright
 
-from bench.large_join import LARGE_JOIN
+from bench.queries import LARGE_JOIN
 from consentry.client.profile import load_profile
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.preparation import DEFAULT_POLICY

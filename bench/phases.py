@@ -9,7 +9,8 @@ import psutil
 from bench import cpu, driver
 from bench.clients import Outcome
 from bench.disturbances import Disturbances, Pause
-from bench.report import Report, count_delivered, format_report, summarize_cost, summarize_outcomes
+from bench.outcomes import count_delivered, summarize_outcomes
+from bench.report import Report, format_report, summarize_cost
 from bench.testbed import Testbed, log_progress
 from bench.workload import Analysis, Arrivals, Workload
 from consentry.model.errors import InvalidRequestError

@@ -1,19 +1,22 @@
 """Summarizes and prints figures."""
 
 import math
-import statistics
+import sys
+import time
 from collections.abc import Iterable, Sequence
-from itertools import chain, pairwise
+from itertools import pairwise
 from typing import Any
 
-from bench.clients import Outcome
-from bench.workload import SIZE_CLASSES
 from consentry.model.views import AuditRecord
 
 Report = dict[str, Any]
 
 _LISTED_RUN_COUNT_MAX = 10
 _BATCH_COUNT = 3
+
+
+def log_progress(message: str) -> None:
+    print(time.strftime("%H:%M:%S"), message, file=sys.stderr, flush=True)
 
 
 def get_percentile(values: Iterable[float], percent: float) -> float:
@@ -40,25 +43,6 @@ def summarize_runs(seconds: Sequence[float]) -> Report:
     return {**summarize_seconds(seconds), "batch_medians": medians}
 
 
-def summarize_outcomes(outcomes: Sequence[Outcome]) -> Report:
-    """Return latencies per size class. An analysis without a result counts as infinitely slow."""
-    classes: dict[str, list[Outcome]] = {}
-    for outcome in outcomes:
-        classes.setdefault(outcome.analysis.table_set.name, []).append(outcome)
-    return {
-        name: {
-            **summarize_seconds([outcome.seconds for outcome in group]),
-            "delivered": count_delivered(group),
-            "mean_input_mb": statistics.mean(o.analysis.input_bytes for o in group) / 1e6,
-        }
-        for name, group in sorted(classes.items(), reverse=True)
-    }
-
-
-def count_delivered(outcomes: Iterable[Outcome]) -> int:
-    return sum(outcome.result is not None for outcome in outcomes)
-
-
 def summarize_cost(analysis_count: int, cpu_seconds: float, wall_seconds: float) -> Report:
     return {
         "wall_seconds": wall_seconds,
@@ -75,27 +59,6 @@ def count_released_bytes(releases: Iterable[AuditRecord]) -> int:
 def transpose_reports(reports: Sequence[Report]) -> Report:
     """Return each figure of the first report as a list over all of `reports`."""
     return {name: [report.get(name, 0) for report in reports] for name in reports[0]}
-
-
-def summarize_passes(passes: Sequence[Sequence[Outcome]]) -> Report:
-    """Return the latencies of all `passes` together, and the p99 of each."""
-    summaries = [summarize_outcomes(outcomes) for outcomes in passes]
-    return {
-        name: {
-            **pooled,
-            "pass_p99_seconds": [item[name]["p99_seconds"] for item in summaries if name in item],
-        }
-        for name, pooled in summarize_outcomes(list(chain.from_iterable(passes))).items()
-    }
-
-
-def compute_p99_ratios(numerator: Report, denominator: Report) -> Report:
-    """Divide the p99 of each size class that both results of `summarize_outcomes` contain."""
-    return {
-        f"{name}_p99_ratio": numerator[name]["p99_seconds"] / denominator[name]["p99_seconds"]
-        for name in (size_class.name for size_class in SIZE_CLASSES)
-        if name in numerator and name in denominator
-    }
 
 
 def format_report(report: Report, indent: str = "") -> str:

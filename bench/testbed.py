@@ -3,9 +3,7 @@
 import asyncio
 import os
 import shutil
-import sys
 import tempfile
-import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import astuple, dataclass
@@ -14,6 +12,7 @@ from pathlib import Path
 
 import consentry
 from bench.clients import ClientPool, open_client_pool
+from bench.report import log_progress
 from bench.workload import SIZE_CLASSES, TableSet, Workload, create_dataset
 from consentry.client.asynchronous import AsyncClient
 from consentry.devtools import processes
@@ -44,10 +43,6 @@ class Settings:
     class_names: tuple[str, ...]
     seed: int
     warm_up_count: int
-
-
-def log_progress(message: str) -> None:
-    print(time.strftime("%H:%M:%S"), message, file=sys.stderr, flush=True)
 
 
 class Testbed:

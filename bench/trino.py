@@ -4,22 +4,20 @@ import json
 import re
 import subprocess
 import tempfile
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
+from datetime import date, datetime
 from http.client import HTTPConnection
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import duckdb
 import psutil
 import pyarrow as pa
 
-from bench.testbed import CORE_COUNT
-from bench.workload import Contract
 from consentry.devtools.ports import allocate_ports
 from consentry.devtools.processes import wait_until
-from consentry.devtools.synthetic.generator import TABLE_NAMES
 
 _START_TIMEOUT_SECONDS = 300
 _HEAP_SHARE = 0.4  # Of the machine's memory
@@ -63,6 +61,7 @@ hive.metastore-cache-ttl=1d
 hive.file-status-cache-tables=*
 hive.file-status-cache-expire-time=1d
 hive.security=allow-all
+hive.timestamp-precision=MICROSECONDS
 """
 
 
@@ -91,38 +90,35 @@ class TrinoServer:
         except (OSError, TrinoError):
             return False
 
-    def create_tables(self, data_directory: Path, suffixes: Sequence[str]) -> None:
-        """Register each table with one partition per bank, and collect its statistics."""
-
-        def create_table(table: str) -> None:
-            location = self._directory / "tables" / table
-            for path in data_directory.glob(f"*/{table}.parquet"):
-                partition = location / f"owner={path.parent.name}"
-                partition.mkdir(parents=True)
+    def create_table(self, table: str, paths: Mapping[str, Sequence[Path]]) -> None:
+        """Register `table` with one partition of `paths` per bank, and collect its statistics."""
+        location = self._directory / "tables" / table
+        for bank, bank_paths in paths.items():
+            partition = location / f"owner={bank}"
+            partition.mkdir(parents=True)
+            for path in bank_paths:
                 (partition / path.name).symlink_to(path)
-            with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
-                relation = connection.read_parquet(str(path))
-                columns = ", ".join(map("{} {}".format, relation.columns, relation.types))
-            self.execute(
-                f"CREATE TABLE {table} ({columns}, owner VARCHAR) WITH (format = 'PARQUET', "
-                f"external_location = 'file://{location}', partitioned_by = ARRAY['owner'])"
-            )
-            self.execute(f"CALL system.sync_partition_metadata('pooled', '{table}', 'ADD')")
-            self.execute(f"ANALYZE {table}")
+        with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
+            relation = connection.read_parquet(str(path))
+            columns = ", ".join(map("{} {}".format, relation.columns, relation.types))
+        columns = columns.replace("TIMESTAMP", "TIMESTAMP(6)")
+        self.execute(
+            f"CREATE TABLE {table} ({columns}, owner VARCHAR) WITH (format = 'PARQUET', "
+            f"external_location = 'file://{location}', partitioned_by = ARRAY['owner'])"
+        )
+        self.execute(f"CALL system.sync_partition_metadata('pooled', '{table}', 'ADD')")
+        self.execute(f"ANALYZE {table}")
 
-        with ThreadPoolExecutor(min(CORE_COUNT, 8)) as executor:
-            tables = [table + suffix for suffix in suffixes for table in TABLE_NAMES]
-            list(executor.map(create_table, tables))
-
-    def run_contract(self, contract: Contract) -> pa.Table:
+    def run_contract(self, contract: Mapping[str, Any]) -> pa.Table:
         """Run the contract's SQL, with its parameters as literals and its owners as a filter."""
-        owners = ", ".join(map(repr, contract["owners"]))
+        owners = _format_literal(contract["owners"])
         sql = re.sub(
             r"\balliance\.(\w+)",
-            rf"(SELECT *, owner AS _owner FROM \1 WHERE owner IN ({owners}))",
+            rf"(SELECT *, owner AS _owner FROM \1 WHERE owner IN {owners})",
             contract["sql"],
         )
-        return self.execute(re.sub(r"\$(\w+)", lambda m: repr(contract["parameters"][m[1]]), sql))
+        parameters = contract["parameters"]
+        return self.execute(re.sub(r"\$(\w+)", lambda m: _format_literal(parameters[m[1]]), sql))
 
     def execute(self, sql: str) -> pa.Table:
         """Return the rows of `sql`. Decimals, dates and timestamps are strings, as Trino sends."""
@@ -143,6 +139,17 @@ class TrinoServer:
                     break
                 connection.request("GET", urlsplit(page["nextUri"]).path, headers=headers)
         return pa.table({name: [row[i] for row in rows] for i, name in enumerate(names)})
+
+
+def _format_literal(value: object) -> str:
+    match value:
+        case list():
+            return f"({', '.join(map(_format_literal, value))})"
+        case datetime():
+            return f"TIMESTAMP '{value}'"
+        case date():
+            return f"DATE '{value}'"
+    return repr(value)
 
 
 @contextmanager

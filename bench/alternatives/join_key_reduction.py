@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from bench.alternatives import data_plane
 from bench.alternatives.data_plane import Limits, Query
+from bench.queries import SELECTIVE_JOIN
 from bench.report import Report, format_report
-from bench.single import SELECTIVE_JOIN
 from consentry.devtools.synthetic.dataset import Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset
 from consentry.engine.interface import KeyFilter, Scan, StagedInput, Workspace

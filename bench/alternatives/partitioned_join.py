@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from bench.alternatives import data_plane
 from bench.alternatives.data_plane import Limits, Query
-from bench.large_join import LARGE_JOIN
+from bench.queries import LARGE_JOIN
 from bench.report import Report
 from consentry.devtools.synthetic.dataset import PERIOD_START, Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset

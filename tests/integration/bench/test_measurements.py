@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from bench import driver, large_join
+from bench import driver
 from bench.phases import measure_arrivals
 from bench.testbed import Settings, open_testbed
 from bench.workload import Analysis
@@ -48,10 +48,3 @@ def test_wrong_result_fails_the_run(settings):
 
     with pytest.raises(driver.CheckFailedError, match="wrong result"):
         run_with_workload(settings, measure)
-
-
-@pytest.mark.parametrize("join_name", large_join.JOINS)
-def test_reference_in_windows_equals_the_delivered_join(settings, join_name):
-    measurement = large_join.measure_large_join(settings, 0.01, join_name, None, 7, 1, None)
-
-    assert asyncio.run(measurement)["released_gb"][0] > 0

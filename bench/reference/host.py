@@ -1,0 +1,142 @@
+"""One host's share of the alliance: loading it once, and starting it from that state each time.
+
+A *store* is a stopped alliance. Its table parts are immutable, so a start links to them and copies
+only the ledgers. Any later release can start from the store that release 0.3.0 has loaded.
+"""
+
+import asyncio
+import shutil
+import signal
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from bench.reference import faults
+from bench.reference.dataset import Dataset, write_tables
+from bench.reference.records import UsageSample
+from consentry.devtools import layout, processes
+from consentry.devtools.alliance import LocalAlliance
+from consentry.devtools.preparation import AllianceOptions, prepare_alliance
+
+_DATASET_FILE_NAME = "dataset.json"
+_SAMPLE_INTERVAL_SECONDS = 1.0
+
+
+def assign_hosts(hosts: Sequence[str], bank_count: int, nodes_per_bank: int) -> list[str]:
+    """Return each node's host. Consecutive hosts form a site, and banks rotate over the sites.
+
+    The banks of a site have their node 0 on different hosts.
+    """
+    site_count = len(hosts) // nodes_per_bank
+    return [
+        hosts[bank % site_count * nodes_per_bank + (bank // site_count + index) % nodes_per_bank]
+        for bank in range(bank_count)
+        for index in range(nodes_per_bank)
+    ]
+
+
+def prepare(directory: Path, dataset: Dataset, nodes_per_bank: int, hosts: Sequence[str]) -> None:
+    """Write the keys and addresses of an alliance. Without `hosts`, it is for this machine."""
+    options = AllianceOptions(
+        bank_count=dataset.bank_count,
+        nodes_per_bank=nodes_per_bank,
+        synthetic_row_count=0,
+        hosts=hosts and assign_hosts(hosts, dataset.bank_count, nodes_per_bank),
+    )
+    prepare_alliance(directory, options)
+    (directory / _DATASET_FILE_NAME).write_bytes(msgspec.json.encode(dataset))
+
+
+def read_dataset(directory: Path) -> Dataset:
+    return msgspec.json.decode((directory / _DATASET_FILE_NAME).read_bytes(), type=Dataset)
+
+
+def load_tables(directory: Path, host: str, cache_directory: Path, thread_count: int) -> None:
+    """Start the nodes of `host`, and generate and load the banks whose node 0 is among them."""
+    alliance = LocalAlliance(directory)
+    banks = [node.member for node in alliance.nodes if node.host == host and node.index == 0]
+    tables = write_tables(read_dataset(directory), cache_directory, banks, thread_count)
+    alliance.data_directory.symlink_to(tables)
+    alliance.start(host)
+    alliance.data_directory.unlink()
+
+
+def save_store(directory: Path, store: Path) -> None:
+    """Move a stopped alliance to `store`, with one copy of each bank's parts."""
+    for path in directory.glob("nodes/*/*/blobs/*"):
+        parts = directory / "parts" / path.parents[2].name
+        parts.mkdir(parents=True, exist_ok=True)
+        path.replace(parts / path.name)
+    for path in directory.glob("nodes/*/*/node.toml"):  # Each start sets its own limits.
+        path.write_text(path.read_text().partition("\n[limits]\n")[0])
+    directory.rename(store)
+
+
+def start_from_store(store: Path, directory: Path, host: str, limits: dict[str, int]) -> None:
+    shutil.rmtree(directory, ignore_errors=True)
+    shutil.copytree(store, directory, ignore=shutil.ignore_patterns("parts", "*.log"))
+    with layout.update_cluster_file(directory) as cluster:
+        cluster.node_limits = limits
+    for node in cluster.nodes:
+        if node.host == host:
+            for part in (store / "parts" / node.member).iterdir():
+                Path(node.data_directory, "blobs", part.name).symlink_to(part)
+    LocalAlliance(directory).start(host)
+
+
+@dataclass(frozen=True)
+class NodeFault:
+    node: str  # "<bank>/<index>"
+    kind: str
+    delay_seconds: float
+
+
+async def observe(
+    directory: Path,
+    usage_path: Path,
+    fault_share: float,
+    fault_kinds: Sequence[str],
+    fault_seed: int,
+    node_faults: Sequence[NodeFault],
+) -> None:
+    """Inject this host's faults and append its counters to `usage_path`, until SIGTERM."""
+    nodes = LocalAlliance(directory).nodes
+    is_stopped = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
+
+    async def inject_later(fault: NodeFault) -> None:
+        node = {str(node): node for node in nodes}[fault.node]
+        await asyncio.sleep(fault.delay_seconds)
+        if node.is_running:
+            await faults.inject_fault(nodes, node, fault.kind)
+
+    with open(usage_path, "ab", buffering=0) as file:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(inject_later(fault)) for fault in node_faults]
+            schedule = faults.inject_faults(nodes, fault_share, fault_kinds, fault_seed)
+            tasks.append(group.create_task(schedule))
+            while not is_stopped.is_set():
+                sample = await asyncio.to_thread(_sample_usage, directory)
+                file.write(msgspec.json.encode(sample) + b"\n")
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(is_stopped.wait(), _SAMPLE_INTERVAL_SECONDS)
+            for task in tasks:
+                task.cancel()
+
+
+def _sample_usage(directory: Path) -> UsageSample:
+    times = psutil.cpu_times()
+    interfaces = psutil.net_io_counters(pernic=True)
+    return UsageSample(
+        time.time(),
+        processes.get_cpu_seconds(directory),
+        times.user + times.nice + times.system + times.irq + times.softirq,
+        psutil.cpu_count(),
+        # The busiest interface, because a tunnel's bytes are counted on two.
+        max((item.bytes_sent for name, item in interfaces.items() if name != "lo"), default=0),
+    )

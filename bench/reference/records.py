@@ -1,0 +1,83 @@
+"""What a pass leaves on disk, so that it can be checked and reported after the nodes are gone."""
+
+import math
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+import yaml
+from msgspec import Struct
+
+from bench.reference.dataset import Dataset
+
+
+class Outcome(Struct, kw_only=True):
+    name: str  # Of the template
+    contract_yaml: str
+    offset_seconds: float  # Of the scheduled start, from the start of the pass
+    seconds: float = math.inf  # From the scheduled start to the delivered result
+    is_revoked: bool = False  # A refusal is then expected
+    run_id: str | None = None
+    contract_id: str | None = None
+    escrow: str | None = None
+    error: str | None = None
+    result: bytes | None = None  # See `encode_table`
+    phase_seconds: dict[str, float] = {}  # From the client's clock and the run's events
+    timings: dict[str, float] = {}  # As the run's status reports them
+    released_bytes: int = 0
+    release_count: int = 0
+
+    @property
+    def contract(self) -> dict[str, Any]:
+        return yaml.safe_load(self.contract_yaml)
+
+
+class Pass(Struct, kw_only=True):
+    kind: str
+    source: str  # The directory of the package under test
+    dataset: Dataset
+    appended_hours: int
+    started_at: float = 0.0  # Unix seconds
+    ended_at: float = 0.0
+    outcomes: list[Outcome] = []
+    background_seconds: dict[str, list[float]] = {}  # Infinite for a failed operation
+    revoked_open_count: int | None = None  # Unfinished runs that the purpose's revocation covered
+    violations: list[str] = []
+    queue_metrics: dict[str, float] = {}  # Increases, summed over the nodes
+
+
+class UsageSample(Struct):
+    """One host's counters."""
+
+    time: float
+    node_cpu_seconds: float  # Of the alliance's processes
+    host_cpu_seconds: float  # Of everything, including the network stack
+    core_count: int
+    sent_bytes: int
+
+
+def encode_table(table: pa.Table) -> bytes:
+    sink = pa.BufferOutputStream()
+    options = pa.ipc.IpcWriteOptions(compression="zstd")
+    with pa.ipc.new_stream(sink, table.schema, options=options) as writer:
+        writer.write_table(table)
+    return sink.getvalue().to_pybytes()
+
+
+def decode_table(data: bytes) -> pa.Table:
+    return pa.ipc.open_stream(data).read_all()
+
+
+def list_pass_paths(directory: Path) -> list[Path]:
+    return sorted(directory.glob("*.pass"))
+
+
+def read_pass(path: Path) -> Pass:
+    return msgspec.msgpack.decode(path.read_bytes(), type=Pass)
+
+
+def read_usage(directory: Path) -> list[list[UsageSample]]:
+    """Return each host's samples from the `*.usage` files under `directory`."""
+    decoder = msgspec.json.Decoder(UsageSample)
+    return [decoder.decode_lines(path.read_bytes()) for path in directory.rglob("*.usage")]

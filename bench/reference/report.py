@@ -1,0 +1,133 @@
+"""Summarizes a pass. An analysis without a result counts as infinitely slow."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from statistics import mean
+from typing import Any
+
+from bench.reference.check import Verdict
+from bench.reference.records import Outcome, Pass, UsageSample
+from bench.reference.workload import CLASS_COUNTS, TEMPLATES
+from bench.report import Report, get_percentile, summarize_seconds
+
+_LISTED_COUNT = 5
+_ERROR_LENGTH_MAX = 160
+
+
+def summarize_pass(
+    record: Pass, verdict: Verdict | None, usage: Sequence[Sequence[UsageSample]], is_detailed: bool
+) -> Report:
+    outcomes = [outcome for outcome in record.outcomes if not outcome.is_revoked]
+    pooled = {id(record.outcomes[i]): cpu for i, cpu in (verdict or Verdict()).cpu_seconds.items()}
+
+    def summarize_groups(get_label: Callable[[Outcome], str], labels: Iterable[str]) -> Report:
+        groups = _group_outcomes(outcomes, get_label, labels)
+        return {label: _summarize_group(group, pooled) for label, group in groups.items()}
+
+    def get_subset(outcome: Outcome) -> str:
+        subset = "held_out" if TEMPLATES[outcome.name].is_held_out else "tuning"
+        return f"{_get_class(outcome)}_{subset}"
+
+    classes = _group_outcomes(outcomes, _get_class, CLASS_COUNTS)
+    report: Report = {
+        "source": record.source,
+        "dataset": record.dataset.name,
+        "classes": summarize_groups(_get_class, CLASS_COUNTS),
+    }
+    if len({TEMPLATES[outcome.name].is_held_out for outcome in outcomes}) > 1:
+        labels = [f"{name}_{subset}" for subset in ("tuning", "held_out") for name in CLASS_COUNTS]
+        report["subsets"] = summarize_groups(get_subset, labels)
+    if is_detailed or record.kind in ("each", "join"):
+        report["analyses"] = summarize_groups(lambda outcome: outcome.name, TEMPLATES)
+    slowest = sorted(classes.get("small", ()), key=lambda item: -item.seconds)[:_LISTED_COUNT]
+    for field in ("phase_seconds", "timings"):
+        groups = {**classes, "slowest_small": slowest}.items()
+        means = {name: _average([getattr(item, field) for item in group]) for name, group in groups}
+        report[f"mean_{field}"] = {name: values for name, values in means.items() if values}
+    errors = Counter(f"{o.name}: {o.error[:_ERROR_LENGTH_MAX]}" for o in outcomes if o.error)
+    report |= {
+        "slowest_small": [f"{item.name}@{item.escrow}" for item in slowest],
+        "queue_metrics": record.queue_metrics,
+        "background": {k: summarize_seconds(v) for k, v in record.background_seconds.items()},
+        "revoked_open_count": record.revoked_open_count,
+        "cost": _summarize_cost(record, list(pooled.values()), usage),
+        "errors": {text: {"count": count} for text, count in errors.most_common(_LISTED_COUNT)},
+        "violations": record.violations,
+        "checked": {"count": len(pooled), "wrong": len(verdict.differences) if verdict else 0},
+        "differences": verdict.differences if verdict else [],
+    }
+    return {name: value for name, value in report.items() if value}
+
+
+def _get_class(outcome: Outcome) -> str:
+    return TEMPLATES[outcome.name].size_class
+
+
+def _group_outcomes(
+    outcomes: Sequence[Outcome], get_label: Callable[[Outcome], str], labels: Iterable[str]
+) -> dict[str, list[Outcome]]:
+    groups = {label: [item for item in outcomes if get_label(item) == label] for label in labels}
+    return {label: group for label, group in groups.items() if group}
+
+
+def _summarize_group(outcomes: Sequence[Outcome], pooled: Mapping[int, float]) -> Report:
+    seconds = [outcome.seconds for outcome in outcomes]
+    pooled_seconds = [pooled[id(outcome)] for outcome in outcomes if id(outcome) in pooled]
+    return {
+        "count": len(outcomes),
+        "undelivered": sum(outcome.result is None for outcome in outcomes),
+        "p50": get_percentile(seconds, 50),
+        "p99": get_percentile(seconds, 99),
+        "worst_delivered": max(filter(math.isfinite, seconds), default=math.nan),
+        "released_mb": sum(outcome.released_bytes for outcome in outcomes) / 1e6,
+        "releases": sum(outcome.release_count for outcome in outcomes),
+        **({"mean_pooled_cpu": mean(pooled_seconds)} if pooled_seconds else {}),
+    }
+
+
+def _average(mappings: Sequence[Mapping[str, float]]) -> dict[str, float]:
+    """Return the mean of each key over the mappings that are not empty."""
+    totals: dict[str, float] = defaultdict(float)
+    for mapping in mappings:
+        for name, value in mapping.items():
+            totals[name] += value
+    return {name: total / sum(map(bool, mappings)) for name, total in totals.items()}
+
+
+def _summarize_cost(
+    record: Pass, pooled_seconds: Sequence[float], usage: Sequence[Sequence[UsageSample]]
+) -> Report:
+    wall_seconds = record.ended_at - record.started_at
+    delivered_count = sum(outcome.result is not None for outcome in record.outcomes)
+    cost: dict[str, Any] = {
+        "wall_seconds": wall_seconds,
+        "released_gb": sum(outcome.released_bytes for outcome in record.outcomes) / 1e9,
+    }
+    spans = [span for samples in usage if (span := _find_span(record, samples))]
+    if spans:
+        cpu_seconds = sum(end.node_cpu_seconds - start.node_cpu_seconds for start, end in spans)
+        host_seconds = sum(end.host_cpu_seconds - start.host_cpu_seconds for start, end in spans)
+        sent_bytes = max(end.sent_bytes - start.sent_bytes for start, end in spans)
+        cost |= {
+            "hosts": len(spans),
+            "node_cpu_seconds": cpu_seconds,
+            "analyses_per_core_hour": delivered_count * 3600 / cpu_seconds,
+            "host_cpu_seconds": host_seconds,
+            "host_busy_share": host_seconds / wall_seconds / sum(s.core_count for s, _ in spans),
+            "busiest_link_mbit_s": sent_bytes * 8 / 1e6 / wall_seconds,
+        }
+    if pooled_seconds:  # Extrapolated, if only a sample was checked
+        cost["pooled_cpu_seconds"] = mean(pooled_seconds) * delivered_count
+        if spans:
+            cost["cpu_over_pooled"] = cpu_seconds / cost["pooled_cpu_seconds"]
+    return cost
+
+
+def _find_span(
+    record: Pass, samples: Sequence[UsageSample]
+) -> tuple[UsageSample, UsageSample] | None:
+    """Return one host's last sample before the pass and its first after it."""
+    before = [sample for sample in samples if sample.time <= record.started_at]
+    after = [sample for sample in samples if sample.time >= record.ended_at]
+    return (before[-1], after[0]) if before and after else None
