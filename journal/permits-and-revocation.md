@@ -1,5 +1,8 @@
 # Permits and revocation
 
+The proofs that hold today are in [docs/protocol.md](../docs/protocol.md). [Closing permits](closing-permits.md)
+replaced the sweep that is described here.
+
 ## The problem
 
 A bank withdraws its approval while hundreds of attempts, saved joins and fetches depend on it. Once
