@@ -61,10 +61,11 @@ def list_processes(alliance: LocalAlliance) -> list[psutil.Process]:
     return psutil.Process(alliance.nodes[0].pid).parent().children(recursive=True)
 
 
-def count_busy_workers(workers: list[psutil.Process]) -> int:
-    return sum(
-        worker.is_running() and worker.status() == psutil.STATUS_RUNNING for worker in workers
-    )
+def is_busy(worker: psutil.Process) -> bool:
+    try:
+        return worker.status() == psutil.STATUS_RUNNING
+    except psutil.NoSuchProcess:
+        return False
 
 
 @click.group(help=__doc__)
@@ -86,11 +87,11 @@ def measure_endless_queries(runaway_count: int) -> None:
             time.sleep(2)
             time_small_analyses(other_analyst, f"beside {runaway_count} endless queries")
             workers = [item for item in list_processes(alliance) if item.name() == "compute"]
-            busy_count = count_busy_workers(workers)
+            busy_count = sum(map(is_busy, workers))
             for run in reversed(runs):
                 run.cancel()
             started_at = time.perf_counter()
-            while count_busy_workers(workers):
+            while any(map(is_busy, workers)):
                 time.sleep(0.001)
             milliseconds = 1000 * (time.perf_counter() - started_at)
             print(f"{busy_count} workers stopped {milliseconds:.0f} ms after the last cancellation")

@@ -24,8 +24,10 @@ _BURST_SECONDS = 30.0
 _LIMITED_DELAY_SECONDS_MIN = 0.5  # The first retries after an error are never held back
 _CHANGE_INTERVAL_SECONDS = 2.0
 _RESUMPTIONS_PER_SECOND = 200  # Leaves the approver time for new proposals
-# A suspended run still polls, in case its cause was not listed: about one run a second in all.
+# A suspended run still polls, in case its cause was not listed: at a rate that does not grow
+# with the number of runs.
 _SUSPENSION_SECONDS_MIN = 30.0
+_SUSPENSION_SECONDS_PER_RUN = 4.0
 
 
 @dataclass(eq=False, slots=True)
@@ -66,16 +68,18 @@ class ApprovalPoller:
             self._changed_at[member] >= asked_at for member in approvers
         ):
             return
-        try:
-            self._limiter.acquire("polls")
-        except OverloadedError:
-            with suppress(TimeoutError):
-                await self._suspend_run(run, approvers, changed, is_retry)
+        if not self._suspension_count:  # Otherwise the changes are being listed anyway
+            with suppress(OverloadedError):
+                self._limiter.acquire("polls")
+                return
+        with suppress(TimeoutError):
+            await self._suspend_run(run, approvers, changed, is_retry)
 
     async def _suspend_run(
         self, run: RunRecord, approvers: Collection[str], changed: asyncio.Event, is_retry: bool
     ) -> None:
-        async with asyncio.timeout(_SUSPENSION_SECONDS_MIN + self._suspension_count) as timeout:
+        seconds = _SUSPENSION_SECONDS_MIN + _SUSPENSION_SECONDS_PER_RUN * self._suspension_count
+        async with asyncio.timeout(seconds) as timeout:
             suspension = _Suspension(run, is_retry, timeout)
             self._suspension_count += 1
             for member in approvers:
