@@ -45,7 +45,7 @@ death refuses the run.
 | Option | Verdict |
 |---|---|
 | At most `job_count - 1` workers per analyst | Halves a lone analyst's throughput on 2 workers. Not built |
-| Move others to the idle nodes | Twelve queries fill those too. Not built |
+| Move others to the idle nodes | More queries fill those too. Not built |
 | The largest share of another analyst does not count against a request | Chosen. No timer or estimate, and at most twice the workers. With many analysts the largest share is one or two, so little changes |
 
 A job that has run for 10 s, or for 1 s when another analyst's job starts, gets niceness 19. That cannot be
