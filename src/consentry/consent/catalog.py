@@ -73,7 +73,12 @@ class CatalogPublisher:
         return Catalog(
             self._resources.member,
             tuple(
-                PublishedTable(table.name, table.columns, policy.get_subject(table.name))
+                PublishedTable(
+                    table.name,
+                    table.columns,
+                    policy.get_subject(table.name),
+                    policy.has_min_group_size(table.name),
+                )
                 for table in tables.values()
             ),
             policy.trusted_escrows,

@@ -10,6 +10,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
 from consentry.ledger.interface import Record, get_next_void_key
 from consentry.model.consent import Scope, get_origin_id
+from consentry.model.contract import Contract
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import UnavailableError
 from consentry.model.records import (
@@ -61,12 +62,14 @@ class Decisions:
     ) -> Assessment:
         """Evaluate the contract. With `is_by_officer`, a `review` outcome is an approval."""
         member = self._resources.member
-        evaluate = evaluate_review if is_by_officer else evaluate_contract
         decision_prefix = get_decision_prefix(entry.contract_id)
         while True:
             # The scopes depend on the evaluation, so the read confirms the policy afterwards.
             known = self._policies.get_known_policy()
-            evaluation = evaluate(entry.contract, member, known.policy)
+            if is_by_officer:
+                evaluation = evaluate_review(entry.contract, member, known.policy)
+            else:
+                evaluation = await self.evaluate_rules(entry.contract, known.policy)
             scopes = list_scopes(entry.contract_id, entry.contract, member, evaluation)
             prefixes = [get_scope_prefix(scope) for scope in scopes]
             records = await self._resources.ledger.read_last(
@@ -97,6 +100,15 @@ class Decisions:
             next((generation.scope for generation, is_revoked in states if is_revoked), None),
             decode(decision.value, DecisionRecord) if decision else None,
         )
+
+    async def evaluate_rules(self, contract: Contract, policy: Policy) -> Evaluation:
+        """Like `evaluate_contract`, with the planner's proof of form if a rule needs one."""
+        member = self._resources.member
+        evaluation = evaluate_contract(contract, member, policy)
+        if evaluation.form_request is None:
+            return evaluation
+        form_defect = await self._resources.engine.find_form_defect(evaluation.form_request)
+        return evaluate_contract(contract, member, policy, form_defect)
 
     def create_records(
         self, entry: SignedContract, proposal: DecisionRecord, number: int = 0

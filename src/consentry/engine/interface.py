@@ -10,6 +10,7 @@ from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
 from consentry.model.plan import (
     Column,
+    FormRequest,
     Fragment,
     Parameter,
     PartitionPlan,
@@ -172,6 +173,9 @@ class Engine(Protocol):
         self, request: PlanRequest, measures_groups: bool
     ) -> tuple[PartitionPlan, ...]:
         """Return the ways in which the plan of `request` can be partitioned. Memoized."""
+
+    async def find_form_defect(self, request: FormRequest) -> str | None:
+        """Return why the computation is not proved safe, or None if it is. Memoized."""
 
     async def check_postconditions(
         self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None

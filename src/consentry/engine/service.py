@@ -28,7 +28,15 @@ from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.plan import Column, Parameter, PartitionPlan, Plan, PlanRequest, ReuseRequest
+from consentry.model.plan import (
+    Column,
+    FormRequest,
+    Parameter,
+    PartitionPlan,
+    Plan,
+    PlanRequest,
+    ReuseRequest,
+)
 from consentry.model.storage import Blob
 
 ResultT = TypeVar("ResultT")
@@ -106,6 +114,9 @@ class WorkerEngine:
     ) -> tuple[PartitionPlan, ...]:
         arguments = (request, measures_groups)
         return tuple(await self._plan("create_partition_plans", arguments, list[PartitionPlan]))
+
+    async def find_form_defect(self, request: FormRequest) -> str | None:
+        return cast("str | None", await self._plan("find_form_defect", (request,), str | None))
 
     async def check_postconditions(
         self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None

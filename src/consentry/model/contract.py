@@ -16,6 +16,7 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     min_group_size: int | None = None
     pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
     post: tuple[str, ...] = ()  # SQL over the relation `result`
+    strict_groups: bool = False  # A rule's approval adds this to `min_group_size`
 
     @property
     def allows_single_values(self) -> bool:
@@ -30,6 +31,7 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
             max(group_sizes, default=None),
             tuple(dict.fromkeys(self.pre + other.pre)),
             tuple(dict.fromkeys(self.post + other.post)),
+            self.strict_groups or other.strict_groups,
         )
 
     def implies(self, other: "Conditions") -> bool:
@@ -38,6 +40,7 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
         return (
             merged.max_result_rows == self.max_result_rows
             and merged.min_group_size == self.min_group_size
+            and merged.strict_groups == self.strict_groups
             and set(other.post) <= set(self.post)
         )
 
@@ -76,6 +79,7 @@ class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     conditions: Conditions = Conditions()
     reuse: ReuseDraft | None = None
     share_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
+    omit_small_groups: bool = False  # Groups below `min_group_size` then do not refuse the run
 
 
 class ReuseTerms(Struct, frozen=True):

@@ -234,5 +234,7 @@ def _describe_conditions(contract: Contract) -> Iterator[str]:
             "The result is refused if any of its rows summarizes a group smaller than "
             f"{conditions.min_group_size:,}."
         )
+    if (guard := contract.computation.group_guard) is not None and guard.omits_small_groups:
+        yield "The result omits the groups that are smaller than the approvers' min_group_size."
     for statement in conditions.post:
         yield f"The result is refused unless this returns true: {statement}"

@@ -14,6 +14,7 @@ PLANNER_VERSION = 2
 
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
 GROUP_SIZE = "__consentry_size"
+MIN_GROUP_SIZE_PARAMETER = "_min_group_size"  # The escrow binds it to the strictest condition
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
 JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
@@ -50,6 +51,15 @@ class TableSchema(Struct, frozen=True, omit_defaults=True):
     subject: str | None = None  # Column whose distinct values define a group's size
 
 
+class GroupGuard(Struct, frozen=True, omit_defaults=True):
+    """Makes the plan measure groups as an owner's `min_group_size` requires."""
+
+    tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs that have such a limit
+    # Owners that request or receive the result. Their rows do not count for another owner.
+    uncounted_members: tuple[str, ...] = ()
+    omits_small_groups: bool = False
+
+
 class PlanRequest(Struct, frozen=True, omit_defaults=True):
     """Everything that determines a plan. It is also the memoization key."""
 
@@ -59,6 +69,17 @@ class PlanRequest(Struct, frozen=True, omit_defaults=True):
     saved_steps: tuple[str, ...] = ()  # CTE names
     shared_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
     planner_version: int = 1
+    group_guard: GroupGuard | None = None
+
+
+class FormRequest(Struct, frozen=True):
+    """Asks whether a computation is in a form that one owner's rules may approve."""
+
+    request: PlanRequest
+    parameters: tuple[Parameter, ...]
+    tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs that the owner limits
+    interested_owners: tuple[str, ...]  # The other owners that request or receive the result
+    join_columns: tuple[tuple[str, str], ...] = ()  # (table, column) pairs that list the use `join`
 
 
 class Fragment(Struct, frozen=True, omit_defaults=True):
@@ -112,6 +133,8 @@ class Query(Struct, frozen=True, omit_defaults=True):
     group_size_sql: str | None = None
     # Returns the output, with each row's group size or NULL in the added column `GROUP_SIZE`.
     measured_sql: str | None = None
+    # Under a `GroupGuard`, in place of both: see `planner.group_checks`.
+    group_checks: tuple[str, ...] = ()
 
 
 class ColumnUsage(Struct, frozen=True):

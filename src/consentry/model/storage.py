@@ -29,6 +29,7 @@ class PublishedTable(Struct, frozen=True, omit_defaults=True):
     name: str
     columns: tuple[Column, ...]
     subject: str | None = None
+    has_min_group_size: bool = False  # The owner's policy can add that condition
 
 
 class Catalog(Struct, frozen=True):

@@ -6,6 +6,7 @@ from consentry.planner.analysis import analyze_request
 from consentry.planner.binding import report_sql_errors
 from consentry.planner.constants import check_literals, run_checks
 from consentry.planner.database import SESSION_SQL
+from consentry.planner.form_defects import find_form_defect
 from consentry.planner.planning import create_partition_plans, create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
 from consentry.planner.statements import find_table_reads
@@ -19,6 +20,7 @@ __all__ = [
     "create_plan",
     "create_reuse_plan",
     "find_draft_checks",
+    "find_form_defect",
     "find_tables",
     "run_checks",
     "warm_up",

@@ -4,12 +4,13 @@ A size counts distinct subjects or distinct table rows, never joined rows, so a 
 that repeats a row does not enlarge a group. docs/sql.md states the rules.
 """
 
-from collections.abc import Iterable, Sequence
-from dataclasses import replace
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
 
 from consentry.planner.expressions import (
     CallClause,
     Expression,
+    combine_predicates,
     create_column,
     create_generated,
     create_list_clause,
@@ -49,8 +50,44 @@ from consentry.planner.relations import (
 DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 REPRESENTATIVE_TEMPLATE = "min({})"
 
+# Aggregates that return one input value or one figure, with their greatest number of arguments.
+# With more, as in `min(x, 3)`, they return several values, as any unlisted aggregate may.
+_SINGLE_VALUE_ARITIES = {
+    **dict.fromkeys(
+        """any_value arbitrary bit_and bit_or bit_xor bool_and bool_or decimal_average first last
+        mad max median min mode""".split(),  # noqa: SIM905
+        1,
+    ),
+    **dict.fromkeys(
+        """arg_max arg_max_null arg_max_nulls_last arg_min arg_min_null arg_min_nulls_last argmax
+        argmin max_by min_by""".split(),  # noqa: SIM905
+        2,
+    ),
+    **dict.fromkeys(("approx_quantile", "quantile", "quantile_cont", "quantile_disc"), 2),
+    "reservoir_quantile": 3,
+}
 
-def measure_groups(root: Relation, *, shares_ties: bool) -> tuple[Relation, Expression | None]:
+
+@dataclass(frozen=True)
+class SizeRules:
+    """Which rows count. The defaults are those of a condition that no owner's policy sets."""
+
+    # Maps a scan's row id or subject to the value that is counted, or to NULL.
+    get_identifier: Callable[[Scan, Expression], Expression] = lambda scan, identifier: identifier
+    counts_per_call: bool = False  # Only the rows that an aggregate call does not skip
+    ignores_empty: bool = False  # A source without a counted row has no size
+
+
+_DEFAULT_RULES = SizeRules()
+
+
+def restrict_value(value: Expression, condition: Expression) -> Expression:
+    return create_generated(value.type, "CASE WHEN {} THEN {} END", condition, value)
+
+
+def measure_groups(
+    root: Relation, *, shares_ties: bool, rules: SizeRules = _DEFAULT_RULES
+) -> tuple[Relation, Expression | None]:
     """Return `root` with hidden columns, and the size of the smallest group behind each row.
 
     The size is None if some output column is not provably derived from aggregates alone.
@@ -64,7 +101,7 @@ def measure_groups(root: Relation, *, shares_ties: bool) -> tuple[Relation, Expr
         inputs = [results[child] for child in relation.inputs]
         if shares_ties and (relation in truncated or isinstance(relation, DistinctOn)):
             inputs = [_share_sizes(inputs[0], _get_tie_keys(relation))]
-        result = _measure_relation(relation, inputs)
+        result = _measure_relation(relation, inputs, rules)
         if result is None or len(result.sources) > SOURCE_COUNT_MAX:
             result = _skip_relation(relation, inputs)
         results[relation] = result
@@ -99,11 +136,15 @@ def _get_tie_keys(relation: Relation) -> Sequence[Expression]:
     return relation.keys if isinstance(relation, DistinctOn) else ()
 
 
-def _measure_relation(relation: Relation, inputs: list[Measured]) -> Measured | None:
+def _measure_relation(
+    relation: Relation, inputs: list[Measured], rules: SizeRules
+) -> Measured | None:
     match relation, inputs:
         case Scan(table=table), []:
             index = relation.names.index(table.subject) if table.subject else relation.row_id_index
-            source = Source(frozenset([table]), (relation.columns[index],))
+            source = Source(
+                frozenset([table]), (rules.get_identifier(relation, relation.columns[index]),)
+            )
             return Measured(relation, [source], [frozenset([0])] * len(relation.types))
         case Domain(), _:
             return None
@@ -117,7 +158,7 @@ def _measure_relation(relation: Relation, inputs: list[Measured]) -> Measured | 
         case Join(), [left, right]:
             return _measure_join(relation, left, right)
         case Aggregate(), [child]:
-            return _measure_aggregate(relation, child)
+            return _measure_aggregate(relation, child, rules)
         case SetOperation(keyword="UNION ALL"), _:
             return measure_union(relation, inputs)
     return None
@@ -236,9 +277,9 @@ def _measure_join(join: Join, left: Measured, right: Measured) -> Measured:
     return _project(joined, visible, left.sources + sources, left.feeds + feeds)
 
 
-def _measure_aggregate(relation: Aggregate, child: Measured) -> Measured:
+def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -> Measured:
     outputs = _Outputs(len(relation.keys), relation.aggregates)
-    sources = [_aggregate_source(source, outputs) for source in child.sources]
+    sources = [_aggregate_source(source, outputs, rules) for source in child.sources]
 
     def add_source(source: Source) -> frozenset[int]:
         if source not in sources:
@@ -267,6 +308,14 @@ def _measure_aggregate(relation: Aggregate, child: Measured) -> Measured:
                     indexes |= add_source(replace(sources[index], size=size))
                 elif _collects_values(call):
                     indexes |= add_source(Source(source.tables))
+        if rules.counts_per_call and (condition := _find_call_condition(call)):
+            counted = child.find_sources(*call.children) or range(len(child.sources))
+            for source in (child.sources[index] for index in sorted(counted)):
+                ids = tuple(restrict_value(item, condition) for item in source.ids)
+                passing = Source(
+                    source.tables, ids, source.size and restrict_value(source.size, condition)
+                )
+                indexes |= add_source(_aggregate_source(passing, outputs, rules))
         feeds.append(indexes | group_sources)
     grouped = replace(relation, inputs=(child.relation,), aggregates=tuple(outputs.expressions))
     return _drop_unused_sources(
@@ -286,7 +335,18 @@ def _drop_unused_sources(
     return _project(relation, visible, [sources[index] for index in indexes], feeds)
 
 
-def _aggregate_source(source: Source, outputs: _Outputs) -> Source:
+def _find_call_condition(call: Expression) -> Expression | None:
+    """Return the condition of the rows that `call` does not skip, unless that is every row."""
+    if call.kind != "aggregate":
+        return None
+    terms = list(call.children[CallClause.FILTER].children)
+    if call.name != "count":
+        arguments = filter(get_column_indexes, call.children[CallClause.ARGUMENTS].children)
+        terms += [Expression("operator", "BOOLEAN", "IS NOT NULL", (item,)) for item in arguments]
+    return combine_predicates("AND", terms) if terms else None
+
+
+def _aggregate_source(source: Source, outputs: _Outputs, rules: SizeRules) -> Source:
     """Return a lower bound on the distinct rows of `source` in a group, and one of their ids."""
     bounds = [create_generated(SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in source.ids]
     if source.size:
@@ -294,6 +354,8 @@ def _aggregate_source(source: Source, outputs: _Outputs) -> Source:
     bounds = bounds or [create_generated(SIZE_TYPE, "least(count(*), 1)")]
     ids = (create_generated(item.type, REPRESENTATIVE_TEMPLATE, item) for item in source.ids)
     size = _combine_sizes("greatest", list(map(outputs.append, bounds)))
+    if rules.ignores_empty:
+        size = create_generated(SIZE_TYPE, "nullif({}, 0)", size)
     return Source(source.tables, tuple(map(outputs.append, ids)), size)
 
 
@@ -319,6 +381,7 @@ def _find_group_sources(relation: Aggregate, child: Measured) -> frozenset[int]:
 def _collects_values(call: Expression) -> bool:
     """Return whether an aggregate's value can hold the values of many rows, like `list`."""
     arguments = call.children[CallClause.ARGUMENTS].children
-    is_concatenation = call.name in ("string_agg", "group_concat", "listagg", "bitstring_agg")
-    is_nested = call.type.endswith("]") or call.type.startswith(("MAP", "VARIANT", "?"))
-    return is_concatenation or (is_nested and all(item.type != call.type for item in arguments))
+    if call.kind != "aggregate" or len(arguments) > _SINGLE_VALUE_ARITIES.get(call.name, 0):
+        return True
+    # A list of quantiles is one argument, so only the result's type shows it.
+    return call.type.endswith("]") and call.type != arguments[0].type

@@ -10,8 +10,10 @@ from dataclasses import dataclass, replace
 
 from msgspec import structs
 
+from consentry.model.errors import InvalidContractError
 from consentry.model.plan import (
     Column,
+    GroupGuard,
     PartitionPlan,
     Plan,
     PlanRequest,
@@ -25,8 +27,14 @@ from consentry.planner.analysis import AnalyzedQuery, analyze_request, find_colu
 from consentry.planner.binding import report_sql_errors
 from consentry.planner.blocks import encode_descriptor
 from consentry.planner.database import RESERVED_PREFIX, format_identifier
-from consentry.planner.expressions import Expression
+from consentry.planner.expressions import Expression, UnsupportedError
 from consentry.planner.fragments import ScanFragments, format_null_column, format_stored_column
+from consentry.planner.group_checks import (
+    CHECK_COLUMN_NAMES,
+    FAILING_CHECK,
+    create_group_checks,
+    omit_small_groups,
+)
 from consentry.planner.group_sizes import append_size, create_size_query, measure_groups
 from consentry.planner.key_flows import add_key_flows
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
@@ -47,7 +55,7 @@ from consentry.planner.relations import (
 )
 from consentry.planner.reuse import StepMatcher
 from consentry.planner.rewrite_causes import find_rewrite_cause
-from consentry.planner.rewrites import unshare_scans
+from consentry.planner.rewrites import simplify_row_counts, unshare_scans
 
 
 @dataclass(frozen=True)
@@ -59,6 +67,7 @@ class _Draft:
     has_generated_steps: bool
     version: int  # Of the planner rules that apply to this query
     is_generated: bool = False
+    checks: tuple[Relation, ...] = ()  # In place of `size`, under a `GroupGuard`
 
     @property
     def can_be_generated(self) -> bool:
@@ -79,6 +88,8 @@ def create_plan(request: PlanRequest) -> Plan:
 
 def create_reuse_plan(request: ReuseRequest) -> Plan | None:
     """Return None if no candidate is usable."""
+    if request.request.group_guard is not None:  # Its checks read the rows behind each step
+        return None
     planner = _Planner(request.request)
     matcher = StepMatcher(request.candidates, request.parameters, planner.demands, planner.merges)
     drafts = []
@@ -101,6 +112,8 @@ def create_partition_plans(
     """
     if len(request.queries) != 1 or request.saved_steps or request.shared_join_keys:
         return ()
+    if measures_groups and request.group_guard is not None:
+        return ()
     planner = _Planner(request)
     (draft,) = planner.aggregated_drafts
     if not draft.can_be_generated:
@@ -120,14 +133,16 @@ class _Planner:
         self.drafts: list[_Draft] = []
         for query in self._queries:
             step_count = sum(len(draft.steps) for draft in self.drafts)
-            self.drafts.append(_create_draft(query, step_count, request.planner_version))
+            self.drafts.append(
+                _create_draft(query, step_count, request.planner_version, request.group_guard)
+            )
         self.demands = _trace_drafts(self.drafts)
         roots = [draft.root for draft in self.drafts]
         aggregations = find_partial_aggregations(
             [
                 draft.root
                 for draft in self.drafts
-                if _has_aggregate(draft) and draft.can_be_generated
+                if _has_aggregate(draft) and draft.can_be_generated and not draft.checks
             ],
             roots,
             self.demands,
@@ -135,7 +150,7 @@ class _Planner:
         self.merges = {aggregate: item.merge for aggregate, item in aggregations.items()}
         self._aggregated_names = {item.scan: item.fragment.name for item in aggregations.values()}
         self.aggregated_drafts = [_apply_merges(draft, self.merges) for draft in self.drafts]
-        scans = list_scans(*(draft.root for draft in self.aggregated_drafts))
+        scans = list_scans(*(r for d in self.aggregated_drafts for r in (d.root, *d.checks)))
         demands = _trace_drafts(self.aggregated_drafts)
         self.scan_fragments = ScanFragments(
             ((scan, demands[scan]) for scan in scans), first_index=len(aggregations)
@@ -186,7 +201,8 @@ class _Planner:
             sql = format_relation(root, [column.name for column in columns], format_scan)
         else:
             sql = self._format_statement(draft, step_queries)
-        query = Query(draft.query.name, sql, columns)
+        checks = (format_relation(item, CHECK_COLUMN_NAMES, format_scan) for item in draft.checks)
+        query = Query(draft.query.name, sql, columns, group_checks=tuple(checks))
         if draft.size is None:
             return query
         if draft.version > 1:
@@ -206,9 +222,17 @@ class _Planner:
         )
 
 
-def _create_draft(query: AnalyzedQuery, first_step_index: int, version: int) -> _Draft:
+def _create_draft(
+    query: AnalyzedQuery, first_step_index: int, version: int, guard: GroupGuard | None = None
+) -> _Draft:
     unmeasured = unshare_scans(query.root) if version > 1 else query.root
-    root, size = measure_groups(unmeasured, shares_ties=version == 1)
+    checks: tuple[Relation, ...] = ()
+    if guard is None:
+        root, size = measure_groups(unmeasured, shares_ties=version == 1)
+    else:
+        checks = _create_checks(unmeasured, guard)
+        unmeasured = _omit_groups(query, guard) if guard.omits_small_groups else unmeasured
+        root, size = unmeasured, None
     has_generated_steps = all(can_format_relation(s, len(s.types)) for s in _list_saved(root))
     if not has_generated_steps:  # A step that runs as written has no hidden columns
         root, size = unmeasured, None
@@ -234,13 +258,33 @@ def _create_draft(query: AnalyzedQuery, first_step_index: int, version: int) -> 
             tables=tuple(dict.fromkeys((s.table.owner, s.table.table) for s in list_scans(saved))),
             descriptor=encode_descriptor(saved if has_generated_steps else None),
         )
-    draft = _Draft(query, root, size, steps, has_generated_steps, version)
+    draft = _Draft(query, root, size, steps, has_generated_steps, version, checks=checks)
     cause = find_rewrite_cause(query.statement.root, query.bound.root)
     if cause is not None and not draft.can_be_generated:
         with report_sql_errors(query.name, query.sql):
             raise cause
     is_rewritten = cause is not None or unmeasured is not query.root
     return replace(draft, is_generated=is_rewritten and draft.can_be_generated)
+
+
+def _create_checks(root: Relation, guard: GroupGuard) -> tuple[Relation, ...]:
+    checks = tuple(map(simplify_row_counts, create_group_checks(root, guard)))
+    has_sql = all(can_format_relation(check, len(CHECK_COLUMN_NAMES)) for check in checks)
+    return checks if has_sql else (FAILING_CHECK,)
+
+
+def _omit_groups(query: AnalyzedQuery, guard: GroupGuard) -> Relation:
+    try:
+        if _list_saved(query.root):
+            raise UnsupportedError("it saves a step")
+        root = omit_small_groups(query.root, guard)
+        if not can_format_relation(root, len(query.bound.columns)):
+            raise UnsupportedError("an output uses a lambda, a row value or COLLATE")
+    except UnsupportedError as error:
+        raise InvalidContractError(
+            f"omit_small_groups: {query.name} is not in a safe form, because {error}"
+        ) from None
+    return root
 
 
 def _create_size_output(
@@ -261,6 +305,7 @@ def _list_outputs(draft: _Draft) -> list[tuple[Relation, int]]:
     column_count = len(draft.query.bound.columns)
     outputs = [(draft.root, column_count)]
     outputs += [(saved, len(saved.types)) for saved in _list_saved(draft.root)]
+    outputs += [(check, len(CHECK_COLUMN_NAMES)) for check in draft.checks]
     if draft.size is not None:
         outputs.append(_create_size_output(draft.root, column_count, draft.size, draft.version))
     return outputs

@@ -76,6 +76,12 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
         sizes = (limits.min_group_size for limits in self._find_limits(table))
         return next((size for size in sizes if size is not None), None)
 
+    def has_min_group_size(self, table: str) -> bool:
+        """Return whether a table limit, a rule or a template can demand groups of `table`."""
+        return (self.get_min_group_size(table) or 1) > 1 or not all(
+            entry.conditions.allows_single_values for entry in self.entries
+        )
+
     def get_allowed_uses(self, table: str, column: str) -> tuple[ColumnUse, ...] | None:
         """Return the uses in the most specific entry, or None if `table` has no column limits.
 

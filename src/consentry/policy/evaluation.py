@@ -1,5 +1,6 @@
 """Evaluates a contract under a member's policy. The result depends on nothing else."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct
@@ -9,11 +10,14 @@ from consentry.model.contract import Conditions, Contract
 from consentry.model.errors import RefusalReason
 from consentry.model.hashes import get_function_hash
 from consentry.model.parameters import get_python_value
+from consentry.model.plan import FormRequest
 from consentry.model.views import DecisionAction
 from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
-from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses
+from consentry.policy.guards import create_form_request, find_guard_violations
+from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 
+_UNCHECKED_FORM = "its form has not been checked"
 _ACTION_PHRASES = {
     "approve": "approves the contract",
     "review": "requires review by an officer",
@@ -28,6 +32,7 @@ class Evaluation(Struct, frozen=True):
     reason: RefusalReason | None = None  # Set if `action` is "reject"
     conditions: Conditions = Conditions()  # In addition to the contract's own
     escrows: tuple[str, ...] = ()  # The contract's escrows that the member accepts
+    form_request: FormRequest | None = None  # Set if a rule approves once the form is proved safe
 
 
 def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluation:
@@ -51,6 +56,8 @@ def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluati
     violations = _find_subject_violations(contract, member, policy, tables)
     violations += _find_column_violations(contract, member, policy)
     violations += _find_key_flow_violations(contract, member, policy)
+    sized_tables = [table for table in tables if (policy.get_min_group_size(table) or 1) > 1]
+    violations = violations or find_guard_violations(contract, member, sized_tables)
     if violations:
         return Evaluation("reject", "; ".join(violations), reason=RefusalReason.POLICY_VIOLATION)
     min_group_size = max(filter(None, map(policy.get_min_group_size, tables)), default=None)
@@ -59,26 +66,39 @@ def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluati
     )
 
 
-def evaluate_contract(contract: Contract, member: str, policy: Policy) -> Evaluation:
-    """Apply the limits, then the first matching rule, then the first matching template."""
+def evaluate_contract(
+    contract: Contract, member: str, policy: Policy, form_defect: str | None = _UNCHECKED_FORM
+) -> Evaluation:
+    """Apply the limits, then the first matching rule, then the first matching template.
+
+    If the evaluation has a `form_request`, evaluate again with the planner's answer to it as
+    `form_defect`. Until then, the action is review.
+    """
     limits = evaluate_limits(contract, member, policy)
-    if limits.action == "reject":
-        return limits
-    matcher = _Matcher(contract, member)
-    for entries in (policy.rules, policy.templates):
-        for entry in entries:
-            try:
-                if matcher.matches_entry(entry):
-                    return _apply_entry(entry, member, limits)
-            except EvaluationError as error:
-                # Skipping the entry could let a later one approve what this one would reject.
-                message = (
-                    f"rule {entry.name!r} of {member} failed, so an officer must review the "
-                    f"contract: {str(error)[:200]}"
-                )
-                return replace(limits, action="review", message=message)
-    message = f"no rule of {member} matches, so an officer must review the contract"
-    return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
+    evaluation = _match_entries(contract, member, policy.entries, limits)
+    if evaluation.action != "approve" or evaluation.rule not in [r.name for r in policy.rules]:
+        return evaluation
+    has_size = not evaluation.conditions.allows_single_values
+    request = create_form_request(contract, member, policy, has_min_group_size=has_size)
+    if request is None:
+        return evaluation
+    if contract.conditions.pre:
+        form_defect = "its own preconditions count the rows of any group, however small"
+    if form_defect is None:
+        return replace(
+            evaluation, conditions=replace(evaluation.conditions, strict_groups=has_size)
+        )
+    templated = _match_entries(contract, member, policy.templates, limits)
+    if templated.action != "review":
+        return templated
+    return replace(
+        evaluation,
+        action="review",
+        rule=None,
+        message=f"rule {evaluation.rule!r} of {member} approves only queries in a safe form under "
+        f"its min_group_size or aggregate limit, so an officer must review this one: {form_defect}",
+        form_request=request if form_defect is _UNCHECKED_FORM else None,
+    )
 
 
 def evaluate_review(contract: Contract, member: str, policy: Policy) -> Evaluation:
@@ -86,10 +106,38 @@ def evaluate_review(contract: Contract, member: str, policy: Policy) -> Evaluati
 
     A `reject` rule rejects the contract. Any other entry adds its conditions.
     """
-    evaluation = evaluate_contract(contract, member, policy)
+    limits = evaluate_limits(contract, member, policy)
+    evaluation = _match_entries(contract, member, policy.entries, limits)
     if evaluation.action == "reject":
         return evaluation
-    return replace(evaluate_limits(contract, member, policy), conditions=evaluation.conditions)
+    return replace(limits, conditions=evaluation.conditions)
+
+
+def _match_entries(
+    contract: Contract, member: str, entries: Sequence[Rule | Template], limits: Evaluation
+) -> Evaluation:
+    if limits.action == "reject":
+        return limits
+    matcher = _Matcher(contract, member)
+    for entry in entries:
+        try:
+            if not matcher.matches_entry(entry):
+                continue
+        except EvaluationError as error:
+            # Skipping the entry could let a later one approve what this one would reject.
+            message = (
+                f"rule {entry.name!r} of {member} failed, so an officer must review the "
+                f"contract: {str(error)[:200]}"
+            )
+            return replace(limits, action="review", message=message)
+        evaluation = _apply_entry(entry, member, limits)
+        if not entry.conditions.allows_single_values and evaluation.action != "reject":
+            violations = find_guard_violations(contract, member, contract.get_tables(member))
+            if violations:
+                return Evaluation("reject", violations[0], reason=RefusalReason.POLICY_VIOLATION)
+        return evaluation
+    message = f"no rule of {member} matches, so an officer must review the contract"
+    return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
 
 
 def _apply_entry(entry: Rule | Template, member: str, limits: Evaluation) -> Evaluation:
@@ -147,9 +195,14 @@ class _Matcher:
         return self._evaluate_when(template)
 
     def _evaluate_when(self, entry: Rule | Template) -> bool:
-        if entry.when is None:
+        if (expression := entry.when) is None:
             return True
-        return RULE_DIALECT.evaluate_expression(entry.when, self._get_variable)
+
+        def get_variable(name: str) -> Any:
+            value = self._get_variable(name)
+            return respell_parameters(value, expression) if name == "contract.parameters" else value
+
+        return RULE_DIALECT.evaluate_expression(expression, get_variable)
 
     def _get_variable(self, name: str) -> Any:
         if name not in self._variables:

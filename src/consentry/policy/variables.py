@@ -1,6 +1,7 @@
 """The `contract.*` variables of a rule's `when` expression."""
 
 import datetime
+import re
 from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
@@ -42,7 +43,21 @@ def _list_join_keys(contract: Contract, member: str) -> list[str]:
 
 
 def _get_parameters(contract: Contract, _member: str) -> dict[str, Any]:
-    return {item.name: _to_cel_value(get_python_value(item)) for item in contract.parameters}
+    return {
+        item.name.lower(): _to_cel_value(get_python_value(item)) for item in contract.parameters
+    }
+
+
+def respell_parameters(parameters: dict[str, Any], expression: str) -> dict[str, Any]:
+    """Key each parameter as `expression` spells its name, since SQL ignores the case of a name."""
+    spellings: dict[str, set[str]] = {}
+    for word in re.findall(r"\w+", expression):
+        spellings.setdefault(word.lower(), set()).add(word)
+    return {
+        spelling: value
+        for name, value in parameters.items()
+        for spelling in sorted(spellings.get(name, [name]))
+    }
 
 
 def _to_cel_value(value: Any) -> Any:

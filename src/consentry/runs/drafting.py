@@ -15,7 +15,14 @@ from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.parameters import create_parameters
-from consentry.model.plan import PLANNER_VERSION, RESULT_QUERY, Parameter, PlanRequest, TableSchema
+from consentry.model.plan import (
+    PLANNER_VERSION,
+    RESULT_QUERY,
+    GroupGuard,
+    Parameter,
+    PlanRequest,
+    TableSchema,
+)
 from consentry.model.storage import Catalog, PublishedTable
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
@@ -115,6 +122,7 @@ class Drafter:
             draft.reuse.save if draft.reuse else (),
             draft.share_join_keys,
             PLANNER_VERSION,
+            _create_guard(self._resources.member, draft, table_names, catalogs),
         )
 
     async def _prefetch_plan(self, owners: Sequence[str], create_request: _RequestFactory) -> None:
@@ -204,6 +212,32 @@ def _create_reuse_terms(draft: ContractDraft, recipients: tuple[str, ...]) -> Re
         draft.reuse.purposes or (draft.purpose,),
         draft.reuse.recipients or recipients,
     )
+
+
+def _create_guard(
+    requester: str,
+    draft: ContractDraft,
+    table_names: Sequence[tuple[str | None, str]],
+    catalogs: dict[str, Catalog],
+) -> GroupGuard | None:
+    """Return how the owners that set a `min_group_size` require the groups to be measured."""
+    limiting_owners = {
+        (holder, name): [
+            owner
+            for owner in draft.owners
+            if holder in (None, owner)
+            and owner in catalogs
+            and _find_table(catalogs[owner], name).has_min_group_size
+        ]
+        for holder, name in table_names
+    }
+    tables = tuple(key for key, owners in limiting_owners.items() if owners)
+    if not tables:
+        return GroupGuard(tuple(table_names), (), True) if draft.omit_small_groups else None
+    interested = {requester, *(name.partition("/")[0] for name in draft.recipients)}
+    limiting = set().union(*limiting_owners.values())
+    uncounted = (owner for owner in draft.owners if owner in interested and limiting != {owner})
+    return GroupGuard(tables, tuple(sorted(uncounted)), draft.omit_small_groups)
 
 
 def _find_table(catalog: Catalog, name: str) -> PublishedTable:

@@ -60,6 +60,7 @@ def test_officer_condition_applies(alliance, analyst, apply_policy):
 def test_group_size_counts_distinct_subjects(analyst, apply_policy):
     contract = create_contract(
         parameters={},
+        owners=["bank_02"],
         sql="""SELECT account_id, count(*) AS n FROM alliance.transactions
                GROUP BY account_id HAVING count(*) >= 2""",
     )

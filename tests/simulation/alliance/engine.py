@@ -148,6 +148,9 @@ class FakeEngine:
         version = self._machine.world.engine_versions.get(self._machine.node, "1")
         return planner.create_partition_plans(request, version)
 
+    async def find_form_defect(self, request):
+        return None
+
     async def check_postconditions(self, statements, result_columns):
         if statements:
             raise InvalidContractError("the simulated planner accepts no postcondition")

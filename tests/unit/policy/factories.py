@@ -28,6 +28,7 @@ def create_contract(
     table_owner=None,
     saved_steps=(),
     fragment_fields=(),
+    group_guard=None,
     **fields,
 ):
     """Return a valid contract over the table `transactions`. `fields` override the defaults."""
@@ -59,6 +60,7 @@ def create_contract(
             tables=(TableSchema(table_owner, "transactions", columns, subject),),
             parameter_types=tuple((item.name, item.type) for item in parameters),
             saved_steps=saved_steps,
+            group_guard=group_guard,
         ),
         "parameters": parameters,
         "plan": Plan(

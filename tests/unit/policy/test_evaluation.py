@@ -8,6 +8,7 @@ from consentry.model.contract import Conditions, Function, ReuseTerms
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusalReason
 from consentry.model.hashes import get_function_hash, get_template_hash
+from consentry.model.plan import GroupGuard
 from consentry.policy.document import Policy, Rule, parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_limits
 from consentry.policy.variables import RULE_DIALECT, VARIABLES
@@ -191,16 +192,15 @@ def test_limits_ignore_tables_of_other_owners():
 )
 def test_contract_must_use_the_policy_subject(policy_subject, contract_subject, expected_action):
     tables = {"transactions": {"columns": COLUMNS, "subject": policy_subject}}
-    contract = create_contract(subject=contract_subject)
+    contract = create_contract(subject=contract_subject, uses={"account_id": ("join",)})
     assert evaluate_document(contract, tables=tables).action == expected_action
 
 
 @pytest.mark.parametrize(("rule_group_size", "expected_group_size"), [(3, 5), (8, 8)])
 def test_strictest_of_limit_and_rule_conditions_applies(rule_group_size, expected_group_size):
     rule = create_rule(conditions={"min_group_size": rule_group_size, "max_result_rows": 10})
-    evaluation = evaluate_document(
-        create_contract(), rules=[rule], tables={"*": {"min_group_size": 5}}
-    )
+    contract = create_contract(group_guard=GroupGuard(((None, "transactions"),)))
+    evaluation = evaluate_document(contract, rules=[rule], tables={"*": {"min_group_size": 5}})
     assert evaluation.conditions == Conditions(10, expected_group_size)
 
 

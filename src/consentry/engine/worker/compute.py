@@ -23,7 +23,7 @@ from consentry.engine.worker.staged import create_fragment_source
 from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Query
+from consentry.model.plan import JOIN_KEY_COUNT_MAX, MIN_GROUP_SIZE_PARAMETER, RESULT_QUERY, Query
 from consentry.model.sql import quote_identifier
 
 _SINGLE_THREAD_ROW_COUNT_MAX = 200_000
@@ -136,7 +136,9 @@ def _get_result_query(request: ComputeRequest) -> Query:
 @contextlib.contextmanager
 def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
     """Yield a session with the plan's fragments, reused steps and steps."""
-    parameters = database.get_parameter_values(request.parameters)
+    parameters = database.get_parameter_values(request.parameters) | {
+        MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1
+    }
     row_count = _estimate_row_count(request)
     thread_count = _choose_thread_count(row_count, request.memory_bytes)
     with open_session(parameters, thread_count, request.memory_bytes) as session:

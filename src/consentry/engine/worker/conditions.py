@@ -15,6 +15,10 @@ def check_group_size(session: Session, query: Query, conditions: Conditions) -> 
     """Return the SQL that reads the checked output of `query`."""
     if conditions.min_group_size is None or conditions.allows_single_values:
         return query.sql
+    if query.group_checks:
+        for sql in query.group_checks:
+            _run_group_check(session, sql, conditions.min_group_size, conditions.strict_groups)
+        return query.sql
     output_sql = query.sql
     # Without a measurement, every output row is a group of 1.
     sql = query.group_size_sql or f"SELECT 1 FROM (\n{query.sql}\n) LIMIT 1"
@@ -31,6 +35,23 @@ def check_group_size(session: Session, query: Query, conditions: Conditions) -> 
             "rows or subjects; aggregate over larger groups"
         )
     return output_sql
+
+
+def _run_group_check(session: Session, sql: str, size_min: int, is_strict: bool) -> None:
+    (row,) = session.open_reader(sql).read_all().to_pylist()
+    size = row["strict_size" if is_strict else "size"]
+    # One message for every cause, so that it says nothing about the values of a small group.
+    if size is not None and size < size_min:
+        raise _create_refusal(
+            f"a group has fewer than min_group_size={size_min} rows or subjects before HAVING and "
+            "LIMIT. NULL values, sums of mostly zeros and the rows of the requester and recipients "
+            "do not count. Aggregate over larger groups, or set omit_small_groups: true"
+        )
+    if is_strict and (row["repetition_count"] or 0) > 1:
+        raise _create_refusal(
+            "a join repeats a row that the query sums or averages, which gives that row a weight. "
+            "Join on a unique key of the other table, or filter with IN (SELECT ...)"
+        )
 
 
 def check_postconditions(session: Session, conditions: Conditions) -> None:

@@ -1,0 +1,91 @@
+"""Decides whether one owner's rules may approve a computation, and says why not."""
+
+from consentry.model.errors import InvalidContractError
+from consentry.model.parameters import get_python_value
+from consentry.model.plan import FormRequest
+from consentry.planner.analysis import analyze_request
+from consentry.planner.database import SqlError, evaluate_expression
+from consentry.planner.expression_sql import format_expression
+from consentry.planner.expressions import UnsupportedError
+from consentry.planner.group_checks import list_size_filters
+from consentry.planner.relations import Scan
+from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form
+from consentry.planner.total_expressions import count_integer_digits, list_constants
+
+_SUMMAND_DIGIT_COUNT_MAX = 20
+
+
+def find_form_defect(request: FormRequest) -> str | None:
+    """Return why the computation is not proved safe, or None if it is."""
+    guard = request.request.group_guard
+    try:
+        if len(request.request.queries) > 1:
+            raise UnsafeFormError(
+                "it has several statements, whose results a function can subtract"
+            )
+        (query,) = analyze_request(request.request)
+        # With every owner's tables, since the plan has the checks of a safe form only then.
+        form = analyze_form(query.root, {*request.tables, *(guard.tables if guard else ())})
+        _check_constants(form, request)
+        _check_interested_rows(form, request)
+        if list_size_filters(form) or (guard and guard.omits_small_groups):
+            _check_overflow(form, request)
+    except (UnsupportedError, InvalidContractError) as error:
+        return str(error)
+    return None
+
+
+def _check_constants(form: SafeForm, request: FormRequest) -> None:
+    """DuckDB reports a failing constant only if some row reaches it."""
+    values = {item.name.lower(): get_python_value(item) for item in request.parameters}
+    constants = {item for expression in form.expressions for item in list_constants(expression)}
+    operands = ", ".join(f"hash({format_expression(item, str)})" for item in constants)
+    try:
+        evaluate_expression(f"[{operands}]", values)
+    except SqlError:
+        raise UnsafeFormError("a constant or parameter in a condition or key fails") from None
+
+
+def _has_interested_rows(scan: Scan, request: FormRequest) -> bool:
+    owner = scan.table.owner
+    return bool(request.interested_owners) if owner is None else owner in request.interested_owners
+
+
+def _check_interested_rows(form: SafeForm, request: FormRequest) -> None:
+    """The requester and the recipients can load any rows, such as every guess at a value."""
+    if not any(_has_interested_rows(scan, request) for scan in form.scans):
+        return
+    equalities = [pair for pair in form.equalities if not all(side.is_owner for side in pair)]
+    components = {scan: {scan} for scan in form.scans}
+    for left, right in dict.fromkeys(equalities):
+        if components[left.scan] is components[right.scan]:
+            raise UnsafeFormError(
+                f"it joins {left.scan.table.table} and {right.scan.table.table} on several "
+                "columns, and reads rows of the requester or a recipient"
+            )
+        merged = components[left.scan] | components[right.scan]
+        components.update(dict.fromkeys(merged, merged))
+    weights = [
+        origin
+        for call in form.calls
+        for origin in form.rows.find_origins(call)
+        if origin.scan.table.owner in request.interested_owners
+    ]
+    for key in (side for pair in equalities for side in pair):
+        is_limited = (key.scan.table.owner, key.scan.table.table) in request.tables
+        is_listed = (key.scan.table.table, key.name.lower()) in request.join_columns
+        if weights and is_limited and not (key.is_subject or is_listed):
+            raise UnsafeFormError(
+                f"it aggregates {weights[0]} of the requester or a recipient, and joins on {key}, "
+                "which is neither that table's subject nor listed with the use join"
+            )
+
+
+def _check_overflow(form: SafeForm, request: FormRequest) -> None:
+    """The sums of omitted groups are computed too, and loaded rows could make one overflow."""
+    for argument in form.summed_arguments:
+        (origin,) = form.rows.find_origins(argument)
+        scale = int(argument.type.rstrip(")").partition(",")[2] or 0)
+        digit_count = (count_integer_digits(argument.type) or 0) + scale
+        if digit_count > _SUMMAND_DIGIT_COUNT_MAX and _has_interested_rows(origin.scan, request):
+            raise UnsafeFormError(f"it omits groups, and a sum of {origin} can overflow")

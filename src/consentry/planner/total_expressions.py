@@ -1,0 +1,101 @@
+"""An allow-list of the expressions that return a value for every row, and so never raise an error.
+
+An error would tell the requester something about the one row that raised it.
+"""
+
+import re
+
+from consentry.planner.expressions import (
+    COMPARISONS,
+    INTEGER_TYPES,
+    Expression,
+    get_column_indexes,
+)
+from consentry.planner.predicates import strip_casts
+
+_OPERATORS = ("AND", "OR", "NOT", "IN", "NOT IN", "IS NULL", "IS NOT NULL", "COALESCE", "CASE")
+_FUNCTIONS = frozenset(
+    """~~ !~~ ~~* !~~* contains starts_with ends_with prefix suffix lower upper trim length
+    year quarter month week day hour minute dayofweek dayofmonth dayofyear isodow isoyear
+    yearweek""".split()  # noqa: SIM905
+).union(COMPARISONS)
+_DOUBLE_FUNCTIONS = ("/", "floor", "ceil")
+_SMALL_INTEGER = re.compile(r"[1-9]\d{0,8}")
+_TIME_UNIT = re.compile(r"'(year|quarter|month|week|day|hour|minute)'", re.IGNORECASE)
+# Functions that fail for some values of their other arguments, which must therefore be literals.
+_LITERAL_PATTERNS = {
+    **dict.fromkeys(("substr", "substring", "left", "right", "//", "%"), _SMALL_INTEGER),
+    "date_trunc": _TIME_UNIT,
+    "strftime": re.compile(r"'.*'"),
+}
+_DECIMAL = re.compile(r"DECIMAL\((\d+),(\d+)\)")
+_INTEGER_DIGIT_COUNTS = dict(zip(INTEGER_TYPES, (3, 3, 5, 5, 10, 10, 19, 20, 39, 39), strict=True))
+_TIME_TYPES = ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
+# A sum of 10^9 values of 19 digits has at most this many digits.
+SUM_DIGIT_COUNT = 28
+
+
+def find_partial_operation(expression: Expression, digit_count_max: int = 39) -> Expression | None:
+    """Return a part of `expression` that may fail for some row, or None if there is none.
+
+    No number in a column has more than `digit_count_max` integer digits. The caller must evaluate
+    the parts that `list_constants` returns.
+    """
+    if expression.kind == "column" or not get_column_indexes(expression):
+        return None
+    if not _is_total_operation(expression, digit_count_max):
+        return expression
+    parts = (find_partial_operation(child, digit_count_max) for child in expression.children)
+    return next(filter(None, parts), None)
+
+
+def list_constants(expression: Expression) -> list[Expression]:
+    """Return the largest parts that read no column, other than plain literals."""
+    if get_column_indexes(expression):
+        return [item for child in expression.children for item in list_constants(child)]
+    return [] if expression.kind == "constant" else [expression]
+
+
+def count_integer_digits(type_name: str) -> int | None:
+    """Return None unless `type_name` is an integer or decimal type."""
+    if match := _DECIMAL.fullmatch(type_name):
+        return int(match[1]) - int(match[2])
+    return _INTEGER_DIGIT_COUNTS.get(type_name)
+
+
+def _is_total_operation(expression: Expression, digit_count_max: int) -> bool:
+    name, children = expression.name, expression.children
+    if expression.kind == "cast":
+        return _is_widening(children[0].type, expression.type, digit_count_max)
+    if expression.kind == "operator":
+        return name in _OPERATORS
+    if expression.kind != "function":
+        return False
+    if pattern := _LITERAL_PATTERNS.get(name):
+        others = [strip_casts(child) for child in children]
+        del others[1 if name == "date_trunc" else 0]
+        return all(item.kind == "constant" and pattern.fullmatch(item.name) for item in others)
+    return name in _FUNCTIONS or (name in _DOUBLE_FUNCTIONS and expression.type == "DOUBLE")
+
+
+def _is_widening(source: str, target: str, digit_count_max: int) -> bool:
+    """Return whether the cast preserves order and accepts every value."""
+    source_digits, target_digits = map(count_integer_digits, (source, target))
+    if source in _TIME_TYPES or source in ("TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"):
+        return target in _TIME_TYPES
+    if source == "BOOLEAN":
+        return target in (*INTEGER_TYPES, "DOUBLE")
+    if source_digits is None:
+        return (source, target) == ("FLOAT", "DOUBLE")
+    if target in INTEGER_TYPES:
+        keeps_sign = source.startswith("U") or not target.startswith("U")
+        is_wider = source in INTEGER_TYPES and source_digits < _INTEGER_DIGIT_COUNTS[target]
+        return keeps_sign and is_wider and source != "HUGEINT"
+    if target_digits is None:
+        return target == "DOUBLE"
+    keeps_scale = _get_scale(source) <= _get_scale(target)
+    return keeps_scale and min(source_digits, digit_count_max) <= target_digits
+
+
+def _get_scale(type_name: str) -> int:
+    return int(match[2]) if (match := _DECIMAL.fullmatch(type_name)) else 0

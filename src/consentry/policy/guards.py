@@ -1,0 +1,63 @@
+"""What `min_group_size` and an `aggregate` limit require of a contract's computation."""
+
+from collections.abc import Collection
+
+from consentry.model.contract import Contract
+from consentry.model.plan import FormRequest, GroupGuard
+from consentry.policy.document import Policy
+from consentry.policy.variables import get_column_uses
+
+
+def find_guard_violations(contract: Contract, member: str, tables: Collection[str]) -> list[str]:
+    """Require that the plan measures the groups of `tables` as `member` counts them."""
+    guard = contract.computation.group_guard or GroupGuard(())
+    is_counted_right = set(_list_interested_owners(contract, member)) <= set(
+        guard.uncounted_members
+    )
+    return [
+        f"{member} sets min_group_size for table {table}, but the contract was planned without "
+        "that limit; submit the contract again"
+        for owner, table in _list_table_keys(contract, member, tables)
+        if (owner, table) not in guard.tables or not is_counted_right
+    ]
+
+
+def create_form_request(
+    contract: Contract, member: str, policy: Policy, *, has_min_group_size: bool
+) -> FormRequest | None:
+    """Return None unless a rule's approval needs the proof that the query's form is safe."""
+    tables = {
+        table
+        for (table, column), uses in get_column_uses(contract, member).items()
+        if "aggregate" in uses
+        and (allowed := policy.get_allowed_uses(table, column)) is not None
+        and "output" not in allowed
+    }
+    if has_min_group_size:
+        tables.update(filter(policy.has_min_group_size, contract.get_tables(member)))
+    keys = _list_table_keys(contract, member, tables)
+    if not keys:
+        return None
+    join_columns = tuple(
+        name
+        for name in get_column_uses(contract, member)
+        if "join" in (policy.get_allowed_uses(*name) or ())
+    )
+    interested_owners = _list_interested_owners(contract, member)
+    return FormRequest(
+        contract.computation, contract.parameters, keys, interested_owners, join_columns
+    )
+
+
+def _list_table_keys(
+    contract: Contract, member: str, tables: Collection[str]
+) -> tuple[tuple[str | None, str], ...]:
+    keys = ((schema.owner, schema.table) for schema in contract.computation.tables)
+    return tuple(
+        (owner, table) for owner, table in keys if owner in (None, member) and table in tables
+    )
+
+
+def _list_interested_owners(contract: Contract, member: str) -> tuple[str, ...]:
+    interested = {contract.requester, *contract.recipient_members} - {member}
+    return tuple(sorted(interested.intersection(contract.owners)))
