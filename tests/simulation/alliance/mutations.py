@@ -11,6 +11,7 @@ _ISSUING = "protocol.issuing"
 _GUARD = f"{_ISSUING}:guard_permit"
 _REQUEST = f"{_ISSUING}:check_request"
 _VERIFY = "protocol.releasing:verify_release"
+_RENEW = "protocol.approving:renew_approval"
 _CLOSING = "protocol.closing:Closing"
 _END_DELIVERY = "escrow.results:ResultSender._handle_end"
 _CLOSER = "consent.closing:PermitCloser"
@@ -75,6 +76,7 @@ MUTATIONS = {
     ),
     **group_mutations(
         scenarios.revoke_during_delivery,
+        release_assumed_absent=[_omit_evidence("NOTHING_RELEASED")],
         receipt_assumed=[_omit_evidence("CLIENT_CONFIRMED")],
     ),
     **group_mutations(
@@ -90,12 +92,26 @@ MUTATIONS = {
         permit_not_guarded_by_newer_policy=[Edit(_GUARD, "policy_version + 1", "-1")],
         reinstatement_revives_approval=[
             Edit(
-                "protocol.approving:renew_approval",
+                _RENEW,
                 "approval.scopes + proposal.scopes",
                 "proposal.scopes",
             )
         ],
         expiry_ignored=[Edit("protocol.approving:check_unexpired", "now >= expires_at", "False")],
+    ),
+    **group_mutations(
+        scenarios.restore_policy_after_refusal,
+        refusal_not_recorded=[
+            Edit(
+                _RENEW,
+                "return replace(proposal, is_approved=False,",
+                "raise RefusedError(reason, member, message); dict(",
+            )
+        ],
+        dropped_escrow_added_again=[Edit(_RENEW, "escrow in approval.escrows or", "True or")],
+        conditions_do_not_accumulate=[
+            Edit(_RENEW, "approval.conditions.merge(proposal.conditions)", "proposal.conditions")
+        ],
     ),
     **group_mutations(
         scenarios.revoke_again_after_reinstatement,

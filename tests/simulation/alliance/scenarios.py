@@ -144,6 +144,19 @@ async def withdraw_consent_before_fetch(seed):
         assert not await analyst.fetch_result(REQUESTER)
 
 
+async def restore_policy_after_refusal(seed):
+    """A policy refuses a fetch, and its predecessor is then applied again."""
+    async with start_workload(seed, OWNERS[:1]) as workload:
+        officer = workload.officers[OWNERS[0]]
+        draft = workload.create_draft(row_count=10, escrows=(ESCROW, OWNERS[1]))
+        analyst = await workload.run_analysis(draft, fetch_count=0)
+        change = [{"purposes": ()}, {"max_result_rows": 5}, {"trusted_escrows": OWNERS}][seed % 3]
+        await officer.apply_policy(replace(INITIAL_POLICY, **change))
+        assert not await analyst.fetch_result(REQUESTER)
+        await officer.apply_policy(INITIAL_POLICY)
+        await analyst.fetch_result(REQUESTER)
+
+
 async def revoke_again_after_reinstatement(seed):
     """The second revocation must also close the permits that the first is still waiting for."""
     async with start_workload(seed) as workload:
@@ -325,6 +338,7 @@ ALL_SCENARIOS = (
     revoke_with_buffered_chunk,
     revoke_during_delivery,
     withdraw_consent_before_fetch,
+    restore_policy_after_refusal,
     revoke_again_after_reinstatement,
     review_and_repeat,
     duplicate_drivers_and_break_streams,

@@ -115,7 +115,7 @@ class Analyst:
         self._member = member
         self._key = world.random.randbytes(8).hex()
         self._loaded = {name: dict(item.snapshot_numbers) for name, item in world.storages.items()}
-        self._result_id = None
+        self._result_id = self._fetch_refusal = None
         self.is_cancel_requested = False
         self.status = None
 
@@ -137,7 +137,7 @@ class Analyst:
 
     async def fetch_result(self, member):
         """Fetch at `member` until the whole result has arrived or is refused. Return which."""
-        world = self._world
+        world, earlier_refusal = self._world, self._fetch_refusal
         while True:
             if machines := [item for item in world.list_machines(member) if item.is_serving]:
                 connection = ClientConnection(world, ANALYST, member, self.status.run_id)
@@ -147,6 +147,9 @@ class Analyst:
                     world.counts["refused fetches"] += 1
                     if error.reason is not RefusalReason.NOT_RECIPIENT:
                         self._check_refusal(error.reason, str(error))
+                        # Expiry depends on clocks, which a schedule also sets back.
+                        if error.reason is not RefusalReason.EXPIRED:
+                            self._fetch_refusal = error
                     return False
                 except PermissionDeniedError:
                     # It has already taken another result of the run, and the escrow delivers one.
@@ -154,6 +157,8 @@ class Analyst:
                         return False
                     raise
                 if result_id is not None:
+                    is_allowed = not earlier_refusal or world.checker.dishonest_member
+                    world.require(is_allowed, "P4", f"a fetch succeeded after: {earlier_refusal}")
                     self._check_result(result_id)
                     return True
             await asyncio.sleep(0.3)

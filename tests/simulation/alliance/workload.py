@@ -224,6 +224,10 @@ class Workload:
         async def apply_policy(officer):
             await officer.apply_policy(terms)
             self._fetch_again()
+            if self.random.random() < 0.4:
+                await asyncio.sleep(self.random.random())
+                await officer.apply_policy(INITIAL_POLICY)
+                self._fetch_again()
 
         self.disturb(machines)
         self.start(apply_policy(self.officers[self.random.choice(MEMBERS[:3])]))
