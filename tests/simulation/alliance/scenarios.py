@@ -154,6 +154,7 @@ async def restore_policy_after_refusal(seed):
         await officer.apply_policy(replace(INITIAL_POLICY, **change))
         assert not await analyst.fetch_result(REQUESTER)
         await officer.apply_policy(INITIAL_POLICY)
+        await workload.run_analysis(workload.create_draft())  # The approving node reads the policy.
         await analyst.fetch_result(REQUESTER)
 
 
