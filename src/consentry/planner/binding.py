@@ -24,10 +24,12 @@ from consentry.planner.database import (
 )
 from consentry.planner.expressions import UNKNOWN_TYPE_PREFIX, UnsupportedError
 from consentry.planner.lineage import demand_columns, trace_columns
-from consentry.planner.relations import Relation, get_readable_columns, list_scans
+from consentry.planner.relations import Relation, get_readable_columns, list_relations, list_scans
 from consentry.planner.statements import ALLIANCE_SCHEMA, Statement, TableKey
 from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import check_bound_plan, get_position
+
+PLAN_DEPTH_MAX = 500  # Tracing the origins of columns takes time quadratic in the depth
 
 _UNKNOWN_VALUE_MESSAGE = "parameters need to have a known value"
 _EXCERPT_WIDTH = 60  # Characters on each side of an error's position
@@ -94,6 +96,7 @@ def bind_statement(
             root = convert_opaque_plan(plan, tables, [column.type for column in columns])
         except UnsupportedError as error:
             raise SqlError(f"cannot determine the columns that are read: {error}") from None
+    _check_depth(root)
     _check_row_ids(statement, root)
     # DESCRIBE ran with NULL parameters, which can erase a type that the plan has.
     columns = tuple(
@@ -124,6 +127,17 @@ def _bind_variants(
         if _UNKNOWN_VALUE_MESSAGE not in str(failure):
             raise failure
     raise SqlError("DuckDB must know the value of a parameter to bind this; use a literal instead")
+
+
+def _check_depth(root: Relation) -> None:
+    depths: dict[Relation, int] = {}
+    for relation in list_relations([root]):
+        depths[relation] = 1 + max((depths[child] for child in relation.inputs), default=0)
+    if depths[root] > PLAN_DEPTH_MAX:
+        raise SqlError(
+            f"the plan is a chain of {depths[root]} relational operators, counted through CTEs; "
+            f"the limit is {PLAN_DEPTH_MAX}"
+        )
 
 
 def _check_row_ids(statement: Statement, root: Relation) -> None:

@@ -20,6 +20,7 @@ from consentry.planner.relations import Aggregate, Project, Window
 
 _INFIX_KEYWORDS = {"~~": "LIKE", "!~~": "NOT LIKE", "~~*": "ILIKE", "!~~*": "NOT ILIKE"}
 _NUMERIC_TYPE_SUFFIXES = ("INT", "INTEGER", "FLOAT", "DOUBLE")
+_EXACT_NUMBER_LENGTH_MAX = 38  # DuckDB can read a longer number as a DOUBLE
 
 
 def format_expression(
@@ -37,6 +38,8 @@ def format_expression(
             for child in expression.children
         ]
         return _fill_template(expression.name, operands)
+    if _is_literal(expression):  # A VALUES list has too many to bind each
+        return _Formatter(get_column_sql, has_all_casts=True).format(expression)
     indexes: dict[int, int] = {}
     has_all_casts = _choose_casts(
         renumber_columns(expression, lambda index: indexes.setdefault(index, len(indexes)))
@@ -54,7 +57,18 @@ def has_sql_form(expression: Expression) -> bool:
     return True
 
 
-@lru_cache(maxsize=4096)
+def _is_literal(expression: Expression) -> bool:
+    """Return whether `expression` is a literal, under any casts, whose text denotes its value."""
+    if UNKNOWN_TYPE_PREFIX in expression.type:
+        return False
+    if expression.kind == "cast":
+        return _is_literal(expression.children[0])
+    return expression.kind == "constant" and (
+        expression.type == "VARCHAR" or len(expression.name) <= _EXACT_NUMBER_LENGTH_MAX
+    )
+
+
+@lru_cache(maxsize=32_768)  # Above what one statement can need, since each is written repeatedly
 def _choose_casts(expression: Expression) -> bool | None:
     """Return whether implicit casts must be written, or None if no text binds to `expression`."""
     parts = list(iter_subexpressions(expression))

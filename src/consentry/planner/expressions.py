@@ -179,6 +179,10 @@ def exceeds_size(expression: Expression, node_count: int) -> bool:
     return next(islice(iter_subexpressions(expression), node_count, None), None) is not None
 
 
+def compute_depth(expression: Expression) -> int:
+    return 1 + max(map(compute_depth, expression.children), default=0)
+
+
 def renumber_columns(expression: Expression, get_index: Callable[[int], int]) -> Expression:
     return transform_expression(
         expression,

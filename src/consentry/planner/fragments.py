@@ -82,7 +82,8 @@ class ScanFragments:
         provider = self._providers[_get_key(scan)]
         source = f"{relation_name} {provider.name}".lstrip()
         sql = f"SELECT {', '.join(items) or 1} FROM {source}"
-        if filters := [item for item in scan.filters if item not in provider.scan.filters]:
+        applied = set(provider.scan.filters)
+        if filters := [item for item in scan.filters if item not in applied]:
             predicate = combine_predicates("AND", filters)
             sql += " WHERE " + format_expression(predicate, partial(self._format_column, scan))
         return sql

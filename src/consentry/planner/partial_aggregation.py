@@ -88,10 +88,10 @@ class _Splitter:
         self, aggregate: Aggregate, demand: Demand, consumer_counts: Counter[Relation]
     ) -> None:
         self.aggregate = aggregate
-        self._keys: list[Expression] = []  # Over the scan, like `_partials`
-        self._partials: list[Expression] = []
+        self._keys: dict[Expression, None] = {}  # Over the scan, like `_partials`
+        self._partials: dict[Expression, None] = {}
         # The merge reads the row id, `_owner`, then the fragment's columns in order of first use.
-        self._stored: list[Expression] = []
+        self._stored: dict[Expression, int] = {}
         child, outputs = aggregate.inputs[0], aggregate.keys + aggregate.aggregates
         key_count = len(aggregate.keys)
         expressions = {i: e for i, e in enumerate(outputs) if i < key_count or i in demand}
@@ -117,7 +117,7 @@ class _Splitter:
         outputs = [
             (c, format_at_owner(scan, e)) for c, e in zip(columns, self._stored, strict=True)
         ]
-        positions = ", ".join(str(self._stored.index(key) + 1) for key in self._keys)
+        positions = ", ".join(str(self._stored[key] + 1) for key in self._keys)
         # An owner without rows must not contribute a group.
         suffix = f" GROUP BY {positions}" if positions else " HAVING count(*) > 0"
         fragment = replace(
@@ -139,11 +139,10 @@ class _Splitter:
     def _get_role(self, expression: Expression) -> str:
         return "key" if expression in self._keys else "aggregate"
 
-    def _store(self, expression: Expression, role: list[Expression]) -> Expression:
-        if expression not in role:
-            role.append(expression)
-            self._stored.append(expression)
-        return create_column(2 + self._stored.index(expression), expression.type)
+    def _store(self, expression: Expression, role: dict[Expression, None]) -> Expression:
+        role[expression] = None
+        index = self._stored.setdefault(expression, len(self._stored))
+        return create_column(2 + index, expression.type)
 
     def _add_key(self, key: Expression) -> Expression:
         if key.kind == "column" and key.index >= len(self.scan.table.columns):

@@ -25,16 +25,19 @@ _STRICT_COMPARISONS = ("=", "!=", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~
 
 def can_fail(expression: Expression) -> bool:
     """Return whether `expression` commonly fails for rows that an earlier operator would drop."""
-    if expression.name == "TRY" or not (expression.children and get_column_indexes(expression)):
+    if expression.name == "TRY" or not expression.children:
         return False
-    if expression.kind == "function":
-        if expression.name in _PARTIAL_FUNCTIONS or expression.name.startswith(("json", "->")):
-            return True
-        if expression.name in _DIVISIONS and get_column_indexes(expression.children[1]):
-            return True
-    if expression.name == "CAST" and _is_narrowing(expression.children[0].type, expression.type):
+    is_function, name = expression.kind == "function", expression.name
+    if is_function and name in _DIVISIONS and get_column_indexes(expression.children[1]):
         return True
-    return any(map(can_fail, expression.children))
+    is_partial = (
+        is_function and (name in _PARTIAL_FUNCTIONS or name.startswith(("json", "->")))
+    ) or (name == "CAST" and _is_narrowing(expression.children[0].type, expression.type))
+    return (
+        bool(get_column_indexes(expression))
+        if is_partial
+        else any(map(can_fail, expression.children))
+    )
 
 
 def _is_narrowing(source: str, target: str) -> bool:

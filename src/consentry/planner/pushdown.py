@@ -15,6 +15,7 @@ from consentry.planner.expressions import (
     Expression,
     UnsupportedError,
     combine_predicates,
+    compute_depth,
     exceeds_size,
     find_common_partition,
     get_column_indexes,
@@ -58,6 +59,7 @@ Predicates = dict[Expression, frozenset[int]]
 
 _DERIVED_PREDICATE_COUNT_MAX = 256  # Per relation; bounds the work for large joins
 _DISJUNCTION_SIZE_MAX = 1000  # Nodes; a chain of shared CTEs doubles the size at each level
+_SUBSTITUTION_DEPTH_MAX = 32  # A chain of CTEs can deepen every predicate at each level
 
 
 def push_down_filters(root: Relation, conjunct_counts: Sequence[int]) -> tuple[Relation, set[int]]:
@@ -110,11 +112,15 @@ class _Pushdown:
         result: Predicates = {}
         for predicate, conjuncts in predicates.items():
             try:
-                _add_predicates(
-                    result, split_terms(substitute_columns(predicate, columns)), conjuncts
-                )
+                substituted = substitute_columns(predicate, columns)
             except UnsupportedError:
                 self.retained |= conjuncts
+                continue
+            depth = compute_depth(substituted)
+            if depth > _SUBSTITUTION_DEPTH_MAX and depth > compute_depth(predicate):
+                self.retained |= conjuncts
+            else:
+                _add_predicates(result, split_terms(substituted), conjuncts)
         return result
 
     def _merge_consumers(self, consumers: list[Predicates]) -> Predicates:

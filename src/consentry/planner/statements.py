@@ -213,8 +213,10 @@ def _replace_table(replacement: Json, node: Json) -> Json:
 
 def _mark_conjunct(index: int, node: Json) -> Json:
     """Wrap `node` in a call that the binder keeps in one piece."""
-    call = parse_expression(f"coalesce(CAST(0 AS BOOLEAN), '{CONJUNCT_PREFIX}{index}')")
-    return call | {"children": [call["children"][0] | {"child": node}, call["children"][1]]}
+    call = parse_expression("coalesce(CAST(0 AS BOOLEAN), '')")
+    cast, marker = call["children"]
+    literal = marker["literal"] | {"text": f"{CONJUNCT_PREFIX}{index}"}
+    return call | {"children": [cast | {"child": node}, marker | {"literal": literal}]}
 
 
 def _create_cte(name: str, sql: str) -> Json:

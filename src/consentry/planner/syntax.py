@@ -15,12 +15,16 @@ def iter_nodes(root: Any, is_boundary: Callable[[Json], bool] | None = None) -> 
     stack = [root]
     while stack:
         value = stack.pop()
-        if isinstance(value, dict):
+        if type(value) is dict:
             yield value
-            if is_boundary is None or not is_boundary(value):
-                stack += [v for v in reversed(value.values()) if isinstance(v, dict | list)]
-        elif isinstance(value, list):
-            stack += reversed(value)
+            if is_boundary is not None and is_boundary(value):
+                continue
+            value = value.values()
+        elif type(value) is not list:
+            continue
+        for item in reversed(value):
+            if item and type(item) in (dict, list):
+                stack.append(item)
 
 
 def contains_class(root: Any, *class_names: str) -> bool:

@@ -11,6 +11,8 @@ BRACKET_DEPTH_MAX = 64
 # Levels of the serialized tree; one operator takes up to three. DuckDB reads back at most 256,
 # and the planner's rewrites add some.
 TREE_DEPTH_MAX = 230
+# Each can cost a bind. Literals are cheaper, and only `SQL_BYTES_MAX` limits them.
+OPERATION_COUNT_MAX = 5000
 
 TABLE_FUNCTIONS = ("generate_series", "range", "unnest")
 
@@ -28,6 +30,7 @@ _VOLATILE_FUNCTIONS = _ENVIRONMENT_KEYWORDS | frozenset(
     reservoir_quantile setseed setval sleep_ms stats today transaction_timestamp txid_current uuid
     uuidv4 uuidv7 vector_type version write_log""".split()  # noqa: SIM905
 )
+_OPERATION_CLASSES = ("BETWEEN", "COMPARISON", "FUNCTION", "OPERATOR", "SUBQUERY", "WINDOW")
 _QUERY_NODES = ("SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE")
 _RELATION_NAME = re.compile(r"_(fragment|step|reused)_\d+")
 _BRACKETS = re.compile(r"""'[^']*'|"[^"]*"|--[^\n]*|([(\[{])|([)\]}])""")
@@ -51,9 +54,16 @@ def parse_select(sql: str) -> Json:
     for name in get_cte_names(root):
         if _RELATION_NAME.fullmatch(name):
             raise SqlError(f"the CTE name {name!r} is reserved")
+    operation_count = 0
     for node in iter_nodes(root):
+        operation_count += node.get("class") in _OPERATION_CLASSES
         if problem := _find_problem(node):
             raise SqlError(problem, get_position(node))
+    if operation_count > OPERATION_COUNT_MAX:
+        raise SqlError(
+            f"the statement has {operation_count} operators, function calls and subqueries; the "
+            f"limit is {OPERATION_COUNT_MAX}. List many values with IN, VALUES or a parameter"
+        )
     return root
 
 
