@@ -25,6 +25,7 @@ class FaultInjector:
             self._fill_disk,
             self._fail_sync,
             self._jump_clock,
+            self._set_wrong_clock,
         ]
         self._kinds = random.sample(kinds, random.randint(1, len(kinds)))
         self._duration_max = random.choice([0.02, 0.3, 3.0, 12.0])
@@ -37,6 +38,7 @@ class FaultInjector:
             false_suspicion_probability=random.choice([0, 0.3]),
         )
         self._type_delays = {}
+        self._wrong_clocks = {}  # By member
         if random.random() < 0.5:
             world.network.get_extra_delay = self._get_type_delay
         self._schedule_next()
@@ -146,6 +148,13 @@ class FaultInjector:
         if machine.disk.cached_writes:
             machine.crash()
             machine.boot()
+
+    def _set_wrong_clock(self, machine):
+        if len(self._world.list_machines(machine.node.member)) > 1:
+            machine = self._wrong_clocks.setdefault(machine.node.member, machine)
+            self._world.loop.trace("wrong clock", machine.node)
+            machine.clock_error = self._random.choice([-1, 1]) * self._random.uniform(2, 48) * 3600
+            self._undo_later(setattr, machine, "clock_error", 0.0)
 
     def _jump_clock(self, machine):
         machine.jump_clock(self._random.uniform(-20, 20))

@@ -30,6 +30,8 @@ class Machine:
         self.disk = SimulatedDisk(node_count, world.random, world.draw_sync_delay)
         self.backups = [self.disk.image]
         self.clock_offset = self.clock_offset_min = self.clock_offset_max = EPOCH_SECONDS
+        self.clock_error = 0.0  # Of one node per member at most. No check allows for it.
+        self.clock = None
         self.has_lost_data = False  # From a rollback until the next completed recovery
         self.process = self.environment = self.transport = self.ledger = None
 
@@ -38,7 +40,7 @@ class Machine:
         return self.process is not None and self.process.is_alive
 
     def get_time(self):
-        return self.clock_offset + self.world.loop.now
+        return self.clock_offset + self.clock_error + self.world.loop.now
 
     def jump_clock(self, seconds):
         self.clock_offset += seconds
@@ -58,7 +60,7 @@ class Machine:
         self.transport = SimulatedTransport(world.network, self.environment, self.process)
         database = SimulatedDatabase(self.disk)
         self.ledger = self.process.run(ReplicatedLedger, self.environment, self.transport, database)
-        self.process.run(self.ledger.start)
+        self.process.run(self.ledger.start, self.clock)
         self.process.create_task(self._finish_boot())
 
     def crash(self, is_power_loss=False):
@@ -96,9 +98,6 @@ class Machine:
         """Return the `get_time` of a new boot."""
         return self.get_time
 
-    async def wait_until_ready(self):
-        await self.ledger.wait_until_active()
-
     def start_services(self):
         """Called in the process once its ledger is active."""
 
@@ -106,7 +105,7 @@ class Machine:
         """Called after the process was killed."""
 
     async def _finish_boot(self):
-        await self.wait_until_ready()
+        await self.ledger.wait_until_active()
         self.world.loop.trace("active", self.node)
         self.has_lost_data = False
         self.start_services()
@@ -124,10 +123,6 @@ class ClockMachine(Machine):
         if not self.is_up:
             super().boot()
             self.process.run(self.clock.start, self.transport)
-
-    async def wait_until_ready(self):
-        await super().wait_until_ready()
-        await self.clock.wait_until_sampled()
 
 
 class World:
@@ -169,4 +164,4 @@ class World:
         for machine in self.machines.values():
             machine.boot()
         for machine in self.machines.values():
-            await self.wait_for(machine.wait_until_ready(), 60, f"{machine.node} recovery")
+            await self.wait_for(machine.ledger.wait_until_active(), 60, f"{machine.node} recovery")

@@ -36,6 +36,7 @@ COMMANDS = {
     "revocations": ("revocations:revocations", "List revocations and their states."),
     "holdings": ("revocations:holdings", "List what escrows store of this member's data."),
     "policy": ("policy:policy", "Show, check or apply the member's policy."),
+    "hold": ("hold:hold", "Show or end the hold that follows a restore."),
     "table": ("table:table", "Load and list the member's tables."),
     "audit": ("audit:audit", "Search, export and verify the audit trail."),
     "token": ("token:token", "Create, list and revoke API tokens."),

@@ -7,6 +7,7 @@ from typing import Any, Self
 from consentry.client.administration import AdministrationMethods
 from consentry.client.audit import AuditMethods
 from consentry.client.consent import ConsentMethods
+from consentry.client.holds import HoldMethods
 from consentry.client.loading.methods import TableMethods
 from consentry.client.membership import MembershipMethods
 from consentry.client.profile import Profile, load_profile
@@ -17,7 +18,13 @@ ProfileSource = Profile | str | os.PathLike[str] | None
 
 
 class AsyncClient(
-    RunMethods, ConsentMethods, AuditMethods, TableMethods, AdministrationMethods, MembershipMethods
+    RunMethods,
+    ConsentMethods,
+    HoldMethods,
+    AuditMethods,
+    TableMethods,
+    AdministrationMethods,
+    MembershipMethods,
 ):
     """One user's connection to the nodes of their member, for use in one event loop."""
 

@@ -106,6 +106,8 @@ class Client(BlockingWrapper):
     preview_revocation = wrap_coroutine(AsyncClient.preview_revocation)
     list_revocations = wrap_coroutine(AsyncClient.list_revocations)
     list_holdings = wrap_coroutine(AsyncClient.list_holdings)
+    get_hold = wrap_coroutine(AsyncClient.get_hold)
+    end_hold = wrap_coroutine(AsyncClient.end_hold)
     get_policy = wrap_coroutine(AsyncClient.get_policy)
     apply_policy = wrap_coroutine(AsyncClient.apply_policy)
 

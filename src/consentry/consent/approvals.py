@@ -11,6 +11,7 @@ from consentry.consent.decisions import (
     Decisions,
     get_decision_prefix,
 )
+from consentry.consent.hold import CLOCK_SKEW_SECONDS_MAX
 from consentry.consent.messages import (
     ApprovalReply,
     DecisionPreview,
@@ -30,10 +31,10 @@ from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
-    InvalidContractError,
     PermissionDeniedError,
     RefusalReason,
     RefusedError,
+    UnavailableError,
 )
 from consentry.model.overload import CpuMeter
 from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_slot_key
@@ -49,7 +50,6 @@ from consentry.protocol.approving import (
 from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"
-_CLOCK_SKEW_SECONDS_MAX = 3600.0
 _PROPOSALS_PER_MEMBER_MAX = 4
 
 
@@ -205,10 +205,11 @@ class Approvals:
         if resources.member not in contract.approvers:
             raise PermissionDeniedError(f"{resources.member} is not an approver of the contract")
         check_expiry(resources.environment, contract.expires_at)
-        if contract.created_at > resources.environment.get_time() + _CLOCK_SKEW_SECONDS_MAX:
-            raise InvalidContractError(
+        if contract.created_at > resources.environment.get_time() + CLOCK_SKEW_SECONDS_MAX:
+            raise UnavailableError(  # Retryable, because either member's time may be wrong.
                 f"the contract's created_at is in the future of the clock of {resources.member}"
             )
+        await resources.hold.check_contract(sender, contract)
         await self._contracts.verify_plan(contract)
         return entry
 

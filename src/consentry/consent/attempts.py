@@ -160,6 +160,7 @@ class Attempts:
             permit = decode_document(grant.permit, Permit)
         if (grant.permit.member, permit.attempt_id) != (member, held.attempt_id):
             raise PermissionDeniedError(f"the permit of {member} names another issuer or attempt")
+        self._resources.hold.check_permits([grant.permit])
         held.grants[member], held.permits[member] = grant, permit
         return grant
 
@@ -216,6 +217,15 @@ class Attempts:
 
     async def _handle_majority_check(self, peer: Peer, request: CheckMajority) -> None:
         await self._resources.ledger.read([POLICY_PREFIX])  # No record has this key.
+
+    async def stop_attempts(self, is_selected: Callable[[Iterable[Signed]], bool]) -> None:
+        """Stop each of this node's attempts whose permits so far are selected."""
+        selected = [
+            held
+            for held in self._attempts.values()
+            if is_selected(grant.permit for grant in held.grants.values())
+        ]
+        await asyncio.gather(*(held.stop() for held in selected))
 
     async def _handle_stop(self, peer: Peer, request: StopAttempts) -> tuple[str, ...]:
         live = [held for key in request.attempt_ids if (held := self._attempts.get(key))]

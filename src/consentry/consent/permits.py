@@ -16,7 +16,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, GuardError
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
-from consentry.model.errors import RefusedError, UnavailableError
+from consentry.model.errors import NotFoundError, RefusedError, UnavailableError
 from consentry.model.records import (
     AUDIT_TOPIC,
     DecisionRecord,
@@ -102,17 +102,26 @@ class Permits:
     ) -> PermitGrant:
         """`write` is an append for this request that was started before the approval was final."""
         resources, attempt = self._resources, request.attempt
-        entry = await self._contracts.get_contract(attempt.contract_id)
+        try:
+            entry = await self._contracts.get_contract(attempt.contract_id)
+        except NotFoundError:
+            await resources.hold.check_unknown_contract(peer.member)
+            raise
         contract = entry.contract
         self.check_attempt(peer, attempt, contract)
+        await resources.hold.check_contract(peer.member, contract)
         pin, outcome = await self._find_pin(attempt), await self._find_outcome(attempt, contract)
         stored_keys: list[str] = []
         policy = self._policies.get_known_policy()
         if policy.version == 0:
             policy = await self._policies.get_policy()
         while True:
+            decision = await self._decisions.get_approval(entry, policy.version)
+            # The guard stops a decision from before a hold, and this one that followed it unseen.
+            await resources.hold.check_contract(peer.member, contract, decision.void_number)
             state = IssuerState(
-                decision=await self._decisions.get_approval(entry, policy.version),
+                decision=decision,
+                epoch=resources.hold.epoch,
                 origins=await self._find_origins(attempt, policy.version),
                 now=resources.environment.get_time(),
                 pin=pin,

@@ -1,6 +1,6 @@
 """The release log: records each outgoing stream before its first byte, and fences attempts."""
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from consentry.consent.messages import FenceAttempts, StopRelease
@@ -20,6 +20,7 @@ from consentry.model.records import (
     ScopeGeneration,
     get_audit_index_fields,
 )
+from consentry.model.signing import Signed
 from consentry.model.tasks import gather_or_cancel
 from consentry.protocol.releasing import Release, ReleaseContent, get_fence_key, verify_release
 from consentry.transport.interface import Peer
@@ -48,6 +49,7 @@ class ReleaseLog:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._open_releases: dict[str, OpenRelease] = {}
+        self._permit_sets: dict[str, PermitSet] = {}  # Of `_open_releases`
 
     def start(self) -> None:
         self._resources.transport.register(FenceAttempts, self._handle_fence)
@@ -102,8 +104,10 @@ class ReleaseLog:
         ]
         terms = release.record.list_index_terms()
         records += [Record(**get_audit_index_fields(term, records[0].time)) for term in terms]
+        await resources.hold.check_release(permit_set)
         # Registered first, so that a fence that sees the record always finds the stream.
         self._open_releases[key] = release
+        self._permit_sets[key] = permit_set
         try:
             await resources.ledger.append(records, guard)
         except (GuardError, UnavailableError) as error:
@@ -121,8 +125,14 @@ class ReleaseLog:
             return
         closure = await release.stop(is_received)
         if self._open_releases.pop(key, None) is not None:
+            del self._permit_sets[key]
             # A crash may lose the byte count, but never the release record.
             self._resources.ledger.publish([self._resources.create_closure(key, closure)])
+
+    async def stop_releases(self, is_selected: Callable[[Iterable[Signed]], bool]) -> None:
+        """Stop each of this node's streams whose permits are selected."""
+        keys = [key for key, item in self._permit_sets.items() if is_selected(item.permits)]
+        await gather_or_cancel(map(self.close_release, keys))
 
     async def _handle_stop(self, peer: Peer, request: StopRelease) -> None:
         await self.close_release(request.release_key)

@@ -3,7 +3,9 @@
 import asyncio
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 
+from consentry.consent.hold import Hold
 from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
@@ -43,6 +45,10 @@ class Resources:
     @property
     def member(self) -> str:
         return self.environment.member
+
+    @cached_property
+    def hold(self) -> Hold:
+        return Hold(self.environment, self.transport, self.ledger)
 
     def create_record(
         self, key: str, value: object, *, group: str = "", topic: str = "", subject: str = ""

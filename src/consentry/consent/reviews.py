@@ -203,6 +203,7 @@ class Reviews:
         if (contract.requester, contract.requester_user) == (member, user.name):
             raise PermissionDeniedError("nobody approves their own proposal; ask another officer")
         check_expiry(resources.environment, contract.expires_at)
+        await resources.hold.check_contract(contract.requester, contract)
         await check_conditions(resources, contract, conditions)
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
         if assessment.decision is not None:

@@ -10,9 +10,11 @@ from consentry.consent.closing import PermitCloser
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
 from consentry.consent.holdings import Holdings
+from consentry.consent.older_attempts import OlderAttempts
 from consentry.consent.open_permits import PERMIT_GROUP, OpenPermit, decode_permit
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation
+from consentry.consent.witnesses import Witnesses
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import Scope
 from consentry.model.encoding import compute_digest, decode
@@ -53,8 +55,16 @@ class _Progress:
 
 class Revocations:
     def __init__(
-        self, resources: Resources, contracts: Contracts, holdings: Holdings, coverage: Coverage
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        holdings: Holdings,
+        coverage: Coverage,
+        older_attempts: OlderAttempts,
+        witnesses: Witnesses,
     ) -> None:
+        self._older_attempts = older_attempts
+        self._witnesses = witnesses
         self._resources = resources
         self._contracts = contracts
         self._holdings = holdings
@@ -136,10 +146,11 @@ class Revocations:
         if task.done():
             return task.result()
         closer = started[confirmed][1].closer if confirmed in started else None
-        if closer is None or not closer.waiting_for:
+        waiting_for, reasons = self._describe_wait(closer)
+        if not waiting_for:
             reason = f"{resources.member} has not stored it on a majority of its nodes"
             raise RevocationPendingError(closer is not None, (resources.member,), (reason,))
-        raise RevocationPendingError(True, closer.waiting_for, closer.wait_reasons)
+        raise RevocationPendingError(True, waiting_for, reasons)
 
     async def reinstate(
         self, user: User, scope: Scope, generation: int | None = None
@@ -211,6 +222,7 @@ class Revocations:
             await self._resources.find_record(CLOSED_PREFIX + record.key) if is_revocation else None
         )
         closer = self._resume(record).closer if is_revocation and closure is None else None
+        waiting_for, reasons = self._describe_wait(closer)
         return RevocationStatus(
             scope=value.target.scope,
             generation=value.target.generation,
@@ -220,9 +232,21 @@ class Revocations:
             recorded_at=record.time,
             acknowledged_at=closure.time if closure else None,
             open_permit_count=closer.open_count if closer else 0,
-            waiting_for=closer.waiting_for if closer else (),
-            wait_reasons=closer.wait_reasons if closer else (),
+            waiting_for=waiting_for,
+            wait_reasons=reasons,
         )
+
+    def _describe_wait(self, closer: PermitCloser | None) -> tuple[tuple[str, ...], ...]:
+        """Return whom a recorded revocation waits for, and why."""
+        if closer is None:
+            return (), ()
+        nodes, reasons = self._older_attempts.waiting_for, closer.wait_reasons
+        if nodes:
+            reasons += (
+                f"{', '.join(nodes)} must confirm that the attempts from before the restore of "
+                f"{self._resources.member} have stopped",
+            )
+        return tuple(dict.fromkeys(closer.waiting_for + nodes)), reasons
 
     def _schedule_resumption(self, record: Record) -> None:
         async def resume_if_open() -> None:
@@ -260,7 +284,11 @@ class Revocations:
         progress.closer = PermitCloser(
             resources, self._contracts, covered, purpose=f"the revocation of {value.target.scope}"
         )
+        # A restored ledger has forgotten permits, and a witness reveals a later rollback.
+        waits = [self._older_attempts.wait_until_closed(), self._witnesses.publish()]
+        recovery_checks = resources.tasks.start(gather_or_cancel(waits))
         records = await progress.closer.close_permits()
+        await recovery_checks
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
         records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
         records.append(self._holdings.create_pending_deletion(value.target))

@@ -59,6 +59,7 @@ class AttemptRunner:
     ) -> ResultT:
         """Run `operation` under fresh permits, then wipe its workspace and return the permits."""
         resources = self._resources
+        await resources.hold.check_not_held()
         workspace = resources.engine.create_workspace()
 
         async def execute() -> ResultT:

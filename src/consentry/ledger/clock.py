@@ -74,12 +74,14 @@ class MemberClock:
         await self._tasks.stop()
 
     async def wait_until_sampled(self) -> None:
-        """Call this once a majority is reachable. It returns early if their clocks all differ."""
-        if not self._sampled.is_set():
+        """Return once `get_time` follows the majority. Call this once that is reachable."""
+        while not self._sampled.is_set():
             self._wakeup.set()
-            with suppress(TimeoutError):
+            try:
                 async with asyncio.timeout(2 * _CALL_TIMEOUT_SECONDS):
                     await self._sampled.wait()
+            except TimeoutError:
+                _logger.warning("waiting for a majority of the member's nodes to agree on the time")
 
     def _handle_read(self, peer: Peer, request: ReadClock) -> float:
         if request.has_changed:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from dataclasses import dataclass
 
+from consentry.ledger.holds import HOLD_PREFIX, create_cold_start_record, create_hold_record
 from consentry.ledger.interface import Record, VoidEvent, get_next_void_key
 from consentry.ledger.log import LogClient, LogServer
 from consentry.ledger.messages import ReplicaState
@@ -87,7 +88,11 @@ class Recovery:
         )
         boot_ids = [environment.boot_id, *(report.boot_id for report in self._reports.values())]
         waivers = [Record(WAIVER_PREFIX + boot_id, b"", now) for boot_id in boot_ids]
-        self._store.store_records([void, *waivers])
+        description = f"{user} ended a recovery wait ({reason})"
+        last_hold = self._store.get_last_record(HOLD_PREFIX)
+        hold = create_hold_record(last_hold, now, "forced_recovery", description, missing_nodes)
+        # In this order, so that a peer that has pulled its waiver holds the others too.
+        self._store.store_records([hold, void, *waivers])
         await self._store.commits.resolve_when_synced()
         return void
 
@@ -129,6 +134,8 @@ class Recovery:
                 merged = merge_registers(source[key] for source in sources if key in source)
                 if merged != store.registers.get(key) and not store.index.find_entries((key,)):
                     store.store_register(key, merged)
+            if sum(state.is_active for state in states) < self._majority:
+                store.store_records([create_cold_start_record(store.boot_hash)])
             store.mark_initialized()
             await store.commits.resolve_when_synced()
             return True

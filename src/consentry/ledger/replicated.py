@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from consentry.ledger.anti_entropy import AntiEntropy
 from consentry.ledger.channel import Channel
+from consentry.ledger.clock import MemberClock
 from consentry.ledger.database import Database
 from consentry.ledger.generations import GENERATION_PREFIX, claim_generation
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, LedgerStatus, Record
@@ -74,13 +75,13 @@ class ReplicatedLedger:
         self._listeners: list[tuple[str, Callable[[Record], None]]] = []
         self._listened_prefixes: tuple[str, ...] = ()
 
-    def start(self) -> None:
-        """Serve the peers and start recovery."""
+    def start(self, clock: MemberClock | None = None) -> None:
+        """Serve the peers and start recovery, which also waits for the member's time."""
         self._transport.register(LedgerBatch, self._execute_batch)
         self._transport.register(LedgerListLog, self._list_log)
         self._transport.register(LedgerFetch, self._log_server.fetch_records)
         self._transport.register(LedgerNotify, self._anti_entropy.handle_notify)
-        self._main_task = asyncio.create_task(self._run())
+        self._main_task = asyncio.create_task(self._run(clock))
 
     async def stop(self) -> None:
         self._replica.is_active = False
@@ -223,8 +224,10 @@ class ReplicatedLedger:
         self._listeners.append((prefix, listener))
         self._listened_prefixes += (prefix,)
 
-    async def _run(self) -> None:
+    async def _run(self, clock: MemberClock | None) -> None:
         await self._recovery.run()
+        if clock is not None:
+            await clock.wait_until_sampled()
         self._replica.is_active = True
         self._store.listeners.append(self._call_listeners)
         self._anti_entropy.start()

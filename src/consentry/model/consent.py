@@ -87,6 +87,7 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     conditions: Conditions = Conditions()
     origin_ids: tuple[str, ...] = ()  # The attempt's origins that the issuer resolved and guarded
     snapshots: dict[str, str] = {}  # The issuer's pin, if an execution attempt names no snapshots
+    epoch: int = 0  # Of the issuer's latest hold. Its next hold voids the permit
 
 
 class FenceReceipt(Struct, frozen=True):

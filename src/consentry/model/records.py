@@ -33,6 +33,15 @@ id, if any, as their subject.
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
 | `issued_receipt/<member>/<contract>/<id>`| The same at the escrow, for a retry          |
+| `void/<n>`                               | Voids each earlier approval                  |
+| `hold/<epoch>`                           | `HoldRecord`; `event/hold_ended.<epoch>`     |
+| `closed/hold/<epoch>`                    | The members that must close older attempts   |
+| `older_attempts_closed/<epoch>/<member>` | Empty: all nodes of that member confirmed    |
+| `peer_hold/<member>/<epoch>`             | That member's verify key and epoch           |
+| `witness/<time>/<nonce>`                 | Empty: what a `Witness` names                |
+| `peer_witness/<member>/<epoch>/<time>`   | `Signed` `Witness` of that member            |
+| `cold_start/<boot hash>`                 | Empty; open until the peers were asked       |
+| `unasked_witness/<member>/<id>`          | Empty; open until that member has answered   |
 | `event/<id>` *                           | `EventRecord`                                |
 | `audit_index/<field>=<value>/<time>`     | Empty; see `get_audit_index_fields`          |
 | `escrow_use/<escrow>/<time>`             | Escrow name; an approval names it until then |

@@ -43,6 +43,10 @@ class Metrics:
                 "1 while the ledger cannot write to its disk.",
                 lambda: ledger.get_status().storage_error is not None,
             ),
+            "member_on_hold": (
+                "1 while the member waits for an officer after a restore or a rollback.",
+                lambda: context.services.hold.is_held_locally,
+            ),
             "open_permits": (
                 "Permits that this member issued and has not closed.",
                 lambda: len(ledger.list_open_local(PERMIT_GROUP)),

@@ -107,7 +107,7 @@ async def _start_node(
     context.transport.listen(*split_address(config.listen.peer_address))
     clock.start(context.transport)
     components.push_async_callback(clock.stop)
-    context.ledger.start()
+    context.ledger.start(clock)
     announcer = AddressAnnouncer(
         context.environment, context.transport, context.ledger, context.roster_store
     )
@@ -122,7 +122,6 @@ async def _start_node(
     _logger.info("recovering the ledger", extra={"boot_id": context.environment.boot_id})
 
     await context.ledger.wait_until_active()
-    await clock.wait_until_sampled()
     context.roster_store.load_local()
     for component in (context.blobs, context.tables, context.services):
         component.start()

@@ -9,8 +9,10 @@ from consentry.consent.catalog import CatalogPublisher
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
 from consentry.consent.decisions import Decisions
+from consentry.consent.hold_confirmations import HoldConfirmations
 from consentry.consent.holdings import Holdings
 from consentry.consent.issued import IssuedPermits
+from consentry.consent.older_attempts import OlderAttempts
 from consentry.consent.open_permits import OpenPermitIndex
 from consentry.consent.permits import Permits
 from consentry.consent.policies import Policies
@@ -18,6 +20,7 @@ from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.consent.reviews import Reviews
 from consentry.consent.revocations import Revocations
+from consentry.consent.witnesses import Witnesses
 from consentry.engine.interface import Engine
 from consentry.escrow.admission import EscrowLimits
 from consentry.escrow.services import start_escrow
@@ -66,10 +69,18 @@ class Services:
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
         coverage = Coverage(resources, contracts, self.policies)
-        self.revocations = Revocations(resources, contracts, self.holdings, coverage)
+        older_attempts = OlderAttempts(resources, attempts, releases)
+        self.witnesses = Witnesses(resources)
+        self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
+        self.revocations = Revocations(
+            resources, contracts, self.holdings, coverage, older_attempts, self.witnesses
+        )
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self._start_functions: list[Callable[[], None]] = [
+            resources.hold.start,
+            self.witnesses.start,
+            older_attempts.start,
             self.catalog.start,
             catalogs.start,
             drafter.start,

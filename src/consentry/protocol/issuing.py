@@ -60,6 +60,7 @@ class IssuerState:
     outcome: Outcome | None  # Of the run. Only the requester's member has it.
     policy_version: int
     decision: DecisionRecord  # As evaluated under `policy_version` or a later policy
+    epoch: int  # Of the issuer's latest hold, which has ended and is older than the contract
     origins: Mapping[str, OriginApproval]  # By origin id: those that the issuer approved
     stored_keys: Sequence[str]  # The guard keys that have refused an earlier append
 
@@ -104,7 +105,9 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     # 7. P2, P5: the append fails if any of these decisions has been withdrawn or superseded.
     guarded = guard_permit(attempt, [state.decision, *origins.values()], state.policy_version)
     snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
-    permit = Permit(attempt.attempt_id, guarded.variant, conditions, tuple(origins), snapshots)
+    permit = Permit(
+        attempt.attempt_id, guarded.variant, conditions, tuple(origins), snapshots, state.epoch
+    )
     return permit, guarded
 
 

@@ -64,7 +64,14 @@ def test_restore_never_revives_a_revoked_contract(tmp_path):
         wait_until(lambda: all(bank.get_state(index) == "ready" for index in range(3)))
         check_contract_is_refused()
         with bank.connect("analyst") as analyst:
-            assert fetch_total(analyst.submit(contract)) == 3
+            waiting = analyst.submit(contract)
+            with pytest.raises(TimeoutError):
+                waiting.wait(timeout_seconds=1)
+            assert bank.run_as("auditor", "hold")["is_held"]
+            assert "officer" in bank.run_as("admin", "hold", "end", "--yes", exit_code=1)
+            assert bank.run_as("officer", "hold", "end", "--yes")["confirmed_by"] == ["officer"]
+            assert fetch_total(waiting) == 3
+        check_contract_is_refused()
         (event,) = bank.run_as("auditor", "audit", "list", "--kind", "forced_recovery")
         assert (event["user"], event["details"]["reason"]) == ("admin", "site lost")
 

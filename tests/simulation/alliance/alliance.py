@@ -17,7 +17,7 @@ from tests.simulation.alliance.checker import Checker
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.engine import FakeEngine
 from tests.simulation.alliance.storage import FakeStorage, MemberStorage
-from tests.simulation.world import Machine, World, get_member_key
+from tests.simulation.world import ClockMachine, World, get_member_key
 
 
 class _HashKey:
@@ -60,7 +60,7 @@ class _ObservedSigner(signing.Signer):
         return signed
 
 
-class AllianceMachine(Machine):
+class AllianceMachine(ClockMachine):
     services = signer = engine = None
 
     @property

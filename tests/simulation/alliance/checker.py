@@ -155,7 +155,10 @@ class Checker:
             for scope, generation in self._find_revocations(contract_id, escrow):
                 is_allowed = start_step <= generation.recorded_step
                 self._require(is_allowed, "P5", f"{flow} started after {scope[1]} was revoked")
-        clock_range = machine.clock_offset_max - machine.clock_offset_min
+        peers = self._world.list_machines(escrow)
+        clock_range = max(item.clock_offset_max for item in peers) - min(
+            item.clock_offset_min for item in peers
+        )
         for source in sources:
             retention_seconds = self.contracts[source.contract_id].reuse.retention_seconds
             age = self._signing_times[derived.contract_id] - source.created_at - clock_range
@@ -279,8 +282,9 @@ class Checker:
         return self._attempts[attempt.attempt_id][1]
 
     def _check_unexpired(self, expires_at, machine, start_time, flow):
-        """Without `machine`, the slowest clock of the alliance counts."""
-        machines = [machine] if machine else self._world.machines.values()
+        """Without `machine`, the slowest clock of the alliance counts, else that of its member."""
+        world = self._world
+        machines = world.list_machines(machine.node.member) if machine else world.machines.values()
         earliest = start_time + min(item.clock_offset_min for item in machines)
         self._require(earliest < expires_at, "P1", f"{flow} started after the contract expired")
 

@@ -15,6 +15,7 @@ from consentry.model.errors import PermissionDeniedError
 from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT, TABLES
 from tests.simulation.alliance.dishonest import DishonestRequester
+from tests.simulation.alliance.restores import end_hold
 from tests.simulation.alliance.schedule import finish_workload
 from tests.simulation.alliance.users import OFFICER, Analyst
 from tests.simulation.alliance.workload import (
@@ -264,11 +265,12 @@ async def attack_as_requester(seed):
 
 
 async def fetch_result_that_expired_on_another_clock(seed):
-    """An escrow node with a fast clock removes the result. The refusal must not say `revoked`."""
+    """An escrow with fast clocks removes the result. The refusal must not say `revoked`."""
     async with start_workload(seed, [ESCROW]) as workload:
         analyst = await workload.run_analysis(workload.create_draft(valid_for="1h"), fetch_count=0)
-        workload.world.list_machines(ESCROW)[seed % 3].jump_clock(3600)
-        await asyncio.sleep(70)
+        for machine in workload.world.list_machines(ESCROW):
+            machine.jump_clock(3600)
+        await asyncio.sleep(130)
         assert not await analyst.fetch_result(REQUESTER)
 
 
@@ -294,10 +296,12 @@ async def force_recovery_without_revocation(seed):
         missing.crash()
         for machine, image in zip(others, images, strict=True):
             machine.restore(image)
+            machine.jump_clock(-7200)  # By these clocks, the contract is newer than the hold.
         for machine in others:
             machine.boot()
         await asyncio.sleep(1)
         await others[0].process.create_task(others[0].ledger.end_recovery_wait("admin", "test"))
+        await end_hold(world, OWNERS[0])
         assert not await analyst.fetch_result(REQUESTER)
         await world.boot_all()
         await asyncio.sleep(20)

@@ -6,7 +6,8 @@ from random import Random
 from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.dishonest import DishonestRequester
 from tests.simulation.alliance.outages import run_outage, wait_for_closed_permits
-from tests.simulation.alliance.workload import MEMBERS, Workload
+from tests.simulation.alliance.restores import run_rollback, take_snapshot
+from tests.simulation.alliance.workload import MEMBERS, OWNERS, Workload
 from tests.simulation.faults import FaultInjector
 
 FAULT_SECONDS_MAX = 15.0
@@ -15,6 +16,7 @@ LIVENESS_SECONDS = 180.0
 # Bytes that are still buffered when the last call returns are checked during this time.
 _SETTLING_SECONDS = 3.0
 _OUTAGE_PROBABILITY = 0.05
+_ROLLBACK_PROBABILITY = 0.1
 
 
 async def _wait_for_tasks(workload):
@@ -55,6 +57,7 @@ async def run_schedule(seed):
                 world.engine_versions[random.choice(list(world.machines))] = "2"
         workload = Workload(world)
         await workload.set_up()
+        snapshot = take_snapshot(world, random.choice(OWNERS))
         injector = FaultInjector(world, random.choice([100, 400, 2000]))
         if random.random() < 0.25:
             DishonestRequester(workload, attack_count=4, attack_probability=0.3)
@@ -64,5 +67,8 @@ async def run_schedule(seed):
             await run_outage(workload)
         await finish_workload(workload, injector)
         await wait_for_closed_permits(world, LIVENESS_SECONDS)
+        if random.random() < _ROLLBACK_PROBABILITY and world.checker.dishonest_member is None:
+            await world.wait_for(run_rollback(workload, snapshot), LIVENESS_SECONDS, "a hold")
+            await world.wait_for(_wait_for_tasks(workload), LIVENESS_SECONDS, "a refusal")
     world.counts["steps"] = world.loop.step_count
     return world.counts

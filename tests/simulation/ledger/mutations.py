@@ -22,7 +22,7 @@ _EDITS = {
         Edit("ledger.quorum:Quorum.__init__", "_count // 2 + 1", "_count // 2 or 1")
     ],
     "revoke_returns_local_records": [
-        Edit(f"{_LEDGER}.revoke", "list(records.values())", "self.list_open_local(group)")
+        Edit(f"{_LEDGER}.revoke_all", "list(matches.values())", "self.list_open_local(groups[0])")
     ],
     "write_acknowledged_before_sync": [
         Edit(

@@ -28,6 +28,8 @@ async def apply_policy(
     """Replace the policy. With `expected_version`, only if that version is the current one."""
     version = await call.context.services.policies.apply_policy(call.user, body, expected_version)
     await call.context.services.catalog.announce_change()
+    if version > 1:  # The loss of the first version leaves a policy that permits nothing.
+        await call.context.services.witnesses.publish()
     return _describe_policy(version, call.user.name, body)
 
 

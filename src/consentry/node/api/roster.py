@@ -15,10 +15,13 @@ async def get_roster(call: Call) -> RosterView:
 @router.route("POST", "/v1/roster", roles=("admin",))
 async def change_roster(call: Call, body: RosterChange) -> RosterView:
     """Add, update or remove members. The change is audited and needs no restart."""
-    return await call.context.roster_store.apply_change(call.user, body)
+    roster = await call.context.roster_store.apply_change(call.user, body)
+    if body.remove:
+        await call.context.services.witnesses.publish()
+    return roster
 
 
 @router.route("POST", "/v1/recovery", roles=("admin",), needs_ledger=False)
 async def end_recovery_wait(call: Call, body: RecoveryOverride) -> None:
-    """Finish recovery without the unreachable nodes, and void all of the member's approvals."""
+    """Finish recovery without the unreachable nodes, void all approvals, and start a hold."""
     await call.context.ledger.end_recovery_wait(call.user.name, body.reason)

@@ -24,6 +24,7 @@ ROUTE_MODULES = (
     "reviews",
     "revocations",
     "policy",
+    "hold",
     "tables",
     "audit",
     "roster",

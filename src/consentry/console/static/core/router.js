@@ -1,5 +1,6 @@
 // Renders the page that the URL fragment names.
 
+import { createHoldNotice } from "../components/hold.js";
 import { createEmptyState, createErrorNotice, createSpinner } from "../components/notices.js";
 import { setChildren, tags } from "./dom.js";
 import { HOME_PATHS, ROUTES } from "./routes.js";
@@ -48,9 +49,12 @@ export async function renderRoute(main, navigation) {
   }
   main.ariaBusy = "true";
   setChildren(main, createSpinner("Loading"));
-  const content = await createContent(target, signal);
+  const [notice, content] = await Promise.all([
+    createHoldNotice(signal),
+    createContent(target, signal),
+  ]);
   if (signal.aborted) return;
-  setChildren(main, content);
+  setChildren(main, notice, content);
   main.ariaBusy = "false";
   document.title = `${target.route?.label ?? "Not found"} · Consentry`;
   main.focus({ preventScroll: true });

@@ -35,6 +35,9 @@ const KINDS = [
   "token_revoked",
   "roster_change",
   "forced_recovery",
+  "rollback_detected",
+  "hold_confirmed",
+  "hold_ended",
 ];
 const SECONDS_PER_DAY = 86400;
 

@@ -1,0 +1,155 @@
+"""Closes the permits that a restored ledger has forgotten.
+
+It cannot name their holders, so every node of every member must confirm: it has stopped each
+attempt and release under a permit of an earlier epoch, and its member will start no other.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Annotated, ClassVar
+
+from msgspec import Meta
+
+from consentry.consent.attempts import Attempts
+from consentry.consent.releases import ReleaseLog
+from consentry.consent.resources import Resources
+from consentry.ledger.holds import HOLD_PREFIX, get_hold_key
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.model.encoding import decode
+from consentry.model.errors import ConsentryError
+from consentry.model.holds import HoldRecord
+from consentry.model.identity import NodeId
+from consentry.model.signing import Signed
+from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable
+from consentry.transport.interface import Lane, Peer, Request
+
+_PEER_HOLD_GROUP = "peer_hold"
+_TURN_SECONDS = 5.0  # Each node waits this much longer than the previous one before it asks
+_CALL_TIMEOUT_SECONDS = 3.0
+_RETRY_SECONDS_MAX = 2.0
+
+
+class StopOlderAttempts(Request[None], frozen=True):
+    """To each node. Returns once it can move no byte under the caller's earlier permits."""
+
+    lane: ClassVar[Lane] = Lane.URGENT
+    epoch: Annotated[int, Meta(gt=0, lt=10**16)]
+
+
+class OlderAttempts:
+    def __init__(self, resources: Resources, attempts: Attempts, releases: ReleaseLog) -> None:
+        self._resources = resources
+        self._attempts = attempts
+        self._releases = releases
+        self._closings: dict[tuple[int, str], asyncio.Task[None]] = {}  # By epoch and member
+        self._unconfirmed_nodes: set[tuple[int, NodeId]] = set()
+
+    def start(self) -> None:
+        resources = self._resources
+        for record in resources.ledger.list_open_local(_PEER_HOLD_GROUP):
+            self._observe_peer_hold(record)
+        resources.transport.register(StopOlderAttempts, self._handle_stop)
+        resources.ledger.add_listener(HOLD_PREFIX, lambda _: self._schedule_closing())
+        if resources.hold.epoch:
+            self._schedule_closing()
+
+    @property
+    def waiting_for(self) -> tuple[str, ...]:
+        epoch = self._resources.hold.epoch
+        return tuple(str(node) for item, node in sorted(self._unconfirmed_nodes) if item == epoch)
+
+    async def wait_until_closed(self) -> None:
+        """Return once no permit from before the latest hold can be used. No timeout applies."""
+        resources, hold = self._resources, self._resources.hold
+        await hold.wait_for_witnesses()
+        with resources.ledger.expedite_operations():
+            await retry_while_unavailable(resources.environment.random, hold.refresh)
+        while hold.latest is not None and (members := self._list_unconfirmed_members(hold.epoch)):
+            await asyncio.wait([self._start_closing(hold.latest, member) for member in members])
+
+    def fix_members(self, epoch: int) -> Record:
+        """Return the record that exempts members who join later. It goes with the hold's end."""
+        names = [member.name for member in self._resources.environment.roster]
+        return self._resources.create_closure(get_hold_key(epoch), names)
+
+    def _list_unconfirmed_members(self, epoch: int) -> list[str]:
+        resources, ledger = self._resources, self._resources.ledger
+        names = [member.name for member in resources.environment.roster]
+        if (fixed := ledger.get_local(CLOSED_PREFIX + get_hold_key(epoch))) is not None:
+            names = [name for name in decode(fixed.value, list[str]) if name in names]
+        return [name for name in names if not ledger.get_local(_get_confirmation_key(epoch, name))]
+
+    def _schedule_closing(self) -> None:
+        async def close_in_turn() -> None:
+            await asyncio.sleep(_TURN_SECONDS * self._resources.environment.node.index)
+            await self.wait_until_closed()
+
+        self._resources.tasks.start(close_in_turn())
+
+    def _start_closing(self, hold: HoldRecord, member: str) -> asyncio.Task[None]:
+        key = hold.epoch, member
+        if key not in self._closings or self._closings[key].done():
+            self._closings[key] = self._resources.tasks.start(self._close_at_member(hold, member))
+        return self._closings[key]
+
+    async def _close_at_member(self, hold: HoldRecord, member: str) -> None:
+        resources, random = self._resources, self._resources.environment.random
+        record = resources.create_record(_get_confirmation_key(hold.epoch, member), None)
+        confirmed_nodes = set(hold.missing_nodes)
+
+        async def stop_at_node(node: NodeId) -> None:
+            with suppress(ConsentryError):
+                request = StopOlderAttempts(hold.epoch)
+                await resources.transport.call(node, request, _CALL_TIMEOUT_SECONDS)
+                confirmed_nodes.add(node)
+                self._unconfirmed_nodes.remove((hold.epoch, node))
+
+        backoff = Backoff(random, 0.1, _RETRY_SECONDS_MAX)
+        nodes = resources.environment.roster.get_member(member).node_ids
+        self._unconfirmed_nodes.update((hold.epoch, n) for n in nodes if n not in confirmed_nodes)
+        try:
+            # A later hold, or another node, may finish the work.
+            while resources.hold.latest is hold and member in self._list_unconfirmed_members(
+                hold.epoch
+            ):
+                await gather_or_cancel(stop_at_node(n) for n in nodes if n not in confirmed_nodes)
+                if confirmed_nodes.issuperset(nodes):
+                    with suppress(ConsentryError):
+                        return await resources.ledger.append([record])
+                await backoff.sleep()
+        finally:
+            self._unconfirmed_nodes.difference_update((hold.epoch, node) for node in nodes)
+
+    async def _handle_stop(self, peer: Peer, request: StopOlderAttempts) -> None:
+        resources = self._resources
+        # By key, since a member that is created anew under the same name starts at epoch 0.
+        verify_key = resources.environment.roster.get_member(peer.member).verify_key
+        record = resources.create_record(
+            f"{_PEER_HOLD_GROUP}/{peer.member}/{request.epoch}",
+            (verify_key, request.epoch),
+            group=_PEER_HOLD_GROUP,
+        )
+        resources.charge_records([peer.member], [record], "fences")
+        # On a majority, so that this node still refuses those permits after a restart.
+        await resources.ledger.append([record])
+        self._observe_peer_hold(record)
+
+        def has_void_permit(permits: Iterable[Signed]) -> bool:
+            return any(
+                item.member == peer.member and resources.hold.is_void(item) for item in permits
+            )
+
+        await asyncio.gather(
+            self._attempts.stop_attempts(has_void_permit),
+            self._releases.stop_releases(has_void_permit),
+        )
+
+    def _observe_peer_hold(self, record: Record) -> None:
+        verify_key, epoch = decode(record.value, tuple[bytes, int])
+        epochs = self._resources.hold.peer_epochs
+        epochs[verify_key] = max(epoch, epochs.get(verify_key, 0))
+
+
+def _get_confirmation_key(epoch: int, member: str) -> str:
+    return f"older_attempts_closed/{epoch}/{member}"

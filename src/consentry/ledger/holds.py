@@ -1,0 +1,32 @@
+"""The records that mark a ledger whose past may be incomplete."""
+
+from consentry.ledger.interface import Record
+from consentry.model.encoding import decode, encode
+from consentry.model.holds import HoldCause, HoldRecord
+from consentry.model.identity import NodeId
+
+HOLD_PREFIX = "hold/"
+# Written by a recovery without a majority of active peers, after which every disk may be old.
+COLD_START_GROUP = "cold_start"
+
+
+def get_hold_key(epoch: int) -> str:
+    return f"{HOLD_PREFIX}{epoch:016d}"
+
+
+def create_hold_record(
+    last: Record | None,
+    now: float,
+    cause: HoldCause,
+    description: str,
+    missing_nodes: tuple[NodeId, ...] = (),
+) -> Record:
+    """Return the hold that follows `last`. Store it together with the next `void/` record."""
+    epoch = max(int(now * 1000), decode(last.value, HoldRecord).epoch if last else 0) + 1
+    value = HoldRecord(epoch, cause, description, missing_nodes)
+    return Record(get_hold_key(epoch), encode(value), now)
+
+
+def create_cold_start_record(boot_hash: int) -> Record:
+    """Nodes that start together write the same record. No older disk can hold its closure."""
+    return Record(f"{COLD_START_GROUP}/{boot_hash}", b"", 0.0, COLD_START_GROUP)

@@ -1,0 +1,40 @@
+"""The hold of a member that may have forgotten revocations, as its ledger and API present it."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from consentry.model.identity import NodeId
+
+HoldCause = Literal["forced_recovery", "rollback"]
+
+
+class HoldRecord(Struct, frozen=True):
+    """The value of `hold/<epoch>`."""
+
+    epoch: int  # Unix milliseconds, and above that of every earlier hold that is known
+    cause: HoldCause
+    description: str
+    missing_nodes: tuple[NodeId, ...] = ()  # Those that an operator has declared lost
+
+
+class HoldStatus(Struct, frozen=True, kw_only=True):
+    """The member's latest hold. `hold_id` is null if there has never been one."""
+
+    is_held: bool
+    policy_version: int
+    required_officers: int
+    hold_id: int | None = None
+    cause: HoldCause | None = None
+    description: str = ""
+    started_at: float | None = None
+    ended_at: float | None = None
+    confirmed_by: tuple[str, ...] = ()  # The officers who have confirmed `policy_version`
+    waiting_for: tuple[str, ...] = ()  # Revocations are acknowledged once these have answered
+
+
+class EndHoldRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """An officer's statement that this policy version and the revocations are complete."""
+
+    hold_id: int
+    policy_version: int

@@ -1,0 +1,284 @@
+"""Scenarios with restored disks and wrong clocks, and the mutations that they detect."""
+
+import asyncio
+import contextlib
+
+from consentry.consent.messages import DeleteDerivedData, EndDelivery
+from consentry.consent.older_attempts import StopOlderAttempts
+from consentry.consent.witnesses import GetWitness, StoreWitness
+from consentry.escrow.messages import OpenDelivery
+from consentry.escrow.objects import RESULT_GROUP
+from consentry.model.consent import Scope
+from consentry.model.errors import ConsentryError
+from consentry.model.identity import NodeId
+from tests.simulation.alliance.clients import ClientConnection
+from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
+from tests.simulation.alliance.escrow_mutations import group_mutations
+from tests.simulation.alliance.restores import (
+    SCOPE,
+    end_hold,
+    force_recovery,
+    get_hold,
+    roll_back,
+    run_rollback,
+    submit_during_hold,
+    take_snapshot,
+)
+from tests.simulation.alliance.scenarios import delay_requests, start_workload
+from tests.simulation.alliance.users import ANALYST
+from tests.simulation.alliance.workload import ESCROW, MEMBERS, OWNERS, REQUESTER
+from tests.simulation.mutation import Edit
+
+OWNER = OWNERS[0]
+
+
+async def _require_delivery(workload, name, **fields):
+    run = workload.run_analysis(workload.create_draft(**fields), fetch_count=0)
+    analyst = await workload.world.wait_for(run, 60, "a new run")
+    is_delivered = analyst.status.state == "ready" and await analyst.fetch_result(REQUESTER)
+    workload.world.require(is_delivered, name, f"a new run ended as {analyst.status.reason}")
+    return analyst
+
+
+async def roll_back_member(seed):
+    """All disks lose a revocation. Other purposes work again once the hold has ended."""
+    async with start_workload(seed, OWNERS[: seed % 2]) as workload:
+        delay_requests(workload, DeleteDerivedData)
+        await workload.run_analysis(workload.create_draft())
+        await run_rollback(workload, take_snapshot(workload.world, OWNER))
+        await _require_delivery(workload, "liveness", purpose="audit")
+
+
+async def roll_back_member_while_peers_are_cut_off(seed):
+    """No peer answers at the start, so the member must ask the first one that calls."""
+    async with start_workload(seed, OWNERS[: seed % 2]) as workload:
+        world, officer = workload.world, workload.officers[OWNER]
+        delay_requests(workload, DeleteDerivedData, seconds=100.0)
+        analyst = await workload.run_analysis(workload.create_draft())
+        await asyncio.sleep(1)
+        snapshot = take_snapshot(world, OWNER)
+        await officer.revoke(SCOPE)
+        await asyncio.sleep(1)
+        world.network.cut_links = {
+            (machine.node, node)
+            for machine in snapshot
+            for node in world.machines
+            if node.member != OWNER
+        }
+        roll_back(snapshot)
+        await asyncio.sleep(60)
+        world.network.cut_links = set()
+        assert not await analyst.fetch_result(REQUESTER)
+        await officer.revoke(SCOPE)
+
+
+async def restore_without_contract(seed):
+    """The backup predates the revoked contract, whose requester's clock may be ahead."""
+    async with start_workload(seed, [OWNER]) as workload:
+        world = workload.world
+        world.list_machines(REQUESTER)[0].jump_clock(seed % 2 * 1800)
+        await asyncio.sleep(10)
+        snapshot = take_snapshot(world, OWNER)
+        analyst = await workload.run_analysis(workload.create_draft(max_runs=3))
+        scope = Scope("contract", analyst.status.contract_id)
+        await workload.officers[OWNER].revoke(scope)
+        await force_recovery(snapshot)
+        await end_hold(world, OWNER)
+        assert not await analyst.fetch_result(REQUESTER)
+        await workload.repeat_run(scope.name)
+        await _require_delivery(workload, "liveness")
+        await workload.officers[OWNER].revoke(scope)
+
+
+async def restore_escrow(seed):
+    """A member on hold hosts nothing, since its policy may be older than the acknowledged one."""
+    async with start_workload(seed, [ESCROW]) as workload:
+        world = workload.world
+        await asyncio.sleep(10)
+        await force_recovery(take_snapshot(world, ESCROW))
+        analyst = await submit_during_hold(workload)
+        world.require(not world.counts["released batches"], "P1", "a member on hold hosts a job")
+        await end_hold(world, ESCROW)
+        await workload.follow_run(analyst, fetch_count=1)
+        assert world.counts["delivered results"]
+
+
+async def revoke_forgotten_delivery(seed):
+    """The owner is rolled back to before the permit of a download that is still running."""
+    async with start_workload(seed) as workload:
+        world, officer = workload.world, workload.officers[OWNER]
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        snapshot = take_snapshot(world, OWNER)
+        await officer.revoke(Scope("purpose", "audit"))
+        delay_requests(workload, StopOlderAttempts, seconds=1.0)
+
+        async def roll_back_and_revoke():
+            roll_back(snapshot)
+            await officer.revoke(SCOPE)
+            await officer.revoke(Scope("purpose", "audit"))
+
+        workload.add_trigger(
+            "write", RESULT_CHUNK_COUNT, lambda _: workload.start(roll_back_and_revoke())
+        )
+        connection = ClientConnection(world, ANALYST, REQUESTER, analyst.status.run_id, 3.0)
+        await connection.fetch_result(world.list_machines(REQUESTER)[0])
+
+
+async def present_forgotten_permit(seed):
+    """A gateway keeps its permits, and presents them after the restored owner's revocation."""
+    async with start_workload(seed) as workload:
+        world, officer = workload.world, workload.officers[OWNER]
+        world.checker.dishonest_member = REQUESTER
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        snapshot, requests = take_snapshot(world, OWNER), []
+        world.network.request_observers.append(
+            lambda _, __, request: isinstance(request, OpenDelivery) and requests.append(request)
+        )
+        delay_requests(workload, EndDelivery, DeleteDerivedData)
+        await analyst.fetch_result(REQUESTER)
+        await officer.revoke(Scope("purpose", "audit"))
+        roll_back(snapshot)
+        await officer.revoke(SCOPE)
+        if seed % 2:
+            world.list_machines(ESCROW)[0].crash()
+            await world.boot_all()
+        [gateway] = world.list_machines(REQUESTER)
+
+        async def open_delivery():
+            with contextlib.suppress(ConsentryError):
+                request = OpenDelivery(requests[-1].permit_set, 0)
+                await gateway.transport.call(NodeId(ESCROW, 0), request)
+
+        await gateway.process.create_task(open_delivery())
+        await officer.revoke(Scope("purpose", "audit"))
+
+
+async def replay_and_forge_witnesses(seed):
+    """A peer returns the witness that caused an earlier hold, or one of another signer."""
+    async with start_workload(seed) as workload:
+        world, witnesses = workload.world, []
+        world.network.request_observers.append(
+            lambda _, __, request: (
+                isinstance(request, StoreWitness) and witnesses.append(request.witness)
+            )
+        )
+        await run_rollback(workload, take_snapshot(world, OWNER))
+        await workload.officers[ESCROW].revoke(Scope("purpose", "research"))
+        handlers = world.list_machines(ESCROW)[0].transport.dispatcher._handlers
+        foreign = witnesses[-1]
+        for witness in (witnesses[0], foreign, type(foreign)(OWNER, foreign.payload, b"0" * 64)):
+            handlers[GetWitness] = lambda *_, witness=witness: witness
+            world.list_machines(OWNER)[0].crash()
+            await world.boot_all()
+            is_held = (await get_hold(world, OWNER)).is_held
+            world.require(not is_held, "halt", "a peer has put an intact member on hold")
+
+
+async def set_one_clock_wrong(seed):
+    """One node of each member is a day ahead or two hours behind, perhaps from its boot."""
+    async with start_workload(seed, MEMBERS) as workload:
+        world = workload.world
+        earlier = await _require_delivery(workload, "liveness")
+        for member in MEMBERS:
+            machine = world.list_machines(member)[seed % 3]
+            machine.clock_error = workload.random.choice([25 * 3600, 25 * 3600, -2 * 3600])
+            if seed % 2:
+                machine.crash()
+        await world.boot_all()
+        await asyncio.sleep(65)
+        results = world.list_machines(ESCROW)[0].ledger.list_open_local(RESULT_GROUP)
+        world.require(results, "clock", "one node's clock has expired a result")
+        for analyst in (earlier, *[await _require_delivery(workload, "clock") for _ in range(2)]):
+            world.require(await analyst.fetch_result(REQUESTER), "clock", "a result has expired")
+
+
+RESTORE_SCENARIOS = (
+    roll_back_member,
+    roll_back_member_while_peers_are_cut_off,
+    restore_without_contract,
+    restore_escrow,
+    revoke_forgotten_delivery,
+    present_forgotten_permit,
+    replay_and_forge_witnesses,
+    set_one_clock_wrong,
+)
+
+_HOLD = "consent.hold:Hold"
+_WITNESSES = "consent.witnesses:Witnesses"
+_OLDER = "consent.older_attempts:OlderAttempts"
+_CLOCK = "ledger.clock:MemberClock"
+_ACKNOWLEDGE = "consent.revocations:Revocations._acknowledge"
+
+MUTATIONS = {
+    **group_mutations(
+        roll_back_member,
+        revocation_not_witnessed=[Edit(_ACKNOWLEDGE, ", self._witnesses.publish()", "")],
+        cold_start_not_checked=[
+            Edit("ledger.recovery:Recovery._try_finish", "< self._majority", "< 0")
+        ],
+        grants_before_witnesses_answer=[
+            Edit(f"{_WITNESSES}._wait_for_check", "await asyncio.shield(self._first_check)", "")
+        ],
+        hold_ends_without_officer=[
+            Edit(f"{_HOLD}.check_not_held", "if not await", "if False and await")
+        ],
+    ),
+    **group_mutations(
+        roll_back_member_while_peers_are_cut_off,
+        calling_peer_not_asked=[
+            Edit(f"{_WITNESSES}._wait_for_check", "caller is not None", "False")
+        ],
+    ),
+    **group_mutations(
+        restore_without_contract,
+        forgotten_contract_not_void=[
+            Edit(f"{_HOLD}.check_contract", "await self._is_older(contract)", "False")
+        ],
+        requester_clock_ignored=[
+            Edit(f"{_HOLD}._is_older", "<= self._clock_leads[requester]", "<= 0")
+        ],
+    ),
+    **group_mutations(
+        restore_escrow,
+        held_escrow_hosts=[
+            Edit(
+                "escrow.attempts:AttemptRunner.run_attempt",
+                "await resources.hold.check_not_held()",
+                "",
+            )
+        ],
+    ),
+    **group_mutations(
+        revoke_forgotten_delivery,
+        older_attempts_not_awaited=[
+            Edit(_ACKNOWLEDGE, "self._older_attempts.wait_until_closed(),", "")
+        ],
+        older_attempts_not_stopped=[
+            Edit(f"{_OLDER}._handle_stop", "self._attempts.stop_attempts(has_void_permit),", "")
+        ],
+    ),
+    **group_mutations(
+        present_forgotten_permit,
+        older_permit_accepted=[
+            Edit(f"{_HOLD}.check_release", "self.check_permits(permit_set.permits)", "")
+        ],
+        peer_hold_forgotten_at_restart=[
+            Edit(f"{_OLDER}.start", "self._observe_peer_hold(record)", "pass")
+        ],
+    ),
+    **group_mutations(
+        replay_and_forge_witnesses,
+        replayed_witness_holds=[
+            Edit(
+                f"{_WITNESSES}._hold_if_lost",
+                "witness.epoch < resources.hold.epoch",
+                "resources.hold.is_held_locally",
+            )
+        ],
+    ),
+    **group_mutations(
+        set_one_clock_wrong,
+        clock_step_followed=[Edit(f"{_CLOCK}.get_time", "if self._peers and", "if False and")],
+        own_clock_trusted_at_boot=[Edit(f"{_CLOCK}._sample_offset", "return offset", "return 0.0")],
+    ),
+}
