@@ -9,21 +9,23 @@ from consentry.planner.database import Json, format_query, parse_statements
 # Maps the id of a node to a function that receives a copy of it and returns its substitute.
 Replacements = dict[int, Callable[[Json], Json]]
 
+_CONTAINER_TYPES = (dict, list)
+
 
 def iter_nodes(root: Any, is_boundary: Callable[[Json], bool] | None = None) -> Iterator[Json]:
     """Yield every JSON object under `root` in preorder, without descending below a boundary."""
     stack = [root]
     while stack:
         value = stack.pop()
-        if type(value) is dict:
+        if isinstance(value, dict):
             yield value
             if is_boundary is not None and is_boundary(value):
                 continue
             value = value.values()
-        elif type(value) is not list:
+        elif not isinstance(value, list):
             continue
         for item in reversed(value):
-            if item and type(item) in (dict, list):
+            if item and isinstance(item, _CONTAINER_TYPES):
                 stack.append(item)
 
 
