@@ -1,4 +1,4 @@
-"""`consentry table`: load, list and drop the member's own tables."""
+"""`consentry table`: load, list, change and drop the member's own tables."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from consentry.cli.common import (
+    EXIT_PENDING,
     Group,
     connect,
     format_bytes,
@@ -21,7 +22,7 @@ from consentry.cli.common import (
 if TYPE_CHECKING:
     from consentry.client.loading.options import LoadProgress, ProgressCallback
     from consentry.model.storage import TableInfo
-    from consentry.model.tables import LoadMode
+    from consentry.model.tables import LoadMode, TableChange
 
 
 def _parse_assignments(
@@ -29,7 +30,10 @@ def _parse_assignments(
 ) -> dict[str, str]:
     assignments = {}
     for value in values:
-        left, _, right = value.rpartition("=")
+        # An expression may contain "=", and so may a name in a file's header.
+        left, _, right = (
+            value.partition("=") if parameter.name == "derive" else value.rpartition("=")
+        )
         if not left or not right:
             raise click.BadParameter(f"{value!r} does not have the form {parameter.metavar}")
         assignments[left] = right
@@ -38,7 +42,7 @@ def _parse_assignments(
 
 @click.group(cls=Group)
 def table() -> None:
-    """Load, list and drop this member's tables."""
+    """Load, list, change and drop this member's tables."""
 
 
 @table.command("load")
@@ -68,6 +72,13 @@ def table() -> None:
     callback=_parse_assignments,
     help="Rename a column.",
 )
+@click.option(
+    "--derive",
+    multiple=True,
+    metavar="COLUMN=SQL",
+    callback=_parse_assignments,
+    help="Add or replace a column, such as 'amount=round(amount, 2)'.",
+)
 @click.option("--column", "columns", multiple=True, help="Load only these columns (new names).")
 @click.option("--time-zone", help="Of the times without a UTC offset, such as Europe/Berlin.")
 @click.option("--idempotency-key", help="Repeating a load with this key has no further effect.")
@@ -90,6 +101,7 @@ def load_table(
     schema_path: Path | None,
     types: dict[str, str],
     rename: dict[str, str],
+    derive: dict[str, str],
     columns: tuple[str, ...],
     time_zone: str | None,
     idempotency_key: str | None,
@@ -120,6 +132,7 @@ def load_table(
             schema=schema | types,
             rename=rename,
             columns=columns or list(schema),
+            derive=derive,
             time_zone=time_zone,
             csv=CsvOptions(column_names=names, **csv_arguments),
             idempotency_key=idempotency_key,
@@ -149,6 +162,67 @@ def list_tables() -> None:
     print_result(tables, lambda: print_table(headers, rows))
 
 
+@table.command("history")
+@click.argument("name")
+def list_loads(name: str) -> None:
+    """List the recent loads of the table NAME, newest first."""
+    loads = connect().list_loads(name)
+    rows = [
+        (
+            load.load_id,
+            load.mode,
+            f"{load.row_count:,}",
+            format_time(load.loaded_at),
+            load.loaded_by,
+        )
+        for load in loads
+    ]
+    headers = ["Load", "Mode", "Remaining rows", "Loaded at", "Loaded by"]
+    print_result(loads, lambda: print_table(headers, rows))
+
+
+@table.command("undo")
+@click.argument("name")
+@click.argument("load_id", required=False)
+@click.confirmation_option(prompt="Undo the load?")
+def undo_load(name: str, load_id: str | None) -> None:
+    """Undo the load LOAD_ID of the table NAME, by default the latest one."""
+    change = connect().undo_load(name, load_id)
+    print_result(change, lambda: _print_change(change))
+
+
+@table.command("add-column")
+@click.argument("name")
+@click.argument("column")
+@click.argument("sql_type", metavar="TYPE")
+def add_column(name: str, column: str, sql_type: str) -> None:
+    """Add COLUMN of a DuckDB TYPE to the table NAME. It is NULL in the existing rows."""
+    info = connect().add_column(name, column, sql_type)
+    print_result(info, lambda: _print_columns(info))
+
+
+@table.command("delete-rows")
+@click.argument("name")
+@click.option("--where", required=True, help="A SQL condition, such as \"customer_id = '007'\".")
+@click.option(
+    "--purge",
+    is_flag=True,
+    help="Also delete the old files and saved steps at once. Runs that need them are refused.",
+)
+@click.confirmation_option(prompt="Delete the rows for good?")
+def delete_rows(name: str, where: str, purge: bool) -> None:
+    """Atomically delete the rows of the table NAME for which a condition is true."""
+    change = connect().delete_rows(name, where, purge=purge)
+    print_result(change, lambda: _print_purge(change) if purge else _print_change(change))
+    if change.pending_escrows:
+        print_line(
+            f"No answer from {', '.join(change.pending_escrows)}: their saved steps are deleted "
+            "once they answer. Repeat this command to list their results.",
+            stderr=True,
+        )
+        click.get_current_context().exit(EXIT_PENDING)
+
+
 @table.command("drop")
 @click.argument("name")
 @click.confirmation_option(prompt="Remove the table from the catalog?")
@@ -170,6 +244,28 @@ def _read_schema(path: Path) -> dict[str, str]:
 def _print_columns(info: "TableInfo") -> None:
     print_line(f"{info.name} now has {info.row_count:,} rows ({format_bytes(info.byte_count)}).")
     print_table(["Column", "Type"], [(column.name, column.type) for column in info.columns])
+
+
+def _print_change(change: "TableChange") -> None:
+    print_line(
+        f"Removed {change.removed_row_count:,} rows. {change.table.name} now has "
+        f"{change.table.row_count:,} rows ({format_bytes(change.table.byte_count)})."
+    )
+
+
+def _print_purge(change: "TableChange") -> None:
+    _print_change(change)
+    print_line(
+        f"Purged {change.purged_part_count:,} old parts and {change.deleted_step_count:,} saved "
+        f"steps. {len(change.stored_results):,} stored results may hold the rows."
+    )
+    if change.stored_results:
+        rows = [
+            (result.contract_id, result.escrow, result.label, format_time(result.expires_at))
+            for result in change.stored_results
+        ]
+        print_table(["Contract", "Escrow", "Title", "Expires"], rows)
+        print_line("An officer deletes a result by revoking its contract.")
 
 
 @contextmanager

@@ -116,6 +116,10 @@ class Client(BlockingWrapper):
 
     list_tables = wrap_coroutine(AsyncClient.list_tables)
     load_table = wrap_coroutine(AsyncClient.load_table)
+    list_loads = wrap_coroutine(AsyncClient.list_loads)
+    undo_load = wrap_coroutine(AsyncClient.undo_load)
+    add_column = wrap_coroutine(AsyncClient.add_column)
+    delete_rows = wrap_coroutine(AsyncClient.delete_rows)
     drop_table = wrap_coroutine(AsyncClient.drop_table)
 
     get_user = wrap_coroutine(AsyncClient.get_user)

@@ -46,6 +46,13 @@ async def list_covered_contracts(
     return list(covered.values())
 
 
+async def list_escrows(resources: Resources) -> list[str]:
+    """Return the members that may still store objects under this member's approvals."""
+    pages = resources.iter_pages(ESCROW_USE_TOPIC, cursor=(resources.environment.get_time(), ""))
+    escrows = {decode(record.value, str) async for page in pages for record in page}
+    return sorted(escrow for escrow in escrows if escrow in resources.environment.roster)
+
+
 class Holdings:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
@@ -68,10 +75,6 @@ class Holdings:
         """Return the holdings before the `Holding.position` in `cursor`, latest expiry first."""
         user.require_role("officer", "auditor")
         resources = self._resources
-        pages = resources.iter_pages(
-            ESCROW_USE_TOPIC, cursor=(resources.environment.get_time(), "")
-        )
-        escrows = sorted({decode(record.value, str) async for page in pages for record in page})
 
         async def ask_escrow(escrow: str) -> Sequence[Holding]:
             try:
@@ -79,9 +82,7 @@ class Holdings:
             except UnavailableError as error:
                 raise UnavailableError(f"escrow {escrow} did not answer: {error}") from None
 
-        replies = await gather_or_cancel(
-            ask_escrow(escrow) for escrow in escrows if escrow in resources.environment.roster
-        )
+        replies = await gather_or_cancel(map(ask_escrow, await list_escrows(resources)))
         holdings = [holding for reply in replies for holding in reply]
         return sorted(holdings, key=lambda holding: holding.position, reverse=True)[:limit]
 

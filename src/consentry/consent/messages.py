@@ -209,3 +209,11 @@ class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
 
     cursor: tuple[float, str] | None
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
+    snapshot_ids: tuple[str, ...] | None = None  # Only those that derive from one of these
+
+
+class DeleteSavedSteps(Request[int], frozen=True):
+    """Owner to escrow, after it has purged snapshots of `table`. Returns the number deleted."""
+
+    table: str
+    snapshot_ids: tuple[str, ...]

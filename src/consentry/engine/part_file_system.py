@@ -82,7 +82,7 @@ def format_relation(parts: Sequence[PartFile], columns: Sequence[Column]) -> str
 @cache
 def register_file_system() -> None:
     with database.open_cursor() as cursor:
-        cursor.register_filesystem(_PartFileSystem())
+        cursor.register_filesystem(PartFileSystem())
 
 
 class _PartReader(io.RawIOBase):
@@ -132,7 +132,7 @@ def _read_blocks(part: PartFile, start: int, end: int) -> memoryview:
     return view
 
 
-class _PartFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class PartFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """Has the methods that DuckDB calls to read a Parquet file."""
 
     protocol = _PROTOCOL

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from itertools import chain
 
-from consentry.consent.messages import DeleteDerivedData, ListHoldings
+from consentry.consent.messages import DeleteDerivedData, DeleteSavedSteps, ListHoldings
 from consentry.consent.resources import Resources
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates
@@ -41,6 +41,7 @@ class Retention:
         resources = self._resources
         resources.transport.register(ListHoldings, self._handle_listing)
         resources.transport.register(DeleteDerivedData, self._handle_deletion)
+        resources.transport.register(DeleteSavedSteps, self._handle_step_deletion)
         resources.ledger.add_listener(f"{CLOSED_PREFIX}{INTERMEDIATE_GROUP}/", self._remove_file)
         resources.tasks.start(self.evict_intermediates())
         resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
@@ -136,10 +137,14 @@ class Retention:
     async def _handle_listing(self, peer: Peer, request: ListHoldings) -> tuple[Holding, ...]:
         resources, cursor = self._resources, request.cursor
         now = resources.environment.get_time()
+        selected_ids = None if request.snapshot_ids is None else set(request.snapshot_ids)
 
         def is_listed(item: StoredObject) -> bool:
+            snapshot_ids = item.snapshots.get(peer.member, {}).values()
+            if selected_ids is not None and selected_ids.isdisjoint(snapshot_ids):
+                return False
             is_on_page = cursor is None or (item.expires_at, item.blob.blob_id) < cursor
-            return bool(item.snapshots.get(peer.member)) and item.expires_at > now and is_on_page
+            return bool(snapshot_ids) and item.expires_at > now and is_on_page
 
         objects: list[StoredObject] = []
         start = cursor and (cursor[0], get_result_key(cursor[1]))
@@ -177,6 +182,20 @@ class Retention:
         objects = {item.blob.blob_id: item for items in derived.values() for item in items}
         await self._delete_objects(list(objects.values()), receipts)
         return tuple(decode(record.value, Signed) for record in (*earlier, *receipts))
+
+    async def _handle_step_deletion(self, peer: Peer, request: DeleteSavedSteps) -> int:
+        snapshot_ids = set(request.snapshot_ids)
+        steps = [
+            item
+            for item in await self._list_intermediates()
+            if isinstance(item, Intermediate)
+            and item.snapshots.get(peer.member, {}).get(request.table) in snapshot_ids
+            and not {(None, request.table), (peer.member, request.table)}.isdisjoint(
+                item.step.tables
+            )
+        ]
+        await self._delete_objects(steps)
+        return len(steps)
 
     async def _find_derived(
         self, approver: str, contract_ids: Iterable[str]

@@ -9,6 +9,8 @@ from msgspec import Meta, Struct
 from consentry.model.api import Name
 from consentry.model.errors import ConflictError, InvalidRequestError
 from consentry.model.plan import Column
+from consentry.model.storage import TableInfo
+from consentry.model.views import Holding
 
 LoadMode = Literal["append", "replace"]
 
@@ -22,6 +24,8 @@ PART_BYTES_MAX = 256 << 20
 LOAD_PARTS_MAX = 5000
 COLUMN_COUNT_MAX = 1000
 COLUMN_NAME_LENGTH_MAX = 128
+TYPE_LENGTH_MAX = 1000
+CONDITION_LENGTH_MAX = 100_000
 OWNER_COLUMN_NAME = "_owner"
 # The type of a column that has had neither a value nor a declared type. An append determines it.
 UNDETERMINED_TYPE = '"NULL"'
@@ -40,6 +44,37 @@ class LoadRequest(Struct, frozen=True, forbid_unknown_fields=True):
     part_ids: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=LOAD_PARTS_MAX)]
     mode: LoadMode = "append"
     idempotency_key: Name | None = None  # Default: derived from `part_ids`
+
+
+class LoadInfo(Struct, frozen=True):
+    load_id: str  # The `snapshot_id` that the load returned
+    mode: LoadMode  # A load that created the table counts as an append.
+    row_count: int  # Those of its rows that remain
+    loaded_at: float
+    loaded_by: str
+
+
+class ColumnRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    name: Name
+    type: Annotated[str, Meta(max_length=TYPE_LENGTH_MAX)]  # A DuckDB type
+    request_id: Name | None = None  # A retry with the same id returns the first outcome.
+
+
+class DeletionRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    where: Annotated[str, Meta(max_length=CONDITION_LENGTH_MAX)]  # A SQL condition on one row
+    purge: bool = False  # Also delete the table's old parts and saved steps at once
+    request_id: Name | None = None  # A retry with the same id returns the first outcome.
+
+
+class TableChange(Struct, frozen=True):
+    """The outcome of a deletion or an undone load. The fields with defaults describe a purge."""
+
+    table: TableInfo
+    removed_row_count: int
+    purged_part_count: int = 0
+    deleted_step_count: int = 0
+    stored_results: tuple[Holding, ...] = ()  # They may hold the rows, and can still be fetched.
+    pending_escrows: tuple[str, ...] = ()  # They did not answer, so their results are not listed.
 
 
 def normalize_table_name(name: str) -> str:

@@ -9,6 +9,7 @@ from consentry.consent.catalog import CatalogPublisher
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
 from consentry.consent.decisions import Decisions
+from consentry.consent.erasures import Erasures
 from consentry.consent.hold_confirmations import HoldConfirmations
 from consentry.consent.holdings import Holdings
 from consentry.consent.issued import IssuedPermits
@@ -68,6 +69,7 @@ class Services:
         self.catalog = CatalogPublisher(resources, self.policies)
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
+        self.erasures = Erasures(resources)
         coverage = Coverage(resources, contracts, self.policies)
         older_attempts = OlderAttempts(resources, attempts, releases)
         self.witnesses = Witnesses(resources)
@@ -94,6 +96,7 @@ class Services:
             coordinator.start,
             self.reviews.start,
             self.holdings.start,
+            self.erasures.start,
             self.revocations.start,
             self.deliveries.start,
         ]

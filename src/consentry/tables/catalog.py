@@ -50,6 +50,15 @@ class VersionedCatalog:
         )
         return decode_value(records[0], CatalogVersion) if records else CatalogVersion()
 
+    async def list_versions_since(self, time: float) -> list[CatalogVersion]:
+        """Return the versions that have been current since `time`."""
+        versions = [await self.read_version_at(time)]
+        cursor = (time, "")
+        while records := await self._ledger.list_records(CATALOG_TOPIC, cursor=cursor):
+            versions += (decode_value(record, CatalogVersion) for record in records)
+            cursor = (records[-1].time, records[-1].key)
+        return versions
+
     async def read_snapshots(self, snapshot_ids: Iterable[str]) -> list[Snapshot]:
         return list(await asyncio.gather(*map(self.read_snapshot, snapshot_ids)))
 

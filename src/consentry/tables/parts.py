@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterable, Awaitable, Callable, Sequence
+from typing import TypeVar
 
 from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
@@ -13,8 +14,12 @@ from consentry.model.storage import PartDescription
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.records import PART_GROUP, PART_PREFIX, Part, Upload, decode_value
 
+ResultT = TypeVar("ResultT")
+
 _TASK_MODULE = "consentry.tables.parquet_tasks"
 _READ_BATCH_SIZE = 500
+# Scans and rewrites leave one of the engine's task workers to the uploads.
+_UPKEEP_TASKS_MAX = 3
 
 
 class PartStore:
@@ -25,6 +30,7 @@ class PartStore:
         self._ledger = ledger
         self._blobs = blobs
         self._engine = engine
+        self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
 
     async def receive(self, chunks: AsyncIterable[bytes]) -> Upload:
         return await self._create(lambda blob_id: self._blobs.receive(blob_id, chunks))
@@ -38,6 +44,38 @@ class PartStore:
                 await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, type(None))
 
         return await self._create(write_file)
+
+    async def scan(
+        self,
+        function: str,
+        parts: Sequence[Part],
+        arguments: tuple[object, ...],
+        result_type: type[ResultT],
+    ) -> ResultT:
+        """Run the task `function(files, *arguments)`."""
+        async with self._upkeep_slots:
+            files = await self._blobs.get_part_files([part.blob for part in parts])
+            with self._blobs.repair_on_corruption(files):
+                return await self._engine.run_task(function, (files, *arguments), result_type)
+
+    async def rewrite(
+        self, function: str, part: Part, arguments: tuple[object, ...], result_type: type[ResultT]
+    ) -> tuple[Upload, ResultT]:
+        """Create a part with the task `function(file, *arguments, output_path)`."""
+        results = []
+
+        async def write_file(blob_id: str) -> None:
+            files = await self._blobs.get_part_files([part.blob])
+            task_arguments = (*files, *arguments, str(self._blobs.get_path(blob_id)))
+            with self._blobs.repair_on_corruption(files):
+                results.append(await self._engine.run_task(function, task_arguments, result_type))
+
+        async with self._upkeep_slots:
+            return await self._create(write_file), results[0]
+
+    async def list_uploads(self) -> list[Upload]:
+        """Return every undeleted part."""
+        return [decode_value(record, Upload) for record in await self._ledger.list_open(PART_GROUP)]
 
     async def read_uploads(self, part_ids: Sequence[str]) -> list[Upload]:
         keys = [PART_PREFIX + part_id for part_id in part_ids]

@@ -63,6 +63,11 @@ class LoadSpan(Struct, frozen=True, array_like=True):
     row_count: int
 
 
+class Purge(Struct, frozen=True):
+    parts: tuple[Part, ...] = ()  # To be deleted
+    snapshot_ids: tuple[str, ...] = ()  # The table's snapshots that may hold the purged rows
+
+
 class Snapshot(StoredValue, frozen=True):
     table: TableInfo
     parts: tuple[Part, ...]
@@ -70,13 +75,20 @@ class Snapshot(StoredValue, frozen=True):
     loads: tuple[LoadSpan, ...] = ()
     # The last catalog version that created or replaced the table, or removed rows from it
     removal_version: int = 0
+    is_edited: bool = False  # By a deletion or a new column, since the table was replaced
+    # These two describe only the change that created this snapshot.
+    replaced_snapshot_id: str | None = None
+    purge: Purge | None = None
 
 
 class CatalogVersion(StoredValue, frozen=True):
     number: int = 0
     snapshot_ids: dict[str, str] = {}  # By table name
-    # Retention may have deleted unreferenced uploads up to this time, so no load may add one.
+    # Retention or a purge may have deleted uploads up to this time, so no load may add one.
     collected_until: float = 0.0
+    # Retention may have deleted the parts of snapshots that were replaced up to this time.
+    retained_since: float = 0.0
+    restored_snapshot_ids: tuple[str, ...] = ()  # Within the retention period
     change_id: str = ""
     event: EventRecord | None = None  # None for a version that retention created
 

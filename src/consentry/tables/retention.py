@@ -1,11 +1,15 @@
 """Deletes the parts of old snapshots, and uploads that no load used."""
 
+from collections.abc import Iterable, Sequence
+
 from msgspec.structs import replace
 
 from consentry.model.environment import Environment
+from consentry.model.errors import ConflictError
+from consentry.model.plan import Column
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
-from consentry.tables.records import CatalogVersion
+from consentry.tables.records import CatalogVersion, Part, Purge, Snapshot, Upload
 
 # A run pins a snapshot that is current, under a contract that is valid for at most 30 days.
 SNAPSHOT_RETENTION_SECONDS = 31 * 86400.0
@@ -13,13 +17,68 @@ SNAPSHOT_RETENTION_SECONDS = 31 * 86400.0
 UPLOAD_LIFETIME_SECONDS = 2 * 86400.0
 
 
+def check_upload_times(current: CatalogVersion, uploads: Sequence[Upload], now: float) -> None:
+    """Raise `ConflictError` unless the successor of `current` may add `uploads` to a table."""
+    for upload in uploads:
+        if upload.uploaded_at <= max(current.collected_until, now - UPLOAD_LIFETIME_SECONDS):
+            raise ConflictError(
+                f"part {upload.part.blob.blob_id} has expired, or was written before a purge. "
+                "Nothing has changed; upload it again, or repeat the deletion"
+            )
+
+
+async def plan_purge(
+    catalog: VersionedCatalog,
+    parts: PartStore,
+    current: CatalogVersion,
+    snapshot: Snapshot,
+    now: float,
+) -> tuple[CatalogVersion, Purge]:
+    """Select every other part of the table of `snapshot`, which is about to succeed `current`.
+
+    Unused uploads with the table's columns count too: failed and repeated loads leave them behind.
+    The returned version keeps later loads from adding a selected part.
+    """
+    name, kept_parts = snapshot.table.name, set(snapshot.parts)
+    # Retention, which runs four times a day, has deleted what only earlier snapshots had.
+    start = now - SNAPSHOT_RETENTION_SECONDS - 2 * UPLOAD_LIFETIME_SECONDS
+    versions = [*await catalog.list_versions_since(start), current]
+    snapshot_ids = dict.fromkeys(key for item in versions for key in item.snapshot_ids.values())
+    column_sets, affected_ids = set(), []
+    foreign_parts: set[Part] = set()
+    for snapshot_id in snapshot_ids:
+        earlier = await catalog.read_snapshot(snapshot_id)
+        if earlier.table.name != name:
+            foreign_parts.update(earlier.parts)
+            continue
+        column_sets.add(_get_names(earlier.table.columns))
+        if not kept_parts.issuperset(earlier.parts):
+            affected_ids.append(snapshot_id)
+    kept_parts |= foreign_parts
+    uploads = [
+        upload
+        for upload in await parts.list_uploads()
+        if upload.part not in kept_parts
+        and any(_get_names(upload.columns) <= names for names in column_sets)
+    ]
+    collected_until = max([current.collected_until, *(upload.uploaded_at for upload in uploads)])
+    purge = Purge(tuple(upload.part for upload in uploads), tuple(affected_ids))
+    retained_since = max(current.retained_since, start)
+    return replace(current, collected_until=collected_until, retained_since=retained_since), purge
+
+
+def _get_names(columns: Iterable[Column]) -> frozenset[str]:
+    return frozenset(column.name.lower() for column in columns)
+
+
 async def delete_expired_parts(
     environment: Environment, catalog: VersionedCatalog, parts: PartStore
 ) -> None:
     """Delete the parts that no snapshot of the retention period contains.
 
-    Such a snapshot consists of parts that were current when the period began, and of parts that
-    were uploaded at most `UPLOAD_LIFETIME_SECONDS` before then. No other manifest has to be read.
+    Such a snapshot consists of parts that were current when the period began, of parts that
+    were uploaded at most `UPLOAD_LIFETIME_SECONDS` before then, and of parts that undoing a
+    replacement restored. No other manifest has to be read.
     """
     period_start = environment.get_time() - SNAPSHOT_RETENTION_SECONDS
     uploads = [
@@ -28,15 +87,28 @@ async def delete_expired_parts(
         if upload.uploaded_at < period_start - UPLOAD_LIFETIME_SECONDS
     ]
 
+    async def list_restored(version: CatalogVersion) -> list[Snapshot]:
+        snapshots = await catalog.read_snapshots(version.restored_snapshot_ids)
+        # A snapshot's time slightly precedes that of its version.
+        start = period_start - UPLOAD_LIFETIME_SECONDS
+        return [snapshot for snapshot in snapshots if snapshot.table.loaded_at > start]
+
     async def exclude_referenced(version: CatalogVersion) -> None:
-        for snapshot in await catalog.read_snapshots(version.snapshot_ids.values()):
+        current_snapshots = await catalog.read_snapshots(version.snapshot_ids.values())
+        for snapshot in [*current_snapshots, *await list_restored(version)]:
             referenced_parts = set(snapshot.parts)
             uploads[:] = [upload for upload in uploads if upload.part not in referenced_parts]
 
     async def create_successor(current: CatalogVersion) -> CatalogVersion:
         await exclude_referenced(current)
         times = [current.collected_until, *(upload.uploaded_at for upload in uploads)]
-        return replace(current, collected_until=max(times), event=None)
+        return replace(
+            current,
+            collected_until=max(times),
+            retained_since=max(current.retained_since, period_start),
+            restored_snapshot_ids=tuple(s.table.snapshot_id for s in await list_restored(current)),
+            event=None,
+        )
 
     await exclude_referenced(await catalog.publish_current())
     if uploads:

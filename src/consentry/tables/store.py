@@ -23,6 +23,7 @@ from consentry.model.plan import Column
 from consentry.model.records import EventRecord
 from consentry.model.storage import TableInfo
 from consentry.model.tables import (
+    LoadMode,
     LoadRequest,
     UploadedPart,
     normalize_table_name,
@@ -35,7 +36,8 @@ from consentry.tables.layout import find_merge_start, select_slice
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
 from consentry.tables.replica import LostBlobError
-from consentry.tables.retention import UPLOAD_LIFETIME_SECONDS, delete_expired_parts
+from consentry.tables.retention import check_upload_times, delete_expired_parts
+from consentry.tables.upkeep import TableUpkeep
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
 TABLE_COUNT_MAX = 1000
@@ -50,6 +52,7 @@ class TableStore:
         self._blobs = blobs
         self._catalog = VersionedCatalog(environment, ledger)
         self._parts = PartStore(environment, ledger, blobs, engine)
+        self.upkeep = TableUpkeep(environment, self._catalog, self._parts, engine)
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
         self._tasks = TaskSet()
 
@@ -101,9 +104,6 @@ class TableStore:
         if len(set(request.part_ids)) < len(request.part_ids):
             raise InvalidRequestError("part_ids names a part more than once")
         uploads = await self._parts.read_uploads(request.part_ids)
-        columns = uploads[0].columns
-        for upload in uploads[1:]:
-            columns = unite_columns(name, columns, upload.columns)
         checksums = [upload.part.blob.checksum for upload in uploads]
         details = {
             "table": name,
@@ -114,13 +114,10 @@ class TableStore:
         created_ids = set()
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
-            self._check_upload_times(current, uploads)
+            check_upload_times(current, uploads, self._environment.get_time())
             if len(current.snapshot_ids.keys() | {name}) > TABLE_COUNT_MAX:
                 raise InvalidRequestError(f"a member has at most {TABLE_COUNT_MAX} tables")
-            base_id = current.snapshot_ids.get(name) if request.mode == "append" else None
-            snapshot_id = await self._create_snapshot(
-                user, name, base_id, uploads, columns, current.number + 1
-            )
+            snapshot_id = await self._create_snapshot(user, current, name, request.mode, uploads)
             created_ids.add(snapshot_id)
             return replace(
                 current,
@@ -174,31 +171,25 @@ class TableStore:
             or LoadSpan(load_details["snapshot_id"], load_details["row_count"]) in snapshot.loads
         )
 
-    def _check_upload_times(self, current: CatalogVersion, uploads: Sequence[Upload]) -> None:
-        oldest = min(uploads, key=lambda upload: upload.uploaded_at)
-        expired_until = self._environment.get_time() - UPLOAD_LIFETIME_SECONDS
-        if oldest.uploaded_at <= max(current.collected_until, expired_until):
-            raise ConflictError(f"part {oldest.part.blob.blob_id} has expired; upload it again")
-
     async def _create_snapshot(
         self,
         user: User,
+        current: CatalogVersion,
         name: str,
-        base_id: str | None,
+        mode: LoadMode,
         uploads: Sequence[Upload],
-        columns: tuple[Column, ...],
-        version_number: int,
     ) -> str:
-        """Store a manifest of the parts of snapshot `base_id` and `uploads`, and return its id."""
-        snapshot_id = self._environment.create_id()
+        """Store the table's manifest for the successor of `current`, and return its id."""
+        snapshot_id, previous_id = self._environment.create_id(), current.snapshot_ids.get(name)
+        base = None
+        if mode == "append" and previous_id is not None:
+            base = await self._catalog.read_snapshot(previous_id)
+        columns = base.table.columns if base else uploads[0].columns
+        for upload in uploads:
+            columns = unite_columns(name, columns, upload.columns)
         parts = [upload.part for upload in uploads if upload.part.row_count]
-        loads: tuple[LoadSpan, ...] = (LoadSpan(snapshot_id, sum(p.row_count for p in parts)),)
-        removal_version = version_number
-        if base_id is not None:
-            base = await self._catalog.read_snapshot(base_id)
-            columns, parts = unite_columns(name, base.table.columns, columns), [*base.parts, *parts]
-            loads = (*base.loads, *loads)[-LOAD_HISTORY_LENGTH_MAX:]
-            removal_version = base.removal_version
+        load = LoadSpan(snapshot_id, sum(part.row_count for part in parts))
+        parts = [*base.parts, *parts] if base else parts
         if (start_index := find_merge_start(parts)) is not None:
             merged = await self._parts.merge(parts[start_index:], columns)
             # DuckDB writes a few types differently from how it reads them. Such parts stay apart.
@@ -213,8 +204,15 @@ class TableStore:
             loaded_at=self._environment.get_time(),
             loaded_by=user.name,
         )
-        await self._catalog.write_snapshot(Snapshot(table, tuple(parts), loads, removal_version))
-        return table.snapshot_id
+        if base is None:
+            snapshot = Snapshot(
+                table, tuple(parts), (load,), current.number + 1, replaced_snapshot_id=previous_id
+            )
+        else:
+            loads = (*base.loads, load)[-LOAD_HISTORY_LENGTH_MAX:]
+            snapshot = Snapshot(table, tuple(parts), loads, base.removal_version, base.is_edited)
+        await self._catalog.write_snapshot(snapshot)
+        return snapshot_id
 
 
 def _get_types(columns: Sequence[Column]) -> dict[str, str]:

@@ -55,6 +55,18 @@ def test_command_line_loads_lists_and_drops_an_export(alliance, tmp_path):
     assert "export" not in [table["name"] for table in tables]
 
 
+def test_command_line_derives_columns(alliance, tmp_path):
+    (tmp_path / "export.csv").write_text("Betrag;Art;Zeit\n1,005;S;2026-07-01 12:00\n0,5;H;\n")
+    arguments = ["--derive", "amount=round(if(art = 'S', -betrag, betrag), 2)", "--column", "zeit"]
+    arguments += ["--time-zone", "Europe/Berlin"]
+    result = run_command(alliance, "load", "mapped", tmp_path / "export.csv", *arguments)
+    assert result.returncode == 0, result.stderr
+    assert query(alliance, "SELECT COLUMNS(*)::VARCHAR FROM bank_01.mapped ORDER BY amount") == [
+        {"zeit": "2026-07-01 10:00:00+00", "amount": "-1.01"},
+        {"zeit": None, "amount": "0.50"},
+    ]
+
+
 def test_failed_load_changes_nothing(alliance):
     admin = alliance.connect("bank_01", "admin")
     before = admin.load_table("atomic", pa.table({"id": [1]}))

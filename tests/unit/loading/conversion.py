@@ -12,14 +12,22 @@ from consentry.model.storage import TableInfo
 
 
 def convert(
-    data, *, schema=None, rename=None, columns=(), table_types=None, time_zone=None, **csv_arguments
+    data,
+    *,
+    schema=None,
+    rename=None,
+    columns=(),
+    table_types=None,
+    time_zone=None,
+    derive=None,
+    **csv_arguments,
 ):
     """Return {column name: (type, values as text)}. `table_types` describes an existing table."""
     table = None
     if table_types is not None:
         table_columns = tuple(Column(*item) for item in table_types.items())
         table = TableInfo("transfers", table_columns, "", 0, 0, 0.0, "")
-    mapping = ColumnMapping(rename or {}, columns, schema or {}, time_zone)
+    mapping = ColumnMapping(rename or {}, columns, schema or {}, time_zone, derive or {})
     with tempfile.TemporaryDirectory() as directory:
         if isinstance(data, bytes):
             content, data = data, Path(directory, "in[put]*.csv")

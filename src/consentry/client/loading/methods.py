@@ -1,4 +1,4 @@
-"""The client methods that load, list and drop the member's own tables."""
+"""The client methods that load, list, change and drop the member's own tables."""
 
 import asyncio
 import io
@@ -16,13 +16,17 @@ from consentry.client.loading.options import (
     LoadProgress,
     ProgressCallback,
 )
-from consentry.client.session import ClientBase
+from consentry.client.session import ClientBase, quote
 from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.model.storage import TableInfo
 from consentry.model.tables import (
     PARQUET_MEDIA_TYPE,
+    ColumnRequest,
+    DeletionRequest,
+    LoadInfo,
     LoadMode,
     LoadRequest,
+    TableChange,
     UploadedPart,
     normalize_table_name,
 )
@@ -33,6 +37,7 @@ if TYPE_CHECKING:
 UPLOADS_IN_FLIGHT_MAX = 3
 # Each upload may take the session's timeout plus the time to send it at this rate.
 UPLOAD_RATE_MIN_BYTES_PER_SECOND = 100_000
+REMOVAL_TIMEOUT_SECONDS = 3600.0  # The node may have to write every part of the table again.
 
 
 class TableMethods(ClientBase):
@@ -49,6 +54,7 @@ class TableMethods(ClientBase):
         schema: Mapping[str, str] | None = None,
         rename: Mapping[str, str] | None = None,
         columns: Sequence[str] = (),
+        derive: Mapping[str, str] | None = None,
         time_zone: str | None = None,
         csv: CsvOptions | None = None,
         idempotency_key: str | None = None,
@@ -59,6 +65,7 @@ class TableMethods(ClientBase):
         `data` is the path of a Parquet or CSV file, a `PostgresSource`, a pandas or Polars data
         frame, or an Arrow table or stream. `rename` maps its column names to the table's, `columns`
         selects some of the renamed columns, and `schema` gives some of them a DuckDB type.
+        `derive` maps new or replaced columns to SQL expressions over the renamed ones.
         `time_zone`, such as "Europe/Berlin", is that of the times without a UTC offset. A value
         that cannot be converted exactly fails the load. Repeating a load with the same
         `idempotency_key` has no further effect, and is a `ConflictError` once its rows have been
@@ -70,7 +77,7 @@ class TableMethods(ClientBase):
         if not isinstance(schema or {}, Mapping):
             raise InvalidRequestError("schema must map column names to DuckDB types")
         table = await self._find_table(name) if mode == "append" else None
-        mapping = ColumnMapping(rename or {}, columns, schema or {}, time_zone)
+        mapping = ColumnMapping(rename or {}, columns, schema or {}, time_zone, derive or {})
         report_progress = on_progress or (lambda progress: None)
 
         def iter_encoded_parts() -> Generator["EncodedPart"]:
@@ -83,13 +90,63 @@ class TableMethods(ClientBase):
         path = f"/v1/tables/{name}/loads"
         return await self._session.request("POST", path, TableInfo, body=request)
 
+    async def list_loads(self, name: str) -> list[LoadInfo]:
+        """Return the table's recent loads that have not been undone, newest first."""
+        path = f"/v1/tables/{normalize_table_name(name)}/loads"
+        return await self._session.request("GET", path, list[LoadInfo])
+
+    async def undo_load(self, name: str, load_id: str | None = None) -> TableChange:
+        """Remove the rows of an append, or restore the contents that a load replaced.
+
+        `load_id` is the `snapshot_id` that `load_table` returned, and defaults to the latest load.
+        """
+        if load_id is None:
+            if not (loads := await self.list_loads(name)):
+                raise NotFoundError(f"table {name!r} has no load that can be undone")
+            load_id = loads[0].load_id
+        path = f"/v1/tables/{normalize_table_name(name)}/loads/{quote(load_id)}"
+        return await self._session.request("DELETE", path, TableChange)
+
+    async def add_column(self, name: str, column: str, type: str) -> TableInfo:
+        """Add a column of a DuckDB type. It is NULL in the existing rows."""
+        path = f"/v1/tables/{normalize_table_name(name)}/columns"
+        request = ColumnRequest(column, type, secrets.token_hex(16))
+        return await self._session.request("POST", path, TableInfo, body=request)
+
+    async def delete_rows(
+        self,
+        name: str,
+        where: str,
+        *,
+        purge: bool = False,
+        timeout_seconds: float = REMOVAL_TIMEOUT_SECONDS,
+    ) -> TableChange:
+        """Atomically delete the rows for which the SQL condition `where` is true.
+
+        Runs that have pinned the table keep the rows, whose files remain for up to 34 days. With
+        `purge`, those files and the saved steps that hold the rows are deleted at once, such runs
+        are refused, and the outcome lists the stored results that may hold the rows.
+        """
+        table = await self._get_table(name)  # Reports an outage within the usual timeout
+        return await self._session.request(
+            "POST",
+            f"/v1/tables/{table.name}/deletions",
+            TableChange,
+            body=DeletionRequest(where, purge, secrets.token_hex(16)),
+            timeout_seconds=timeout_seconds,
+        )
+
     async def drop_table(self, name: str) -> None:
         """Remove a table from the catalog. Runs that have already pinned it continue."""
+        table = await self._get_table(name)
+        query = {"snapshot_id": table.snapshot_id}
+        await self._session.request("DELETE", f"/v1/tables/{table.name}", type(None), query=query)
+
+    async def _get_table(self, name: str) -> TableInfo:
         table = await self._find_table(normalize_table_name(name))
         if table is None:
             raise NotFoundError(f"table {name!r} does not exist")
-        query = {"snapshot_id": table.snapshot_id}
-        await self._session.request("DELETE", f"/v1/tables/{table.name}", type(None), query=query)
+        return table
 
     async def _find_table(self, name: str) -> TableInfo | None:
         return next((table for table in await self.list_tables() if table.name == name), None)

@@ -61,6 +61,7 @@ class ColumnMapping:
     columns: Sequence[str]  # Empty: all
     schema: Mapping[str, str]  # DuckDB types; other columns keep or infer theirs
     time_zone: str | None = None  # Of the times that have no UTC offset
+    derive: Mapping[str, str] = field(default_factory=dict)  # SQL expressions, by column
 
 
 @dataclass(frozen=True)

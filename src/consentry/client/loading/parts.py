@@ -13,6 +13,7 @@ import pyarrow.parquet
 
 from consentry.client.loading.arrow_source import open_parquet, open_stream, open_table
 from consentry.client.loading.csv_source import open_csv
+from consentry.client.loading.derivation import derive_columns
 from consentry.client.loading.options import (
     ColumnMapping,
     CsvOptions,
@@ -65,7 +66,16 @@ def iter_parts(
             workspace = Workspace(connection, Path(directory), report_progress)
             source = _open_source(workspace, data, csv_options, _list_known_names(mapping, table))
             report_progress(LoadProgress("checking"))
-            yield from _convert(workspace, Projection(connection, source, mapping, table))
+            table_columns = table.columns if table else ()
+            if mapping.derive:
+                source, mapping = derive_columns(connection, source, mapping, table_columns)
+            try:
+                projection = Projection(connection, source, mapping, table_columns)
+                projection.check_columns(table)
+                yield from _convert(workspace, projection)
+            except (duckdb.Error, pyarrow.ArrowException, OSError):
+                source.check_inputs()
+                raise
     except (duckdb.Error, pyarrow.ArrowException, UnicodeError) as error:
         raise InvalidRequestError(f"cannot read the data: {str(error).splitlines()[0]}") from error
 

@@ -9,7 +9,7 @@ import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.options import ColumnMapping
-from consentry.client.loading.source import SOURCE_VIEW, Source, normalize_header
+from consentry.client.loading.source import Source, normalize_header
 from consentry.client.loading.text_column import (
     NUMBER_TYPE_IDS,
     Conversion,
@@ -49,14 +49,14 @@ class _Output:
 
 
 class Projection:
-    """`table` is the table that is appended to. Its types apply where `mapping` declares none."""
+    """The types of `table_columns`, which an append has, apply where `mapping` declares none."""
 
     def __init__(
         self,
         connection: duckdb.DuckDBPyConnection,
         source: Source,
         mapping: ColumnMapping,
-        table: TableInfo | None,
+        table_columns: Sequence[Column],
     ) -> None:
         self._connection = connection
         self._source = source
@@ -64,7 +64,7 @@ class Projection:
         if mapping.time_zone is not None:
             check_time_zone(connection, mapping.time_zone)
         self._outputs = self._select_outputs(mapping)
-        self._assign_types(mapping, table.columns if table else ())
+        self._assign_types(mapping, table_columns)
         self.row_count = self._plan_conversions()
         self.columns = [
             Column(
@@ -73,13 +73,16 @@ class Projection:
             )
             for output in self._outputs
         ]
+
+    def check_columns(self, table: TableInfo | None) -> None:
+        """Raise an error unless the result can be stored, and appended to `table`."""
         for column in self.columns:
             if "HUGEINT" in column.type:
                 raise InvalidRequestError(
                     f"column {column.name!r}: Parquet cannot store {column.type} exactly. Declare "
                     "the column as DECIMAL(38,0) in schema"
                 )
-        type_ids = {connection.sqltype(column.type).id for column in self.columns}
+        type_ids = {self._connection.sqltype(column.type).id for column in self.columns}
         if self._time_zone and type_ids & LOCAL_TYPE_IDS and not type_ids & ZONED_TYPE_IDS:
             raise InvalidRequestError(
                 "time_zone has no effect: the table or schema gives every time the type TIMESTAMP, "
@@ -93,6 +96,9 @@ class Projection:
 
     def get_sql(self) -> str:
         """Return the query of the table's rows. It fails on a value that cannot be converted."""
+        return f"SELECT {', '.join(self.list_expressions())} FROM {self._source.view}"
+
+    def list_expressions(self) -> list[str]:
         expressions = []
         for output in self._outputs:
             sql = output.column
@@ -102,7 +108,7 @@ class Projection:
             elif output.index in self._source.text_indexes:
                 sql = clean_text(sql, self._source.text_options)
             expressions.append(f"{sql} AS {quote_identifier(output.name)}")
-        return f"SELECT {', '.join(expressions)} FROM {SOURCE_VIEW}"
+        return expressions
 
     def check_values(self) -> None:
         """Raise an error that locates a value on which `get_sql` fails, if there is one."""
@@ -117,10 +123,8 @@ class Projection:
                 )
 
     def _select_outputs(self, mapping: ColumnMapping) -> list[_Output]:
-        names = list(self._source.names)
-        types = self._connection.sql(f"FROM {SOURCE_VIEW}").types
-        for old_name, new_name in mapping.rename.items():
-            names[_find_column("rename", old_name, self._source.names)] = new_name
+        names = apply_renames(self._source.names, mapping)
+        types = self._connection.sql(f"FROM {self._source.view}").types
         indexes = [_find_column("columns", name, names) for name in mapping.columns]
         outputs = [_Output(i, names[i], types[i]) for i in indexes or range(len(names))]
         check_column_names([output.name for output in outputs])
@@ -186,7 +190,7 @@ class Projection:
             elif target_type is not None:
                 output.conversion = self._convert_typed_column(output, target_type)
         columns = [column for _, column in text_columns]
-        row_count, profiles = compute_profiles(self._connection, columns, self._source.text_options)
+        row_count, profiles = compute_profiles(self._connection, columns, self._source)
         for (output, column), profile in zip(text_columns, profiles, strict=True):
             output.conversion = column.convert(
                 profile,
@@ -233,12 +237,20 @@ class Projection:
     def _reject_first(self, output: _Output, condition: str, problem: str) -> None:
         rows = self._connection.execute(
             f"SELECT row_number, {output.column}::VARCHAR FROM (SELECT {output.column}, "
-            f"row_number() OVER () AS row_number FROM {SOURCE_VIEW}) WHERE {condition} LIMIT 1"
+            f"row_number() OVER () AS row_number FROM {self._source.view}) "
+            f"WHERE {condition} LIMIT 1"
         ).fetchall()
         for row_number, value in rows:
             position = self._source.describe_position(row_number - 1)
             name = self._source.names[output.index]
             raise InvalidRequestError(f"{position}, column {name!r}: {value[:80]!r} {problem}")
+
+
+def apply_renames(source_names: Sequence[str], mapping: ColumnMapping) -> list[str]:
+    names = list(source_names)
+    for old_name, new_name in mapping.rename.items():
+        names[_find_column("rename", old_name, source_names)] = new_name
+    return names
 
 
 def _cast_exactly(column: str, source_type: DuckDBPyType, target_type: str) -> str:

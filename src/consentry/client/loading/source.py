@@ -27,7 +27,7 @@ def describe_row(row_index: int) -> str:
 
 @dataclass(frozen=True)
 class Source:
-    """Describes `SOURCE_VIEW`, whose columns are named `c0`, `c1`, ... in the order of `names`."""
+    """Describes `view`, whose columns are named `c0`, `c1`, ... in the order of `names`."""
 
     names: list[str]
     text_options: CsvOptions = field(default_factory=CsvOptions)
@@ -36,6 +36,9 @@ class Source:
     decimal_indexes: frozenset[int] = frozenset()
     describe_position: Callable[[int], str] = describe_row
     problems: Mapping[int, str] = field(default_factory=dict)  # Why a column cannot be loaded
+    view: str = SOURCE_VIEW
+    # Raises an error that locates a value on which the view itself fails, if there is one.
+    check_inputs: Callable[[], None] = lambda: None
 
 
 def normalize_header(name: str) -> str:

@@ -8,7 +8,7 @@ from duckdb import DuckDBPyConnection
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.options import CsvOptions
-from consentry.client.loading.source import SOURCE_VIEW
+from consentry.client.loading.source import Source
 from consentry.client.loading.text_forms import (
     CODE_FORMS,
     DATE_FORMS,
@@ -287,11 +287,12 @@ def _get_scale(number_type: DuckDBPyType) -> int:
 
 
 def compute_profiles(
-    connection: DuckDBPyConnection, columns: Sequence[TextColumn], options: CsvOptions
+    connection: DuckDBPyConnection, columns: Sequence[TextColumn], source: Source
 ) -> tuple[int, list[TextProfile]]:
     """Return the source's row count and the profile of each of `columns`, in one scan."""
+    options = source.text_options
     if not columns:
-        return connection.execute(f"SELECT count(*) FROM {SOURCE_VIEW}").fetchall()[0][0], []
+        return connection.execute(f"SELECT count(*) FROM {source.view}").fetchall()[0][0], []
     is_number = f"form BETWEEN {Form.INTEGER:d} AND {Form.POINT_OR_COMMA:d}"
     length = "length(value) - (suffix(value, '-') OR suffix(value, ')'))::INTEGER"
     lengths = []
@@ -318,7 +319,7 @@ def compute_profiles(
               FROM (SELECT index, {clean_text("cell", options)} AS value
                     FROM (SELECT unnest({list(range(len(columns)))}) AS index,
                                  unnest([{", ".join(column.name for column in columns)}]) AS cell
-                          FROM {SOURCE_VIEW})))
+                          FROM {source.view})))
         GROUP BY index ORDER BY index
     """).fetchall()
     rows = rows or [(0, None, False, False, 0, 0, 0, 0)] * len(columns)

@@ -1,4 +1,4 @@
-"""Routes that load, list and drop the member's own tables."""
+"""Routes that load, list, change and drop the member's own tables."""
 
 import asyncio
 from collections.abc import AsyncIterator
@@ -7,7 +7,16 @@ from aiohttp import web
 
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.storage import TableInfo
-from consentry.model.tables import PARQUET_MEDIA_TYPE, PART_BYTES_MAX, LoadRequest, UploadedPart
+from consentry.model.tables import (
+    PARQUET_MEDIA_TYPE,
+    PART_BYTES_MAX,
+    ColumnRequest,
+    DeletionRequest,
+    LoadInfo,
+    LoadRequest,
+    TableChange,
+    UploadedPart,
+)
 from consentry.node.api.routing import Call, Router
 
 router = Router()
@@ -35,6 +44,40 @@ async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
     table = await call.context.tables.load_table(call.user, name, body)
     await call.context.services.catalog.announce_change()
     return table
+
+
+@router.route("GET", "/v1/tables/{name}/loads")
+async def list_loads(call: Call, name: str) -> list[LoadInfo]:
+    """List the recent loads of a table that have not been undone, newest first."""
+    return await call.context.tables.upkeep.list_loads(name)
+
+
+@router.route("DELETE", "/v1/tables/{name}/loads/{load_id}", roles=("admin",))
+async def undo_load(call: Call, name: str, load_id: str) -> TableChange:
+    """Atomically remove the rows of an append, or restore the contents that a load replaced."""
+    change = await call.context.tables.upkeep.undo_load(call.user, name, load_id)
+    await call.context.services.catalog.announce_change()
+    return change
+
+
+@router.route("POST", "/v1/tables/{name}/columns", roles=("admin",))
+async def add_column(call: Call, name: str, body: ColumnRequest) -> TableInfo:
+    """Add a column that is NULL in the existing rows."""
+    table = await call.context.tables.upkeep.add_column(call.user, name, body)
+    await call.context.services.catalog.announce_change()
+    return table
+
+
+@router.route("POST", "/v1/tables/{name}/deletions", roles=("admin",))
+async def delete_rows(call: Call, name: str, body: DeletionRequest) -> TableChange:
+    """Atomically delete the rows for which the SQL condition `where` is true.
+
+    With `purge`, also delete the table's old parts and saved steps, and list the stored results
+    that may hold the rows. Runs that have pinned those parts are refused.
+    """
+    change, snapshot_ids = await call.context.tables.upkeep.delete_rows(call.user, name, body)
+    await call.context.services.witnesses.publish()  # A rollback would bring the rows back.
+    return await call.context.services.erasures.end_saved_steps(change, snapshot_ids)
 
 
 @router.route("DELETE", "/v1/tables/{name}", roles=("admin",))

@@ -1,0 +1,94 @@
+"""After a purge, has the escrows delete the saved steps that may hold the erased rows.
+
+No new run can use such a step, because it pins another snapshot. Safety does not depend on this.
+"""
+
+import contextlib
+from collections.abc import Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from consentry.consent.holdings import list_escrows
+from consentry.consent.messages import DeleteSavedSteps, ListHoldings
+from consentry.consent.resources import Resources
+from consentry.model.api import PAGE_SIZE_MAX
+from consentry.model.encoding import decode
+from consentry.model.errors import ConsentryError
+from consentry.model.tables import TableChange
+from consentry.model.tasks import gather_or_cancel
+from consentry.model.views import Holding
+from consentry.transport.hedging import call_member
+
+_PENDING_GROUP = "pending_erasure"
+_PAGE_COUNT_MAX = 1000
+_SWEEP_INTERVAL_SECONDS = 60.0
+# A run that has already received the rows may still save a step during this time.
+_REPETITION_PERIOD_SECONDS = 3600.0
+
+
+class _EscrowOutcome(Struct, frozen=True):
+    deleted_step_count: int
+    results: list[Holding]
+
+
+class Erasures:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+
+    def start(self) -> None:
+        # The nodes repeat at different rates, so that one usually suffices.
+        interval_seconds = (1 + self._resources.environment.node.index) * _SWEEP_INTERVAL_SECONDS
+        self._resources.tasks.start_periodic(interval_seconds, self._repeat_deletions)
+
+    async def end_saved_steps(
+        self, change: TableChange, snapshot_ids: Sequence[str]
+    ) -> TableChange:
+        """Return `change` with what the escrows hold of the purged `snapshot_ids`."""
+        if not snapshot_ids:
+            return change
+        resources = self._resources
+        request = DeleteSavedSteps(change.table.name, tuple(snapshot_ids))
+        key = f"{_PENDING_GROUP}/{change.table.snapshot_id}"
+        await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
+        escrows = await list_escrows(resources)
+        replies = await gather_or_cancel(self._ask_escrow(escrow, request) for escrow in escrows)
+        outcomes = [reply for reply in replies if reply is not None]
+        return replace(
+            change,
+            deleted_step_count=sum(outcome.deleted_step_count for outcome in outcomes),
+            stored_results=tuple(result for outcome in outcomes for result in outcome.results),
+            pending_escrows=tuple(
+                e for e, reply in zip(escrows, replies, strict=True) if not reply
+            ),
+        )
+
+    async def _ask_escrow(self, escrow: str, request: DeleteSavedSteps) -> _EscrowOutcome | None:
+        """Return None if the escrow does not answer."""
+        transport = self._resources.transport
+        results: list[Holding] = []
+        with contextlib.suppress(ConsentryError):
+            step_count = await call_member(transport, escrow, request)
+            cursor = None
+            for _ in range(_PAGE_COUNT_MAX):
+                listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids)
+                page = await call_member(transport, escrow, listing)
+                results += (holding for holding in page if holding.kind == "result")
+                if len(page) < PAGE_SIZE_MAX:
+                    return _EscrowOutcome(step_count, results)
+                cursor = page[-1].position
+        return None
+
+    async def _repeat_deletions(self) -> None:
+        resources = self._resources
+        for record in resources.ledger.list_open_local(_PENDING_GROUP):
+            request = decode(record.value, DeleteSavedSteps)
+            is_final = resources.environment.get_time() - record.time > _REPETITION_PERIOD_SECONDS
+            for escrow in await list_escrows(resources):
+                is_deleted = False
+                with contextlib.suppress(ConsentryError):
+                    await call_member(resources.transport, escrow, request)
+                    is_deleted = True
+                is_final &= is_deleted
+            if is_final:
+                resources.ledger.publish([resources.create_closure(record.key)])

@@ -1,0 +1,48 @@
+"""Checks a user's SQL expression over one row. The node process must not import this module."""
+
+import json
+from collections.abc import Iterator
+from typing import Any
+
+import duckdb
+
+from consentry.model.errors import InvalidRequestError
+
+_REFUSED_CLASSES = {"SUBQUERY": "a subquery", "WINDOW": "a window", "STAR": "* or COLUMNS"}
+
+
+def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql: str) -> set[str]:
+    """Return the lower-case names that `sql` mentions. `format_expression` can then embed it."""
+    # Only one complete expression parses both without and within parentheses.
+    for statement in (f"SELECT {sql}", f"SELECT {format_expression(sql)}"):
+        [(text,)] = connection.execute("SELECT json_serialize_sql(?)", [statement]).fetchall()
+        tree = json.loads(text)
+        if tree["error"]:
+            raise InvalidRequestError(f"{parameter} is not one expression: {tree['error_message']}")
+    nodes = list(_iter_nodes(tree))
+    for node in nodes:
+        if description := _REFUSED_CLASSES.get(node.get("class", "")):
+            raise InvalidRequestError(
+                f"{parameter} has {description}, but can only read the columns of one row"
+            )
+    return {name.lower() for node in nodes for name in node.get("column_names", ())}
+
+
+def format_expression(sql: str) -> str:
+    return f"({sql}\n)"  # `sql` may end with a comment.
+
+
+def describe_error(error: duckdb.Error) -> str:
+    """Return DuckDB's message without the generated statement that it quotes."""
+    return " ".join(str(error).partition("\n\nLINE ")[0].split())
+
+
+def _iter_nodes(tree: Any) -> Iterator[dict[str, Any]]:
+    stack = [tree]
+    while stack:
+        item = stack.pop()
+        if isinstance(item, dict):
+            yield item
+            stack += item.values()
+        elif isinstance(item, list):
+            stack += item

@@ -1,0 +1,118 @@
+"""Removes rows from a snapshot. Only parts that keep some of their rows are written again."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from consentry.model.tasks import gather_or_cancel
+from consentry.tables.parts import PartStore
+from consentry.tables.records import LoadSpan, Part, Snapshot, Upload
+
+_TASK_MODULE = "consentry.tables.upkeep_tasks"
+_PARTS_PER_COUNT = 8
+_UNLISTED_LOAD_ID = ""  # Of the rows before `Snapshot.loads`
+
+_Segments = tuple[LoadSpan, ...]  # Divide the rows of one part by their loads
+
+
+@dataclass(frozen=True)
+class Removal:
+    """The contents of a snapshot without the removed rows."""
+
+    parts: tuple[Part, ...]
+    loads: tuple[LoadSpan, ...]
+    uploads: tuple[Upload, ...]  # Of the parts that are new
+
+
+@dataclass(frozen=True)
+class _PartOutcome:
+    removed_counts: Sequence[int] = ()  # By segment; empty if the part is unchanged
+    upload: Upload | None = None  # None if no row remains
+
+
+class RowRemover:
+    """Serves one change. If another change wins, the parts that both snapshots have are reused."""
+
+    def __init__(self, parts: PartStore) -> None:
+        self._parts = parts
+        self._match_counts: dict[Part, int] = {}
+        self._outcomes: dict[tuple[Part, _Segments], _PartOutcome] = {}
+
+    async def remove_matches(self, snapshot: Snapshot, condition: str) -> Removal:
+        columns = snapshot.table.columns
+
+        async def count_matches(parts: Sequence[Part]) -> None:
+            counts = await self._parts.scan(
+                f"{_TASK_MODULE}:count_matches", parts, (columns, condition), list[int]
+            )
+            self._match_counts.update(zip(parts, counts, strict=True))
+
+        async def remove_from_part(part: Part, segments: _Segments) -> _PartOutcome:
+            lengths = tuple(segment.row_count for segment in segments)
+            if self._match_counts[part] in (0, part.row_count):
+                return _PartOutcome(lengths if self._match_counts[part] else ())
+            upload, counts = await self._parts.rewrite(
+                f"{_TASK_MODULE}:remove_matches", part, (columns, condition, lengths), list[int]
+            )
+            return _PartOutcome(counts, upload)
+
+        parts = [part for part in snapshot.parts if part not in self._match_counts]
+        starts = range(0, len(parts), _PARTS_PER_COUNT)
+        await gather_or_cancel(count_matches(parts[i : i + _PARTS_PER_COUNT]) for i in starts)
+        keys = [key for key in _iter_segments(snapshot) if key not in self._outcomes]
+        outcomes = await gather_or_cancel(remove_from_part(*key) for key in keys)
+        self._outcomes.update(zip(keys, outcomes, strict=True))
+        return self._combine_outcomes(snapshot)
+
+    async def remove_load(self, snapshot: Snapshot, load_id: str) -> Removal:
+        for part, segments in _iter_segments(snapshot):
+            counts = [item.row_count if item.load_id == load_id else 0 for item in segments]
+            if (part, segments) in self._outcomes:
+                continue
+            upload, count = None, sum(counts)
+            if 0 < count < part.row_count:  # The part was merged from several loads.
+                start = sum(item.row_count for item in segments[: counts.index(count)])
+                arguments = (snapshot.table.columns, (start, count, part.row_count - start - count))
+                upload, _ = await self._parts.rewrite(
+                    f"{_TASK_MODULE}:remove_range", part, arguments, type(None)
+                )
+            self._outcomes[part, segments] = _PartOutcome(counts if count else (), upload)
+        removal = self._combine_outcomes(snapshot)
+        loads = tuple(load for load in removal.loads if load.load_id != load_id)
+        return Removal(removal.parts, loads, removal.uploads)
+
+    def _combine_outcomes(self, snapshot: Snapshot) -> Removal:
+        parts, uploads = [], []
+        removed_counts: Counter[str] = Counter()
+        for part, segments in _iter_segments(snapshot):
+            outcome = self._outcomes[part, segments]
+            if not outcome.removed_counts:
+                parts.append(part)
+                continue
+            for segment, count in zip(segments, outcome.removed_counts, strict=True):
+                removed_counts[segment.load_id] += count
+            if outcome.upload is not None and outcome.upload.part.row_count:
+                parts.append(outcome.upload.part)
+                uploads.append(outcome.upload)
+        loads = (
+            LoadSpan(load.load_id, load.row_count - removed_counts[load.load_id])
+            for load in snapshot.loads
+        )
+        return Removal(tuple(parts), tuple(loads), tuple(uploads))
+
+
+def _iter_segments(snapshot: Snapshot) -> Iterator[tuple[Part, _Segments]]:
+    unlisted_count = snapshot.table.row_count - sum(load.row_count for load in snapshot.loads)
+    loads = iter(snapshot.loads)
+    load_id, remaining_count = _UNLISTED_LOAD_ID, unlisted_count
+    for part in snapshot.parts:
+        segments, missing_count = [], part.row_count
+        while missing_count:
+            while not remaining_count:
+                load = next(loads)
+                load_id, remaining_count = load.load_id, load.row_count
+            count = min(missing_count, remaining_count)
+            segments.append(LoadSpan(load_id, count))
+            missing_count -= count
+            remaining_count -= count
+        yield part, tuple(segments)

@@ -1,0 +1,221 @@
+"""Changes a table without reloading it. Each change is one audited version of the catalog."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from consentry.engine.interface import Engine
+from consentry.model.encoding import compute_digest
+from consentry.model.environment import Environment
+from consentry.model.errors import ConflictError, NotFoundError
+from consentry.model.identity import User
+from consentry.model.plan import Column
+from consentry.model.records import EventRecord
+from consentry.model.storage import TableInfo
+from consentry.model.tables import (
+    ColumnRequest,
+    DeletionRequest,
+    LoadInfo,
+    TableChange,
+    check_column_names,
+    normalize_table_name,
+)
+from consentry.model.tasks import gather_or_cancel
+from consentry.tables.catalog import VersionedCatalog
+from consentry.tables.parts import PartStore
+from consentry.tables.records import CatalogVersion, Part, Purge, Snapshot
+from consentry.tables.removal import Removal, RowRemover
+from consentry.tables.retention import check_upload_times, plan_purge
+
+_TASK_MODULE = "consentry.tables.upkeep_tasks"
+
+# Receives the current version and the table's snapshot, and returns their successors.
+_Edit = Callable[[CatalogVersion, Snapshot], Awaitable[tuple[CatalogVersion, Snapshot]]]
+
+
+class TableUpkeep:
+    def __init__(
+        self, environment: Environment, catalog: VersionedCatalog, parts: PartStore, engine: Engine
+    ) -> None:
+        self._environment = environment
+        self._catalog = catalog
+        self._parts = parts
+        self._engine = engine
+
+    async def list_loads(self, name: str) -> list[LoadInfo]:
+        """Return the table's recent loads that have not been undone, newest first."""
+        snapshot = await self._read_table(await self._catalog.read_current(), name)
+        originals = await self._catalog.read_snapshots(load.load_id for load in snapshot.loads)
+        return [
+            LoadInfo(
+                load.load_id,
+                "replace" if original.replaced_snapshot_id else "append",
+                load.row_count,
+                original.table.loaded_at,
+                original.table.loaded_by,
+            )
+            for load, original in zip(snapshot.loads, originals, strict=True)
+        ][::-1]
+
+    async def undo_load(self, user: User, name: str, load_id: str) -> TableChange:
+        """Remove the rows of an append, or restore the contents that a load replaced."""
+        user.require_role("admin")
+        remover = RowRemover(self._parts)
+
+        async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
+            if all(load.load_id != load_id for load in base.loads):
+                raise NotFoundError(
+                    f"{load_id=} is not among the recent loads of table {name!r}, which "
+                    "`consentry table history` lists"
+                )
+            original = await self._catalog.read_snapshot(load_id)
+            if original.replaced_snapshot_id is None:
+                removal = await remover.remove_load(base, load_id)
+                return version, self._apply_removal(user, version, base, removal)
+            _check_restorable(version, base, original.table)
+            replaced = await self._catalog.read_snapshot(original.replaced_snapshot_id)
+            restored = self._derive_snapshot(user, replaced, removal_version=version.number + 1)
+            restored_ids = (*version.restored_snapshot_ids, restored.table.snapshot_id)
+            return replace(version, restored_snapshot_ids=restored_ids), restored
+
+        change_id = compute_digest(("table_undo", name.lower(), load_id))
+        base, snapshot = await self._commit(
+            user, name, "table_undo", change_id, edit, load_id=load_id
+        )
+        row_count = next(load.row_count for load in base.loads if load.load_id == load_id)
+        return TableChange(snapshot.table, row_count)
+
+    async def add_column(self, user: User, name: str, request: ColumnRequest) -> TableInfo:
+        """Add a column that is NULL in the existing rows. No part is read or written."""
+        user.require_role("admin")
+        sql_type = await self._engine.run_task(f"{_TASK_MODULE}:resolve_type", (request.type,), str)
+
+        async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
+            names = [column.name for column in base.table.columns]
+            if request.name.lower() in map(str.lower, names):
+                raise ConflictError(f"table {name!r} already has a column {request.name!r}")
+            check_column_names([*names, request.name])
+            columns = (*base.table.columns, Column(request.name, sql_type))
+            base = replace(base, table=replace(base.table, columns=columns))
+            return version, self._derive_snapshot(user, base, is_edited=True)
+
+        change_id = self._get_change_id("table_add_column", user, request.request_id)
+        _, snapshot = await self._commit(
+            user, name, "table_add_column", change_id, edit, column=request.name, type=sql_type
+        )
+        return snapshot.table
+
+    async def delete_rows(
+        self, user: User, name: str, request: DeletionRequest
+    ) -> tuple[TableChange, Sequence[str]]:
+        """Return the change, and the ids of the snapshots that a purge has made incomplete."""
+        user.require_role("admin")
+        remover = RowRemover(self._parts)
+
+        async def remove_rows(base: Snapshot) -> Removal:
+            arguments = (base.table.columns, request.where)
+            await self._engine.run_task(f"{_TASK_MODULE}:check_condition", arguments, type(None))
+            return await remover.remove_matches(base, request.where)
+
+        async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
+            removal = first_removal if base == first_base else await remove_rows(base)
+            snapshot = replace(self._apply_removal(user, version, base, removal), is_edited=True)
+            if not request.purge:
+                return version, snapshot
+            now = self._environment.get_time()
+            version, purge = await plan_purge(self._catalog, self._parts, version, snapshot, now)
+            return version, replace(snapshot, purge=purge)
+
+        # The parts are written before the change takes its turn, so that loads continue meanwhile.
+        first_base = await self._read_table(await self._catalog.read_current(), name)
+        first_removal = await remove_rows(first_base)
+        change_id = self._get_change_id("table_delete", user, request.request_id)
+        base, snapshot = await self._commit(
+            user, name, "table_delete", change_id, edit, where=request.where, purge=request.purge
+        )
+        purge = snapshot.purge or Purge()
+        await gather_or_cancel(map(self._parts.delete, purge.parts))
+        row_count = base.table.row_count - snapshot.table.row_count
+        return TableChange(snapshot.table, row_count, len(purge.parts)), purge.snapshot_ids
+
+    async def _commit(
+        self, user: User, name: str, kind: str, change_id: str, edit: _Edit, **arguments: Any
+    ) -> tuple[Snapshot, Snapshot]:
+        """Apply `edit` once per `change_id`, and return the snapshots before and after it."""
+        name = normalize_table_name(name)
+        request_details = {"table": name, **arguments}
+
+        async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            base = await self._read_table(current, name)
+            version, snapshot = await edit(current, base)
+            await self._catalog.write_snapshot(snapshot)
+            details = {
+                **request_details,
+                "row_count_before": base.table.row_count,
+                "row_count_after": snapshot.table.row_count,
+                "previous_snapshot_id": base.table.snapshot_id,
+                "snapshot_id": snapshot.table.snapshot_id,
+            }
+            return replace(
+                version,
+                snapshot_ids={**current.snapshot_ids, name: snapshot.table.snapshot_id},
+                event=EventRecord(kind, user.name, details),
+            )
+
+        recorded = await self._catalog.commit_change(change_id, create_successor)
+        if not request_details.items() <= recorded.items():
+            raise ConflictError(f"request_id was used for another change of {recorded['table']!r}")
+        snapshot_ids = (recorded["previous_snapshot_id"], recorded["snapshot_id"])
+        base, snapshot = await self._catalog.read_snapshots(snapshot_ids)
+        return base, snapshot
+
+    async def _read_table(self, version: CatalogVersion, name: str) -> Snapshot:
+        snapshot_id = version.snapshot_ids.get(normalize_table_name(name))
+        if snapshot_id is None:
+            raise NotFoundError(f"table {name!r} does not exist")
+        return await self._catalog.read_snapshot(snapshot_id)
+
+    def _get_change_id(self, kind: str, user: User, request_id: str | None) -> str:
+        return compute_digest((kind, user.name, request_id or self._environment.create_id()))
+
+    def _apply_removal(
+        self, user: User, version: CatalogVersion, base: Snapshot, removal: Removal
+    ) -> Snapshot:
+        check_upload_times(version, removal.uploads, self._environment.get_time())
+        is_unchanged = removal.loads == base.loads and removal.parts == base.parts
+        removal_version = base.removal_version if is_unchanged else version.number + 1
+        return self._derive_snapshot(
+            user, base, removal.parts, loads=removal.loads, removal_version=removal_version
+        )
+
+    def _derive_snapshot(
+        self, user: User, base: Snapshot, parts: tuple[Part, ...] | None = None, **changes: Any
+    ) -> Snapshot:
+        parts = base.parts if parts is None else parts
+        table = replace(
+            base.table,
+            snapshot_id=self._environment.create_id(),
+            row_count=sum(part.row_count for part in parts),
+            byte_count=sum(part.blob.byte_count for part in parts),
+            loaded_at=self._environment.get_time(),
+            loaded_by=user.name,
+        )
+        return replace(
+            base, table=table, parts=parts, replaced_snapshot_id=None, purge=None, **changes
+        )
+
+
+def _check_restorable(version: CatalogVersion, current: Snapshot, replacement: TableInfo) -> None:
+    problem = None
+    if current.is_edited:
+        problem = "rows have been deleted or a column has been added since, which that would revert"
+    elif replacement.loaded_at <= version.retained_since:
+        problem = "the replaced data is older than the retention period"
+    elif len(current.loads) > 1:
+        problem = f"{len(current.loads) - 1} later load(s) have to be undone first"
+    if problem:
+        raise ConflictError(
+            f"load {replacement.snapshot_id} replaced table {replacement.name!r}, and the earlier "
+            f"contents cannot be restored: {problem}"
+        )

@@ -1,0 +1,151 @@
+"""Finds and removes the rows of table parts. This module runs in engine workers."""
+
+import contextlib
+import tempfile
+from collections.abc import Iterator
+
+import duckdb
+import pyarrow
+
+from consentry.engine.database import is_memory_error, is_storage_error, open_cursor
+from consentry.engine.part_file_system import (
+    URL_PREFIX,
+    PartFileSystem,
+    format_relation,
+    mount_parts,
+)
+from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.expressions import describe_error, format_expression, parse_expression
+from consentry.model.part_files import PartFile
+from consentry.model.plan import Column
+from consentry.model.sql import quote_identifier
+from consentry.model.tables import PART_FORMAT_SQL
+from consentry.planner.api import SESSION_SQL
+
+_CONDITION_MEMORY_LIMIT = "1GB"
+
+
+def resolve_type(type_name: str) -> str:
+    """Return the canonical name of a type, provided that parts store it unchanged."""
+    with open_cursor() as cursor, tempfile.NamedTemporaryFile(suffix=".parquet") as file:
+        try:
+            sql_type = str(cursor.sqltype(type_name))
+            cursor.execute(f"COPY (SELECT NULL::{sql_type}) TO $path", {"path": file.name})
+            stored_type = str(cursor.read_parquet(file.name).types[0])
+        except duckdb.Error:
+            raise InvalidRequestError(
+                f"type={type_name!r} is not a column type, such as VARCHAR, BIGINT, DECIMAL(18,2), "
+                "DATE or TIMESTAMPTZ"
+            ) from None
+    if stored_type != sql_type:
+        raise InvalidRequestError(
+            f"Parquet stores {sql_type} as {stored_type}; choose another type"
+        )
+    return sql_type
+
+
+def check_condition(columns: tuple[Column, ...], condition: str) -> None:
+    """Report, in full, each error in `condition` that does not depend on the rows."""
+    nulls = ", ".join(f"NULL::{item.type} AS {quote_identifier(item.name)}" for item in columns)
+    expression = format_expression(condition)
+    with _connect_confined() as connection:
+        try:
+            parse_expression(connection, "where", condition)
+            connection.execute(f"CREATE TABLE nulls AS SELECT {nulls}")
+            connection.sql(f"FROM nulls WHERE {expression}")  # Refuses an aggregate
+            result = connection.sql(f"SELECT {expression} FROM nulls")
+            result.fetchall()
+        except duckdb.Error as error:
+            raise InvalidRequestError(f"where: {describe_error(error)}") from None
+        if result.types[0].id != "boolean":
+            raise InvalidRequestError(f"where has the type {result.types[0]}; expected a condition")
+
+
+def count_matches(
+    parts: tuple[PartFile, ...], columns: tuple[Column, ...], condition: str
+) -> list[int]:
+    """Return each part's number of matching rows. DuckDB skips row groups by their bounds."""
+    with _report_row_errors(), mount_parts(parts), _connect_confined() as connection:
+        return [
+            connection.execute(
+                f"SELECT count(*) FROM {format_relation([part], columns)} "
+                f"WHERE {format_expression(condition)}"
+            ).fetchall()[0][0]
+            for part in parts
+        ]
+
+
+def remove_matches(
+    part: PartFile,
+    columns: tuple[Column, ...],
+    condition: str,
+    segment_lengths: tuple[int, ...],
+    output_path: str,
+) -> list[int]:
+    """Write the other rows. Return how many were removed from each segment of consecutive rows."""
+    with _report_row_errors(), mount_parts([part]), _connect_confined() as connection:
+        sql = (
+            f"SELECT {format_expression(condition)} IS TRUE FROM {format_relation([part], columns)}"
+        )
+        is_removed = connection.sql(sql).to_arrow_table().column(0).combine_chunks()
+    _write_remaining_rows(part, columns, is_removed, output_path)
+    counts = []
+    for length in segment_lengths:
+        counts.append(is_removed[:length].true_count)
+        is_removed = is_removed[length:]
+    return counts
+
+
+def remove_range(
+    part: PartFile, columns: tuple[Column, ...], lengths: tuple[int, int, int], output_path: str
+) -> None:
+    """`lengths` are the numbers of rows before, in and after the removed range."""
+    runs = map(pyarrow.repeat, (False, True, False), lengths)
+    _write_remaining_rows(part, columns, pyarrow.concat_arrays(list(runs)), output_path)
+
+
+def _write_remaining_rows(
+    part: PartFile, columns: tuple[Column, ...], is_removed: pyarrow.Array, output_path: str
+) -> None:
+    with mount_parts([part]), open_cursor() as cursor:
+        cursor.register("mask", pyarrow.table({"is_removed": is_removed}))
+        cursor.execute(
+            f"COPY (SELECT part.* FROM {format_relation([part], columns)} AS part POSITIONAL JOIN "
+            f"mask WHERE NOT mask.is_removed) TO $output_path ({PART_FORMAT_SQL})",
+            {"output_path": output_path},
+        )
+
+
+def _connect_confined() -> duckdb.DuckDBPyConnection:
+    """Return a database for a user's SQL, which can open no file but the mounted parts."""
+    connection = duckdb.connect(
+        config={
+            "threads": 1,
+            "async_threads": 0,
+            "memory_limit": _CONDITION_MEMORY_LIMIT,
+            "temp_directory": "",
+            "autoinstall_known_extensions": False,
+            "autoload_known_extensions": False,
+            "python_enable_replacements": False,
+        }
+    )
+    connection.register_filesystem(PartFileSystem())
+    connection.execute(
+        f"{SESSION_SQL}; SET allowed_directories = ['{URL_PREFIX}']; "
+        "SET enable_external_access = false; SET lock_configuration = true"
+    )
+    return connection
+
+
+@contextlib.contextmanager
+def _report_row_errors() -> Iterator[None]:
+    try:
+        yield
+    except duckdb.Error as error:
+        if is_memory_error(error) or is_storage_error(error):
+            raise UnavailableError("not enough memory or storage to evaluate where") from None
+        # The message itself may quote a cell.
+        raise InvalidRequestError(
+            f"where failed on a row ({type(error).__name__}), and nothing was deleted. Check the "
+            "types that it compares: a value of a VARCHAR column needs quotes"
+        ) from None
