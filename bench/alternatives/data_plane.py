@@ -20,7 +20,6 @@ from consentry.engine.template import start_template
 from consentry.model.contract import Conditions
 from consentry.model.identity import NodeAddress, Roster
 from consentry.model.plan import (
-    PLANNER_VERSION,
     Fragment,
     Parameter,
     Plan,
@@ -101,7 +100,7 @@ class Query:
             for _, table in find_table_references(sql)
         }
         tables = tuple(TableSchema(None, *item) for item in self._columns.items())
-        self.request = PlanRequest((("sql", sql),), tables, planner_version=PLANNER_VERSION)
+        self.request = PlanRequest((("sql", sql),), tables)
 
     async def create_plan(self) -> Plan:
         return await self._owners[0].engine.create_plan(self.request)

@@ -210,7 +210,7 @@ class Approvals:
                 f"the contract's created_at is in the future of the clock of {resources.member}"
             )
         await resources.hold.check_contract(sender, contract)
-        await self._contracts.verify_plan(contract)
+        await self._contracts.plans.get_plan(entry.contract_id, contract)
         return entry
 
     async def _list_tables(self, contract: Contract) -> dict[str, TableInfo]:

@@ -1,23 +1,21 @@
 """Verification and lookup of signed contracts."""
 
-from contextlib import suppress
 from dataclasses import dataclass
 
+from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.cache import LruCache
 from consentry.model.contract import Contract
 from consentry.model.drafts import validate_contract
-from consentry.model.encoding import compute_digest, decode
+from consentry.model.encoding import decode
 from consentry.model.errors import (
     InvalidContractError,
     NotFoundError,
-    OverloadedError,
     PermissionDeniedError,
 )
 from consentry.model.records import CONTRACT_TOPIC
 from consentry.model.signing import Signed
-from consentry.model.version import VERSION
 
 CONTRACT_BYTES_MAX = 2 * 1024 * 1024
 _CACHE_SIZE = 512
@@ -38,6 +36,7 @@ class Contracts:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._cache: LruCache[str, SignedContract] = LruCache(_CACHE_SIZE)
+        self.plans = Plans(resources)
 
     def verify_contract(self, signed: Signed, sender: str) -> SignedContract:
         """Check the signature, the structure, and that `sender` is the requester."""
@@ -54,26 +53,6 @@ class Contracts:
             )
         validate_contract(contract)
         return SignedContract(signed.digest, contract, signed)
-
-    async def verify_plan(self, contract: Contract) -> None:
-        """The requester's description of the flows is not trusted: each member derives its own.
-
-        The member's other nodes learn of the match, so a failover starts no planner.
-        """
-        resources = self._resources
-        # With the version, so that a corrected planner checks each template again.
-        key = f"plan/{compute_digest((VERSION, contract.computation, contract.plan))}"
-        if resources.ledger.get_local(key) is not None:
-            return
-        if await resources.engine.create_plan(contract.computation) != contract.plan:
-            raise InvalidContractError(
-                f"the contract's flows differ from those that {resources.member} derives from its "
-                "SQL; check that both members run the same Consentry version"
-            )
-        records = [resources.create_record(key, None)]
-        with suppress(OverloadedError):  # Without the record, a node only plans again.
-            resources.charge_records([contract.requester], records)
-            resources.ledger.publish(records)
 
     def create_record(self, entry: SignedContract) -> Record:
         return self._resources.create_record(

@@ -149,9 +149,12 @@ class Decisions:
             index_records.append(self._resources.create_record(origin_key, contract_id))
         return record, index_records
 
-    async def get_approval(self, entry: SignedContract, policy_version: int) -> DecisionRecord:
+    async def get_approval(
+        self, entry: SignedContract, policy_version: int, contract: Contract
+    ) -> DecisionRecord:
         """Return the approval as evaluated under `policy_version` or a later policy.
 
+        `contract` is the result of `Plans.add_current_uses` for `entry`.
         The caller must guard on the successor of `policy_version` and on `get_guard_keys`.
         """
         ledger, member = self._resources.ledger, self._resources.member
@@ -162,12 +165,17 @@ class Decisions:
         if record is None:
             # Retryable, because a decided record is appended in the background.
             raise UnavailableError(f"{member} has not approved contract {entry.contract_id}")
+        # No record says which column uses a decision saw, so added ones are evaluated each time.
+        has_added_uses = contract is not entry.contract
+        entry = SignedContract(entry.contract_id, contract, entry.signed)
         while True:
             decision = decode(record.value, DecisionRecord)
             check_approved(member, decision)
-            if decision.policy_version >= policy_version:
+            if decision.policy_version >= policy_version and not has_added_uses:
                 return decision
             proposal = await self._reevaluate(entry, decision)
+            if has_added_uses and proposal == decision:
+                return decision
             number = get_sequence_number(record.key) + 1
             record, index_records = self.create_records(entry, proposal, number)
             (record,) = await ledger.decide([record], index_records)

@@ -111,12 +111,15 @@ class Permits:
         self.check_attempt(peer, attempt, contract)
         await resources.hold.check_contract(peer.member, contract)
         pin, outcome = await self._find_pin(attempt), await self._find_outcome(attempt, contract)
+        plan = None
+        if attempt.kind == "execution":
+            plan = await self._contracts.plans.get_plan(entry.contract_id, contract)
         stored_keys: list[str] = []
         policy = self._policies.get_known_policy()
         if policy.version == 0:
             policy = await self._policies.get_policy()
         while True:
-            decision = await self._decisions.get_approval(entry, policy.version)
+            decision = await self._get_approval(entry, policy.version)
             # The guard stops a decision from before a hold, and this one that followed it unseen.
             await resources.hold.check_contract(peer.member, contract, decision.void_number)
             state = IssuerState(
@@ -125,16 +128,18 @@ class Permits:
                 origins=await self._find_origins(attempt, policy.version),
                 now=resources.environment.get_time(),
                 pin=pin,
+                plan_id=plan.plan_id if plan else "",
                 outcome=outcome,
                 policy_version=policy.version,
                 stored_keys=stored_keys,
             )
             permit, guarded = decide_permit(self.check_attempt(peer, attempt, contract), state)
             assert pin is not None
-            if attempt.kind == "execution":
+            if plan is not None:
                 await enforce_preconditions(
                     resources,
                     contract,
+                    plan.plan,
                     permit.conditions.pre,
                     pin.snapshots,
                     attempt,
@@ -183,6 +188,10 @@ class Permits:
 
         return PermitWrite(guarded, resources.tasks.start(append_record()))
 
+    async def _get_approval(self, entry: SignedContract, policy_version: int) -> DecisionRecord:
+        contract = await self._contracts.plans.add_current_uses(entry.contract_id, entry.contract)
+        return await self._decisions.get_approval(entry, policy_version, contract)
+
     async def _find_pin(self, attempt: Attempt) -> SlotRecord | None:
         key = get_slot_key(attempt.contract_id, attempt.slot)
         record = await self._resources.find_decided_record(key)
@@ -209,6 +218,6 @@ class Permits:
                 entry = await self._contracts.get_contract(decode(record.value, str))
                 decision = None
                 with suppress(RefusedError):
-                    decision = await self._decisions.get_approval(entry, policy_version)
+                    decision = await self._get_approval(entry, policy_version)
                 origins[origin_id] = OriginApproval(entry.contract, decision)
         return origins

@@ -11,7 +11,7 @@ from consentry.engine.interface import Scan
 from consentry.model.consent import Attempt
 from consentry.model.contract import Contract
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
-from consentry.model.plan import Fragment
+from consentry.model.plan import Fragment, Plan
 from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.policy.preconditions import find_failed_precondition
 
@@ -40,13 +40,14 @@ async def create_scan(
 async def enforce_preconditions(
     resources: Resources,
     contract: Contract,
+    plan: Plan,
     expressions: tuple[str, ...],
     snapshots: dict[str, str],
     attempt: Attempt,
     guard: Sequence[str],
 ) -> None:
     """`attempt` and `guard` are those of the permit that depends on the answer."""
-    fragments = contract.get_fragments(resources.member)
+    fragments = plan.get_fragments(resources.member) if resources.member in contract.owners else []
     if not expressions or not fragments:
         return
 

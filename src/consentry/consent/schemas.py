@@ -10,6 +10,7 @@ from consentry.consent.resources import Resources
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, RefusalReason, RefusedError
+from consentry.model.flows import Flows
 from consentry.model.plan import Plan, PlanRequest
 from consentry.model.storage import PublishedTable, TableInfo
 
@@ -56,5 +57,5 @@ async def check_catalog_is_current(
     )
 
 
-def _summarize_plan(plan: Plan) -> object:
+def _summarize_plan(plan: Plan | Flows) -> object:
     return [query.columns for query in plan.queries], set(plan.column_usage)

@@ -144,9 +144,7 @@ class JobRunner:
 
     async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
         result_id = self._environment.create_id()
-        step_ids = {
-            step.name: self._environment.create_id() for step in job.plan.steps if step.is_storable
-        }
+        step_ids = {step.name: self._environment.create_id() for step in job.plan.steps}
         stripe_count = self._choose_stripe_count(job)
         with open_object_files(self._config) as files, contextlib.ExitStack() as temporary_files:
             request = replace(

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import reduce
+from functools import partial, reduce
 from typing import TypeVar
 
 from consentry.consent.attempts import Attempts, HeldAttempt
@@ -14,7 +14,9 @@ from consentry.escrow.messages import ExecuteRun
 from consentry.model.consent import Partition, Snapshots
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
+from consentry.model.plan import ContainedPlan
 from consentry.model.tasks import gather_or_cancel
+from consentry.protocol.releasing import check_plan_ids
 
 ResultT = TypeVar("ResultT")
 
@@ -30,6 +32,7 @@ class Execution:
     entry: SignedContract
     held: HeldAttempt
     workspace: Workspace
+    plan: ContainedPlan  # Partitions and reuse are variants of it, over the same fragments
 
     @property
     def conditions(self) -> Conditions:
@@ -68,9 +71,10 @@ class AttemptRunner:
                 if request.delegation is None
                 else self._attempts.propose_attempt(held, entry.signed, request.delegation)
             )
-            # All approvers may be dishonest, and the worker that runs their SQL serves others too.
-            await gather_or_cancel([permits, self._contracts.verify_plan(entry.contract)])
-            execution = Execution(entry, held, workspace)
+            get_plan = partial(self._contracts.plans.get_plan, entry.contract_id, entry.contract)
+            await gather_or_cancel([permits, get_plan()])
+            execution = Execution(entry, held, workspace, await get_plan())
+            check_plan_ids(resources.member, execution.plan, held.permits)
             await resources.engine.check_postconditions(execution.conditions.post, None)
             return await operation(execution)
 

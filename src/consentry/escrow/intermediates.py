@@ -6,14 +6,16 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from consentry.consent.contracts import SignedContract
+from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
 from consentry.escrow.objects import INTERMEDIATE_GROUP, Intermediate, Origin, get_intermediate_key
 from consentry.ledger.interface import Record
 from consentry.model.consent import Snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
+from consentry.model.errors import InvalidContractError
 from consentry.model.identity import NodeId
-from consentry.model.plan import Plan, ReuseCandidate, ReuseRequest, Step
+from consentry.model.plan import Plan, ReuseCandidate, ReuseRequest
 from consentry.model.storage import Blob
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
 
@@ -47,13 +49,13 @@ def _create_origin(entry: SignedContract) -> Origin:
 class _Source:
     """What decides whether a saved step, or one being computed, may serve a contract."""
 
-    step: Step
+    tables: tuple[tuple[str | None, str], ...]  # As in `Step`
     owners: tuple[str, ...]
     snapshots: Snapshots
     origins: tuple[Origin, ...]
 
     def is_usable(self, contract: Contract, snapshots: Snapshots) -> bool:
-        for owner, table in self.step.tables:
+        for owner, table in self.tables:
             if owner is None and set(self.owners) != set(contract.owners):
                 return False
             for member in self.owners if owner is None else (owner,):
@@ -74,8 +76,9 @@ class _Computation:
 
 
 class Intermediates:
-    def __init__(self, resources: Resources, quota_bytes: int) -> None:
+    def __init__(self, resources: Resources, plans: Plans, quota_bytes: int) -> None:
         self._resources = resources
+        self._plans = plans
         self._quota_bytes = quota_bytes
         self._decoded: dict[str, Intermediate] = {}
         self._last_used: dict[str, float] = {}
@@ -93,13 +96,12 @@ class Intermediates:
     def may_reuse(self, contract: Contract) -> bool:
         """Return whether a saved or announced step could serve `contract` at some snapshots."""
         sources = [
-            _Source(item.step, item.owners, item.snapshots, item.origins)
+            _Source(item.step.tables, item.owners, item.snapshots, item.origins)
             for item in self.list_intermediates()
         ]
-        sources += [
-            _Source(step, item.entry.contract.owners, item.snapshots, (_create_origin(item.entry),))
+        sources += [  # Their steps may not be planned yet
+            _Source((), item.entry.contract.owners, item.snapshots, (_create_origin(item.entry),))
             for item in self._computations
-            for step in item.entry.contract.plan.steps
         ]
         return any(source.is_usable(contract, source.snapshots) for source in sources)
 
@@ -110,7 +112,7 @@ class Intermediates:
         environment = self._resources.environment
         by_node: dict[NodeId, list[Intermediate]] = {environment.node: []}
         for item in self.list_intermediates():
-            source = _Source(item.step, item.owners, item.snapshots, item.origins)
+            source = _Source(item.step.tables, item.owners, item.snapshots, item.origins)
             is_present = (
                 self._resources.engine.has_intermediate(item.blob)
                 if item.node == environment.node
@@ -146,7 +148,7 @@ class Intermediates:
         """Announce the steps that a run will save. Yields the earlier announcements."""
         earlier = list(self._computations)
         computation = _Computation(entry, snapshots)
-        if entry.contract.plan.steps:
+        if entry.contract.computation.saved_steps:
             self._computations.append(computation)
         try:
             yield earlier
@@ -161,10 +163,14 @@ class Intermediates:
         """Wait for the first earlier run that is computing a step that `contract` could reuse."""
         for computation in earlier:
             other, origins = computation.entry.contract, (_create_origin(computation.entry),)
+            try:
+                plan = (await self._plans.get_plan(computation.entry.contract_id, other)).plan
+            except InvalidContractError:  # That run is refused
+                continue
             candidates = [
                 ReuseCandidate(step, other.parameters)
-                for step in other.plan.steps
-                if _Source(step, other.owners, computation.snapshots, origins).is_usable(
+                for step in plan.steps
+                if _Source(step.tables, other.owners, computation.snapshots, origins).is_usable(
                     contract, snapshots
                 )
             ]
@@ -177,6 +183,7 @@ class Intermediates:
         entry: SignedContract,
         snapshots: Snapshots,
         reuse: Reuse | None,
+        plan: Plan,
         blobs: dict[str, Blob],
     ) -> list[Record]:
         """Return the ledger records of the steps that a job has saved."""
@@ -209,8 +216,7 @@ class Intermediates:
                 ),
                 group=INTERMEDIATE_GROUP,
             )
-            for step in (reuse.plan if reuse else contract.plan).steps
-            if step.name in blobs
+            for step in plan.steps
         ]
 
     def select_evictions(self) -> list[Intermediate]:

@@ -24,6 +24,7 @@ from consentry.escrow.slices import estimate_stored_bytes, list_slices
 from consentry.escrow.staging import Stager
 from consentry.model.consent import PartitionScheme
 from consentry.model.errors import ConflictError, RefusedError
+from consentry.model.flows import Flows
 from consentry.model.plan import Plan
 from consentry.model.runs import ResultReference
 from consentry.model.storage import Blob
@@ -97,7 +98,7 @@ class Jobs:
             reuse, permits = candidate, execution.held.permits
             if reuse is not None and not are_origins_permitted(reuse.origins, permits):
                 reuse = None
-            plan = reuse.plan if reuse else entry.contract.plan
+            plan = reuse.plan if reuse else execution.plan.plan
             inputs = await self._stage_whole(
                 execution, plan, reservation, history, may_partition and reuse is None
             )
@@ -113,7 +114,7 @@ class Jobs:
             self._preconnect(entry, request, candidate.plan if candidate else entry.contract.plan)
             return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
 
-    def _preconnect(self, entry: SignedContract, request: ExecuteRun, plan: Plan) -> None:
+    def _preconnect(self, entry: SignedContract, request: ExecuteRun, plan: Plan | Flows) -> None:
         """Open the data connections while the permits are being obtained."""
         for owner in entry.contract.owners:
             if stream_count := len(plan.get_fragments(owner)):
@@ -220,7 +221,7 @@ class Jobs:
         records = [
             *result.create_records(),
             self._contracts.create_record(entry),
-            *self._intermediates.create_records(entry, snapshots, reuse, output.steps),
+            *self._intermediates.create_records(entry, snapshots, reuse, job.plan, output.steps),
         ]
         reference = ResultReference(
             resources.member,

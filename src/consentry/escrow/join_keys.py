@@ -32,7 +32,7 @@ async def collect_key_set(
     """Return None if there are too many keys. `inputs` include the flow's whole source."""
     contract = execution.entry.contract
     job = Job(
-        plan=contract.plan.create_key_plan(flow),
+        plan=execution.plan.plan.create_key_plan(flow),
         parameters=contract.parameters,
         function=None,
         conditions=Conditions(),
@@ -69,7 +69,7 @@ class KeySender:
         pull: Callable[[], Awaitable[StagedPart]],
     ) -> StagedPart:
         resources, held = self._resources, execution.held
-        source = execution.entry.contract.plan.get_fragment(key_set.flow.source_fragment)
+        source = execution.plan.plan.get_fragment(key_set.flow.source_fragment)
         closure, has_ended = ReleaseClosure(0, is_complete=False), False
 
         async def stop_stream(is_received: bool) -> ReleaseClosure:
@@ -89,7 +89,7 @@ class KeySender:
             row_filter=source.row_filter,
         )
         content = JoinKeyContent(
-            execution.entry.contract_id, execution.entry.contract, key_set.flow
+            execution.entry.contract_id, execution.entry.contract, execution.plan, key_set.flow
         )
         guard = await self._releases.check_release(content, node, held.attempt, held.permits)
         key = await self._releases.open_release(

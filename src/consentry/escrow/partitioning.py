@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Mapping, Sequence
 
-from consentry.consent.partitions import list_partition_plans
 from consentry.engine.interface import Engine, StagedPart
 from consentry.escrow.attempts import Execution
 from consentry.escrow.slices import SizeSample, Slice
@@ -67,8 +66,8 @@ class SizeMonitor:
         execution = self._execution
         measures_groups = not execution.conditions.allows_single_values
         async with self._planning_lock:  # Later calls find the plans memoized
-            plans = await list_partition_plans(
-                self._engine, execution.entry.contract, measures_groups
+            plans = await self._engine.create_partition_plans(
+                execution.entry.contract.computation, measures_groups
             )
         choice = choose_partitioning(plans, fragment_bytes, self._node_count, self._partition_bytes)
         if choice is not None:

@@ -30,7 +30,7 @@ def start_escrow(
     cancellations = Cancellations(resources)
     runner = AttemptRunner(resources, contracts, attempts)
     stager = Stager(resources, attempts, KeySender(resources, releases))
-    intermediates = Intermediates(resources, limits.intermediate_bytes)
+    intermediates = Intermediates(resources, contracts.plans, limits.intermediate_bytes)
     retention = Retention(resources, intermediates)
     partitions = Partitions(
         resources, contracts, admission, cancellations, runner, stager, retention

@@ -88,6 +88,7 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     origin_ids: tuple[str, ...] = ()  # The attempt's origins that the issuer resolved and guarded
     snapshots: dict[str, str] = {}  # The issuer's pin, if an execution attempt names no snapshots
     epoch: int = 0  # Of the issuer's latest hold. Its next hold voids the permit
+    plan_id: str = ""  # Execution only: names the plan that the issuer derived from the contract
 
 
 class FenceReceipt(Struct, frozen=True):

@@ -4,11 +4,11 @@ from typing import Any
 
 from msgspec import Struct
 
-from consentry.model.plan import Fragment, KeyFlow, Parameter, Plan, PlanRequest
+from consentry.model.flows import Flows, FragmentFlow, JoinKeyFlow
+from consentry.model.plan import Parameter, PlanRequest
 
-CONTRACT_FORMAT_VERSION = 1
-# A node that predates key flows would ignore their fields, and approve flows that it does not show.
-KEY_FLOW_FORMAT_VERSION = 2
+# Version 2 added key flows. Version 3 has no planner version, and no SQL in its flows.
+CONTRACT_FORMAT_VERSION = 3
 
 
 class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -112,7 +112,7 @@ class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     schema_digests: dict[str, str] = {}
     function: Function | None = None
     parameters: tuple[Parameter, ...] = ()
-    plan: Plan
+    plan: Flows  # The approved upper bound. `consent.plans` derives what a run executes.
     conditions: Conditions = Conditions()
     reuse: ReuseTerms | None = None
     max_runs: int
@@ -124,26 +124,22 @@ class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     def recipient_members(self) -> list[str]:
         return list(dict.fromkeys(recipient.partition("/")[0] for recipient in self.recipients))
 
-    def get_fragments(self, member: str) -> list[Fragment]:
-        """Return what leaves `member`: nothing unless it is an owner."""
+    def get_fragments(self, member: str) -> list[FragmentFlow]:
+        """Return what may leave `member`: nothing unless it is an owner."""
         return self.plan.get_fragments(member) if member in self.owners else []
 
     def get_tables(self, member: str) -> list[str]:
         return sorted({fragment.table for fragment in self.get_fragments(member)})
 
-    def get_key_flows(self, member: str) -> list[KeyFlow]:
+    def get_key_flows(self, member: str) -> list[JoinKeyFlow]:
         """Return the flows whose keys include values of `member`."""
         names = {fragment.name for fragment in self.get_fragments(member)}
         return [flow for flow in self.plan.key_flows if flow.source_fragment in names]
 
-    def get_key_receivers(self, *flows: KeyFlow) -> list[str]:
+    def get_key_receivers(self, *flows: JoinKeyFlow) -> list[str]:
         """Return the owners to which the escrow sends the keys of any of `flows`."""
         owners = {self.plan.get_fragment(flow.target_fragment).owner for flow in flows}
         return [owner for owner in self.owners if owner in owners or None in owners]
-
-
-def get_format_version(computation: PlanRequest) -> int:
-    return KEY_FLOW_FORMAT_VERSION if computation.shared_join_keys else CONTRACT_FORMAT_VERSION
 
 
 def is_recipient(recipient: str, recipients: tuple[str, ...]) -> bool:

@@ -7,9 +7,10 @@ from typing import Any
 
 from consentry.model.contract import Contract
 from consentry.model.durations import format_duration
+from consentry.model.flows import FragmentFlow, JoinKeyFlow
 from consentry.model.hashes import get_function_hash
 from consentry.model.parameters import get_python_value
-from consentry.model.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Fragment, KeyFlow
+from consentry.model.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Fragment
 from consentry.model.views import Flow, SharedKeys
 
 # A longer value is referenced by name, because a filter may repeat it once for every owner.
@@ -89,7 +90,7 @@ def _name_items(noun: str, names: Iterable[str], conjunction: str = "and") -> st
 
 
 def _describe_flow(
-    contract: Contract, owner: str, fragment: Fragment, literals: dict[str, str]
+    contract: Contract, owner: str, fragment: FragmentFlow, literals: dict[str, str]
 ) -> Flow:
     def substitute_values(text: str) -> str:
         return _QUOTED_TEXT_OR_PARAMETER.sub(
@@ -185,13 +186,13 @@ def _describe_computation(contract: Contract) -> Iterator[str]:
         )
 
 
-def _name_keys(contract: Contract, flow: KeyFlow) -> str:
+def _name_keys(contract: Contract, flow: JoinKeyFlow) -> str:
     source = contract.plan.get_fragment(flow.source_fragment)
     return f"{source.owner or 'alliance'}.{source.table}.{flow.source_column.name}"
 
 
 def _describe_key_flows(contract: Contract) -> Iterator[str]:
-    flows_by_name: dict[str, list[KeyFlow]] = {}
+    flows_by_name: dict[str, list[JoinKeyFlow]] = {}
     for flow in contract.plan.key_flows:
         flows_by_name.setdefault(_name_keys(contract, flow), []).append(flow)
     for name, flows in flows_by_name.items():

@@ -9,11 +9,11 @@ import msgspec
 
 from consentry.model import validation
 from consentry.model.contract import (
+    CONTRACT_FORMAT_VERSION,
     Conditions,
     Contract,
     ContractDraft,
     Function,
-    get_format_version,
 )
 from consentry.model.conversion import convert_document, describe_value, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
@@ -83,12 +83,12 @@ def parse_conditions(document: Mapping[str, Any] | str | bytes) -> Conditions:
 def validate_contract(contract: Contract) -> None:
     """Raise `InvalidContractError` unless `contract` is well formed.
 
-    The caller still has to compare the times with its clock, and the plan with its own planner's.
+    The caller still has to compare the times with its clock, and the flows with its own plan.
     """
-    if contract.format_version != (format_version := get_format_version(contract.computation)):
+    if not 1 <= contract.format_version <= CONTRACT_FORMAT_VERSION:
         raise InvalidContractError(
             f"unsupported contract format_version {contract.format_version}; "
-            f"this node supports {format_version} for such a contract"
+            f"this node supports 1 to {CONTRACT_FORMAT_VERSION}"
         )
     with reraise_as(InvalidContractError):
         _validate_terms(contract)

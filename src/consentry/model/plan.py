@@ -1,16 +1,14 @@
-"""The planner's input and output. A plan is independent of the owner list and parameter values."""
+"""The planner's input and output. A plan is independent of the owner list and parameter values.
 
-import re
+No contract stores a plan: each party derives it. `model.flows` has what officers approve.
+"""
+
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
 
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
-
-# Approvers derive a contract's plan again, so every version's plans stay the same for good.
-# Version 2 adds `planner.rewrites`, and has `measured_sql` in place of `group_size_sql`.
-PLANNER_VERSION = 2
 
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
 GROUP_SIZE = "__consentry_size"
@@ -20,13 +18,6 @@ JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receive
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
 
 _PARTITION_SHARE_MAX = 0.7  # Of the whole input, per partition
-# In the text of a type without a SQL form
-_ENUM_OR_COLLATION = re.compile(r'"id":"ENUM"|"collation":"[^"]')
-
-
-def is_storable_type(type_name: str) -> bool:
-    """Return whether a step's column keeps its order in Arrow, which has no ENUM or collation."""
-    return _ENUM_OR_COLLATION.search(type_name) is None
 
 
 class Column(Struct, frozen=True):
@@ -68,7 +59,6 @@ class PlanRequest(Struct, frozen=True, omit_defaults=True):
     parameter_types: tuple[tuple[str, str], ...] = ()  # (name, DuckDB type)
     saved_steps: tuple[str, ...] = ()  # CTE names
     shared_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
-    planner_version: int = 1
     group_guard: GroupGuard | None = None
 
 
@@ -80,6 +70,13 @@ class FormRequest(Struct, frozen=True):
     tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs that the owner limits
     interested_owners: tuple[str, ...]  # The other owners that request or receive the result
     join_columns: tuple[tuple[str, str], ...] = ()  # (table, column) pairs that list the use `join`
+
+
+class FilterTerm(Struct, frozen=True):
+    """A conjunct of a fragment's row filter."""
+
+    text: str  # Readable; a disjunction is in parentheses
+    columns: tuple[str, ...]  # The table columns that it reads
 
 
 class Fragment(Struct, frozen=True, omit_defaults=True):
@@ -96,6 +93,7 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
     # Readable partial aggregates. If present, `sql` may run on any split of the table's rows.
     aggregates: tuple[str, ...] = ()
     group_by: tuple[str, ...] = ()
+    filter_terms: tuple[FilterTerm, ...] = ()  # The conjuncts of `row_filter`
 
 
 class Step(Struct, frozen=True):
@@ -107,11 +105,6 @@ class Step(Struct, frozen=True):
     columns: tuple[Column, ...]
     tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs behind the step
     descriptor: bytes  # Normalized subplan; opaque outside the planner
-
-    @property
-    def is_storable(self) -> bool:
-        """False only in plans of version 1. The escrow computes such a step without saving it."""
-        return all(is_storable_type(column.type) for column in self.columns)
 
 
 class ReusedStep(Struct, frozen=True):
@@ -129,7 +122,7 @@ class Query(Struct, frozen=True, omit_defaults=True):
     sql: str
     columns: tuple[Column, ...]
     # With neither of these, output rows are not provably aggregates, and each is a group of 1.
-    # Planner version 1: returns the smallest group size behind any output row, or NULL.
+    # For an output without generated SQL: returns the smallest group size behind any row, or NULL.
     group_size_sql: str | None = None
     # Returns the output, with each row's group size or NULL in the added column `GROUP_SIZE`.
     measured_sql: str | None = None
@@ -164,7 +157,7 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     queries: tuple[Query, ...]
     column_usage: tuple[ColumnUsage, ...]
     steps: tuple[Step, ...] = ()
-    reused_steps: tuple[ReusedStep, ...] = ()  # Empty in a contract's plan
+    reused_steps: tuple[ReusedStep, ...] = ()  # Only in the result of a `ReuseRequest`
     key_flows: tuple[KeyFlow, ...] = ()
 
     def get_fragment(self, name: str) -> Fragment:
@@ -180,6 +173,13 @@ class Plan(Struct, frozen=True, omit_defaults=True):
         return Plan((self.get_fragment(flow.source_fragment),), (query,), ())
 
 
+class ContainedPlan(Struct, frozen=True):
+    """A plan that this member derived from a contract, and found to be within its flows."""
+
+    plan: Plan
+    plan_id: str  # Digest of `plan`, which each permit of an execution names
+
+
 class ReuseCandidate(Struct, frozen=True):
     """A saved step whose owners, snapshots and reuse terms the escrow has already checked."""
 
@@ -188,7 +188,7 @@ class ReuseCandidate(Struct, frozen=True):
 
 
 class ReuseRequest(Struct, frozen=True):
-    """Asks for a plan that reads saved steps and a subset of the contract's own fragments."""
+    """Asks for a plan that reads saved steps and a subset of the base plan's fragments."""
 
     request: PlanRequest
     parameters: tuple[Parameter, ...]
@@ -196,10 +196,10 @@ class ReuseRequest(Struct, frozen=True):
 
 
 class PartitionInput(Struct, frozen=True):
-    """How the rows of one of the contract's fragments are distributed over the partitions."""
+    """How the rows of one of the base plan's fragments are distributed over the partitions."""
 
     name: str  # Of the fragment in `PartitionPlan.partial`
-    fragment_name: str  # Of the fragment in the contract's plan, which has the same `sql`
+    fragment_name: str  # Of the fragment in the base plan, which has the same `sql`
     # hash: a row goes to partition `hash_sql % partition_count`. split: each row goes to any one
     # partition. broadcast: every partition receives all rows.
     distribution: Literal["hash", "split", "broadcast"]

@@ -51,12 +51,15 @@ class FragmentSender:
         except DECODE_ERRORS as error:
             raise InvalidRequestError(f"malformed release request: {error}") from None
         attempt, contract = verified.permit_set.attempt, verified.contract
-        content = FragmentContent(attempt.contract_id, contract)
+        plan = await self._contracts.plans.get_plan(attempt.contract_id, contract)
+        content = FragmentContent(attempt.contract_id, contract, plan)
         guard = await self._releases.check_release(content, stream.peer, attempt, verified.permits)
         own_permit = verified.permits[resources.member]
         # This member compared the attempt's snapshots with its pin before it signed.
         snapshots = get_permitted_snapshots(attempt, resources.member, own_permit)
-        scan = await create_release_scan(resources, contract, snapshots, attempt.partition, request)
+        scan = await create_release_scan(
+            resources, contract, plan.plan, snapshots, attempt.partition, request
+        )
         fragment = scan.fragment
         is_complete = False
 

@@ -1,4 +1,4 @@
-"""Turns a release request into a scan of an approved fragment, which it can only narrow."""
+"""Turns a release request into a scan of a planned fragment, which it can only narrow."""
 
 from collections.abc import Mapping
 
@@ -12,7 +12,7 @@ from consentry.engine.interface import JoinKeys, KeyFilter, RowPartition, Scan
 from consentry.model.consent import Partition
 from consentry.model.contract import Contract
 from consentry.model.errors import InvalidRequestError, PermissionDeniedError
-from consentry.model.plan import Fragment
+from consentry.model.plan import Fragment, Plan
 
 SLICE_COUNT_MAX = 256
 
@@ -20,6 +20,7 @@ SLICE_COUNT_MAX = 256
 async def create_release_scan(
     resources: Resources,
     contract: Contract,
+    plan: Plan,
     snapshots: Mapping[str, str],
     partition: Partition | None,
     request: ReleaseRequest,
@@ -28,17 +29,19 @@ async def create_release_scan(
     if not 0 <= request.slice_index < request.slice_count <= SLICE_COUNT_MAX:
         raise InvalidRequestError(f"invalid slice {request.slice_index} of {request.slice_count}")
     if partition is not None:
-        return await _create_partition_scan(resources, contract, snapshots, partition, request)
-    fragment = _get_own_fragment(contract, resources.member, request.fragment_name)
+        return await _create_partition_scan(
+            resources, contract, plan, snapshots, partition, request
+        )
+    fragment = _get_own_fragment(plan, resources.member, request.fragment_name)
     snapshot_id = snapshots[fragment.table]
     scan = await create_scan(
         resources, contract, fragment, snapshot_id, request.slice_index, request.slice_count
     )
-    return _apply_keys(contract, scan, request.keys) if request.keys else scan
+    return _apply_keys(plan, scan, request.keys) if request.keys else scan
 
 
-def _apply_keys(contract: Contract, scan: Scan, keys: JoinKeys) -> Scan:
-    for flow in contract.plan.key_flows:
+def _apply_keys(plan: Plan, scan: Scan, keys: JoinKeys) -> Scan:
+    for flow in plan.key_flows:
         if flow.target_fragment == scan.fragment.name:
             return replace(
                 scan,
@@ -51,16 +54,17 @@ def _apply_keys(contract: Contract, scan: Scan, keys: JoinKeys) -> Scan:
 async def _create_partition_scan(
     resources: Resources,
     contract: Contract,
+    plan: Plan,
     snapshots: Mapping[str, str],
     partition: Partition,
     request: ReleaseRequest,
 ) -> Scan:
     # The escrow names the plan only by its digest, so none of its SQL runs here.
-    plan = await resolve_scheme(resources.engine, contract, partition.scheme)
-    source = next((item for item in plan.inputs if item.name == request.fragment_name), None)
+    inputs = (await resolve_scheme(resources.engine, contract, partition.scheme)).inputs
+    source = next((item for item in inputs if item.name == request.fragment_name), None)
     if source is None:
         raise InvalidRequestError(f"the partition plan has no input {request.fragment_name!r}")
-    fragment = _get_own_fragment(contract, resources.member, source.fragment_name)
+    fragment = _get_own_fragment(plan, resources.member, source.fragment_name)
     count, slice_index, slice_count = (
         partition.scheme.count,
         request.slice_index,
@@ -78,8 +82,8 @@ async def _create_partition_scan(
     return replace(scan, partition=RowPartition(source.hash_sql, partition.index, count))
 
 
-def _get_own_fragment(contract: Contract, member: str, name: str) -> Fragment:
-    for fragment in contract.get_fragments(member):
+def _get_own_fragment(plan: Plan, member: str, name: str) -> Fragment:
+    for fragment in plan.get_fragments(member):
         if fragment.name == name:
             return fragment
     raise PermissionDeniedError(f"the contract has no flow {name!r} from {member}")

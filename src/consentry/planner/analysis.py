@@ -1,5 +1,6 @@
 """Validates a `PlanRequest`, binds its queries and pushes their filters down."""
 
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -8,13 +9,11 @@ from typing import get_args
 
 from consentry.model.errors import InvalidContractError
 from consentry.model.plan import (
-    PLANNER_VERSION,
     Column,
     ColumnUsage,
     ColumnUse,
     PlanRequest,
     TableSchema,
-    is_storable_type,
 )
 from consentry.planner.binding import BoundStatement, bind_statement, report_sql_errors
 from consentry.planner.database import RESERVED_PREFIX, normalize_type
@@ -37,6 +36,9 @@ from consentry.planner.rewrites import (
 from consentry.planner.statements import Statement, TableKey, create_statement
 from consentry.planner.validation import parse_select
 
+# In the text of a type without a SQL form. Arrow has neither, so a stored step would lose them.
+_ENUM_OR_COLLATION = re.compile(r'"id":"ENUM"|"collation":"[^"]')
+
 
 @dataclass(frozen=True)
 class AnalyzedQuery:
@@ -51,11 +53,6 @@ class AnalyzedQuery:
 @lru_cache(maxsize=1)  # A gateway checks a draft, and then plans it
 def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
     """Raises `InvalidContractError`."""
-    if not 1 <= request.planner_version <= PLANNER_VERSION:
-        raise InvalidContractError(
-            f"unsupported planner_version {request.planner_version}; this node supports 1 to "
-            f"{PLANNER_VERSION}"
-        )
     with report_sql_errors("tables", ""):
         schemas = {(table.owner, table.table): _normalize_schema(table) for table in request.tables}
     with report_sql_errors("parameters", ""):
@@ -66,15 +63,12 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
         with report_sql_errors(name, sql):
             statement = create_statement(parse_select(sql), parameter_types)
             bound = bind_statement(statement, sql, schemas, saved_labels)
-        root = bound.root
-        if request.planner_version > 1:
-            root = inline_list_subqueries(inline_constant_rows(root))
-            root = omit_interval_normalizations(flatten_conjunctions(root))
+        root = inline_list_subqueries(inline_constant_rows(bound.root))
+        root = omit_interval_normalizations(flatten_conjunctions(root))
         root, removed_conjuncts = push_down_filters(root, bound.conjunct_counts)
         queries.append(AnalyzedQuery(name, sql, statement, bound, root, removed_conjuncts))
     _check_steps_exist(request, queries)
-    if request.planner_version > 1:
-        _check_step_types(queries)
+    _check_step_types(queries)
     return queries
 
 
@@ -128,7 +122,7 @@ def _check_step_types(queries: Sequence[AnalyzedQuery]) -> None:
     for relation in list_relations(query.root for query in queries):
         if isinstance(relation, Saved):
             for name, type_name in zip(relation.names, relation.types, strict=True):
-                if not is_storable_type(type_name):
+                if _ENUM_OR_COLLATION.search(type_name):
                     raise InvalidContractError(
                         f"reuse.save: the column {name!r} of {relation.label!r} has an ENUM type "
                         "or a collation, which a saved step cannot keep; apply it outside the step"

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
-from consentry.model.plan import STAGED_ROW_ID, Column, Fragment, TableSchema
+from consentry.model.plan import STAGED_ROW_ID, Column, FilterTerm, Fragment, TableSchema
 from consentry.planner.database import format_identifier
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
@@ -123,13 +123,12 @@ def create_fragment(
 ) -> Fragment:
     """Return a fragment of `scan`. `outputs` holds (column, SQL) pairs that read `indexes`."""
     source, row_filter = "FROM source", None
+    terms = tuple(_create_filter_term(scan, item) for item in scan.filters)
     if scan.filters:
         source += " WHERE " + " AND ".join(f"({format_at_owner(scan, f)})" for f in scan.filters)
-        row_filter = " AND ".join(
-            f"({sql})" if item.name == "OR" and len(scan.filters) > 1 else sql
-            for item in scan.filters
-            for sql in [format_at_owner(scan, item, is_readable=True)]
-        )
+        row_filter = " AND ".join(term.text for term in terms)
+        if len(terms) == 1 and scan.filters[0].name == "OR":
+            row_filter = row_filter[1:-1]
     items = (
         sql if sql == (alias := format_identifier(column.name)) else f"{sql} AS {alias}"
         for column, sql in outputs
@@ -140,10 +139,21 @@ def create_fragment(
         table=scan.table.table,
         sql=f"SELECT {', '.join(items)} {source}{suffix}",
         columns=tuple(column for column, _ in outputs),
-        source_columns=tuple(scan.names[i] for i in sorted(_get_table_indexes(scan, indexes))),
+        source_columns=_get_column_names(scan, indexes),
         count_sql=f"SELECT count(*) {source}",
         row_filter=row_filter,
+        filter_terms=terms,
     )
+
+
+def _create_filter_term(scan: Scan, predicate: Expression) -> FilterTerm:
+    text = format_at_owner(scan, predicate, is_readable=True)
+    columns = _get_column_names(scan, get_column_indexes(predicate))
+    return FilterTerm(f"({text})" if predicate.name == "OR" else text, columns)
+
+
+def _get_column_names(scan: Scan, indexes: Iterable[int]) -> tuple[str, ...]:
+    return tuple(scan.names[index] for index in sorted(_get_table_indexes(scan, indexes)))
 
 
 def _create_row_fragment(selection: _Selection) -> Fragment:

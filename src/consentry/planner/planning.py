@@ -1,4 +1,4 @@
-"""Assembles a contract's plan, and the variants that reuse saved steps or run in partitions.
+"""Assembles a computation's plan, and the variants that reuse steps or run in partitions.
 
 A query runs as its author wrote it, with only its table references, removed conjuncts and saved
 CTEs replaced. Where an owner aggregates, a step is reused, a scan is unshared or DuckDB would
@@ -65,7 +65,7 @@ class _Draft:
     size: Expression | None  # Over `root`: the smallest group behind a row
     steps: Mapping[str, Step]  # By label; their `sql` is not written yet
     has_generated_steps: bool
-    version: int  # Of the planner rules that apply to this query
+    has_size_query: bool  # Groups are measured apart from the result, which has no generated SQL
     is_generated: bool = False
     checks: tuple[Relation, ...] = ()  # In place of `size`, under a `GroupGuard`
 
@@ -133,9 +133,7 @@ class _Planner:
         self.drafts: list[_Draft] = []
         for query in self._queries:
             step_count = sum(len(draft.steps) for draft in self.drafts)
-            self.drafts.append(
-                _create_draft(query, step_count, request.planner_version, request.group_guard)
-            )
+            self.drafts.append(_create_draft(query, step_count, request.group_guard))
         self.demands = _trace_drafts(self.drafts)
         roots = [draft.root for draft in self.drafts]
         aggregations = find_partial_aggregations(
@@ -194,8 +192,7 @@ class _Planner:
             step_queries[relation.label] = f"SELECT {', '.join(items)} FROM {step.name}"
             return Stored((), step.name, step.columns)
 
-        root = rewrite_relations(draft.root, store_step)
-        root = unshare_scans(root) if draft.version > 1 else root
+        root = unshare_scans(rewrite_relations(draft.root, store_step))
         columns = draft.query.bound.columns
         if draft.is_generated:
             sql = format_relation(root, [column.name for column in columns], format_scan)
@@ -205,7 +202,7 @@ class _Planner:
         query = Query(draft.query.name, sql, columns, group_checks=tuple(checks))
         if draft.size is None:
             return query
-        if draft.version > 1:
+        if not draft.has_size_query:
             return add_measured_sql(query, root, draft.size, format_scan)
         size_sql = format_relation(create_size_query(root, draft.size), ["size"], format_scan)
         return structs.replace(query, group_size_sql=size_sql)
@@ -223,12 +220,16 @@ class _Planner:
 
 
 def _create_draft(
-    query: AnalyzedQuery, first_step_index: int, version: int, guard: GroupGuard | None = None
+    query: AnalyzedQuery,
+    first_step_index: int,
+    guard: GroupGuard | None,
+    *,
+    has_size_query: bool = False,
 ) -> _Draft:
-    unmeasured = unshare_scans(query.root) if version > 1 else query.root
+    unmeasured = query.root if has_size_query else unshare_scans(query.root)
     checks: tuple[Relation, ...] = ()
     if guard is None:
-        root, size = measure_groups(unmeasured, shares_ties=version == 1)
+        root, size = measure_groups(unmeasured, shares_ties=has_size_query)
     else:
         checks = _create_checks(unmeasured, guard)
         unmeasured = _omit_groups(query, guard) if guard.omits_small_groups else unmeasured
@@ -238,11 +239,12 @@ def _create_draft(
         root, size = unmeasured, None
     column_count = len(query.bound.columns)
     if size is not None and not can_format_relation(
-        *_create_size_output(root, column_count, size, version)
+        *_create_size_output(root, column_count, size, has_size_query)
     ):
-        # Version 1's separate size query needs no SQL form of the output expressions.
-        if version > 1 and (draft := _create_draft(query, first_step_index, 1)).size is not None:
-            return draft
+        if not has_size_query:  # A separate query needs no SQL form of the output expressions
+            draft = _create_draft(query, first_step_index, guard, has_size_query=True)
+            if draft.size is not None:
+                return draft
         size = None
     steps = {}
     for index, saved in enumerate(_list_saved(root), first_step_index):
@@ -258,7 +260,7 @@ def _create_draft(
             tables=tuple(dict.fromkeys((s.table.owner, s.table.table) for s in list_scans(saved))),
             descriptor=encode_descriptor(saved if has_generated_steps else None),
         )
-    draft = _Draft(query, root, size, steps, has_generated_steps, version, checks=checks)
+    draft = _Draft(query, root, size, steps, has_generated_steps, has_size_query, checks=checks)
     cause = find_rewrite_cause(query.statement.root, query.bound.root)
     if cause is not None and not draft.can_be_generated:
         with report_sql_errors(query.name, query.sql):
@@ -288,10 +290,10 @@ def _omit_groups(query: AnalyzedQuery, guard: GroupGuard) -> Relation:
 
 
 def _create_size_output(
-    root: Relation, column_count: int, size: Expression, version: int
+    root: Relation, column_count: int, size: Expression, has_size_query: bool
 ) -> tuple[Relation, int]:
     """Return the relation that measures the groups of `root`, with its column count."""
-    if version == 1:
+    if has_size_query:
         return create_size_query(root, size), 1
     return append_size(root, column_count, size), column_count + 1
 
@@ -307,7 +309,9 @@ def _list_outputs(draft: _Draft) -> list[tuple[Relation, int]]:
     outputs += [(saved, len(saved.types)) for saved in _list_saved(draft.root)]
     outputs += [(check, len(CHECK_COLUMN_NAMES)) for check in draft.checks]
     if draft.size is not None:
-        outputs.append(_create_size_output(draft.root, column_count, draft.size, draft.version))
+        outputs.append(
+            _create_size_output(draft.root, column_count, draft.size, draft.has_size_query)
+        )
     return outputs
 
 

@@ -87,7 +87,7 @@ def renew_approval(
             scopes=tuple(dict.fromkeys(approval.scopes + proposal.scopes)),
             void_number=approval.void_number,
         )
-    message = f"its policy has changed and no longer approves it: {cause}. Submit a new contract."
+    message = f"its policy no longer approves it: {cause}. Submit a new contract."
     return replace(proposal, is_approved=False, reason=reason, message=message, escrows=())
 
 

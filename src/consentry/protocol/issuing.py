@@ -57,6 +57,7 @@ class IssuerState:
 
     now: float
     pin: SlotRecord | None  # Of the attempt's slot
+    plan_id: str  # Execution only: the issuer's own plan, which `containment` has accepted
     outcome: Outcome | None  # Of the run. Only the requester's member has it.
     policy_version: int
     decision: DecisionRecord  # As evaluated under `policy_version` or a later policy
@@ -106,7 +107,13 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     guarded = guard_permit(attempt, [state.decision, *origins.values()], state.policy_version)
     snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
     permit = Permit(
-        attempt.attempt_id, guarded.variant, conditions, tuple(origins), snapshots, state.epoch
+        attempt.attempt_id,
+        guarded.variant,
+        conditions,
+        tuple(origins),
+        snapshots,
+        state.epoch,
+        state.plan_id,
     )
     return permit, guarded
 

@@ -14,7 +14,7 @@ from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Conditions, Contract
 from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
 from consentry.model.identity import NodeId
-from consentry.model.plan import KeyFlow
+from consentry.model.plan import ContainedPlan, KeyFlow
 from consentry.model.records import PermitSet, ScopeGeneration
 from consentry.model.signing import Signer
 from consentry.protocol.approving import (
@@ -22,6 +22,7 @@ from consentry.protocol.approving import (
     create_expired_error,
     create_revoked_error,
 )
+from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_holder
 
 
@@ -39,6 +40,7 @@ class Origin(Protocol):
 class _ContractContent:
     contract_id: str
     contract: Contract
+    plan: ContainedPlan  # As the sender derives it from `contract`
 
     @property
     def approvers(self) -> tuple[str, ...]:
@@ -51,7 +53,7 @@ class _ContractContent:
 
 @dataclass(frozen=True, slots=True)
 class FragmentContent(_ContractContent):
-    """Owner to holder. The owner derives the rows from `contract`, never from the request."""
+    """Owner to holder. The owner takes the fragment from `plan`, never from the request."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -141,6 +143,15 @@ def authenticate_permits(
     }
 
 
+def check_plan_ids(member: str, plan: ContainedPlan, permits: Mapping[str, Permit]) -> None:
+    """P1, P4: all permits of an execution name one plan, which is the one that `member` runs."""
+    if others := [issuer for issuer, permit in permits.items() if permit.plan_id != plan.plan_id]:
+        raise PermissionDeniedError(
+            f"the permit of {', '.join(others)} names another plan than {member} derives; check "
+            "that all nodes of these members run the same Consentry version"
+        )
+
+
 def are_origins_permitted(origins: Iterable[Origin], permits: Mapping[str, Permit]) -> bool:
     """P2: return whether each approver of each origin has guarded its permit under that origin."""
     return all(
@@ -158,10 +169,9 @@ def _check_flow(release: Release) -> None:
             is_declared = member in content.contract.owners
         case JoinKeyContent(contract=contract, flow=flow):
             holder, kind = release.sender, "execution"
-            is_declared = (
-                flow in contract.plan.key_flows
-                and release.receiver.member in contract.get_key_receivers(flow)
-            )
+            approved = find_key_flow(contract.plan, content.plan.plan, flow)
+            receivers = contract.get_key_receivers(approved) if approved else []
+            is_declared = release.receiver.member in receivers
         case ResultContent():
             holder, kind = release.receiver, "delivery"
             named = (attempt.escrow, attempt.run_id, attempt.result_id)
@@ -181,8 +191,10 @@ def _check_content(release: Release) -> None:
     content = release.content
     match content:
         case FragmentContent():
-            pass  # Conditions limit the result, not the fragment.
+            # Conditions limit the result, not the fragment.
+            check_plan_ids(release.sender.member, content.plan, release.permits)
         case JoinKeyContent():
+            check_plan_ids(release.sender.member, content.plan, release.permits)
             if not all(item.conditions.allows_single_values for item in release.permits.values()):
                 raise PermissionDeniedError("no join keys are sent under a minimum group size")
         case ResultContent():

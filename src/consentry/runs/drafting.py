@@ -8,15 +8,15 @@ from consentry.consent.messages import PrestartTemplate
 from consentry.consent.resources import Resources
 from consentry.consent.reviews import check_conditions
 from consentry.consent.schemas import compute_schema_digest
-from consentry.model.contract import Contract, ContractDraft, ReuseTerms, get_format_version
+from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
 from consentry.model.conversion import suggest_name
 from consentry.model.durations import parse_duration
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, UnavailableError
+from consentry.model.flows import create_flows
 from consentry.model.identity import User
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
-    PLANNER_VERSION,
     RESULT_QUERY,
     GroupGuard,
     Parameter,
@@ -79,7 +79,7 @@ class Drafter:
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
         now = resources.environment.get_time()
         contract = Contract(
-            format_version=get_format_version(computation),
+            format_version=CONTRACT_FORMAT_VERSION,
             title=draft.title,
             purpose=draft.purpose,
             case_reference=draft.case_reference,
@@ -98,7 +98,7 @@ class Drafter:
             },
             function=draft.function,
             parameters=parameters,
-            plan=plan,
+            plan=create_flows(plan),
             conditions=draft.conditions,
             reuse=_create_reuse_terms(draft, recipients),
             max_runs=draft.max_runs,
@@ -121,7 +121,6 @@ class Drafter:
             tuple((parameter.name, parameter.type) for parameter in parameters),
             draft.reuse.save if draft.reuse else (),
             draft.share_join_keys,
-            PLANNER_VERSION,
             _create_guard(self._resources.member, draft, table_names, catalogs),
         )
 

@@ -94,7 +94,9 @@ class Peer:
         permits = {
             owner: (await self.call(RequestPermit(attempt), owner)).permit for owner in OWNERS
         }
-        return {**permits, self.node.member: self.signer.sign(Permit(attempt.attempt_id, "own"))}
+        plan_id = self.signer.verify(permits[OWNERS[0]], Permit).plan_id
+        own_permit = Permit(attempt.attempt_id, "own", plan_id=plan_id)
+        return {**permits, self.node.member: self.signer.sign(own_permit)}
 
     async def pull(self, request):
         workspace = self.engine.create_workspace()
@@ -200,6 +202,12 @@ def test_complete_permit_set_releases_the_fragment(
     assert [release.destination for release in releases] == ["bank_03"]
 
 
+def test_permits_that_name_different_plans(holder, contract, attempt, permits, assert_rejected):
+    own_permit = holder.signer.sign(Permit(attempt.attempt_id, "own", plan_id="other"))
+    request = encode_request(contract, attempt, {**permits, holder.node.member: own_permit})
+    assert_rejected(holder.pull(request), PermissionDeniedError, "bank_03 names another plan")
+
+
 def test_contract_signed_in_the_name_of_another_member(holder, contract, assert_rejected):
     signed = replace(holder.signer.sign(replace(contract, requester="bank_02")), member="bank_02")
     request = RequestApproval(signed, RUN_ID, 0)
@@ -221,13 +229,13 @@ def test_contract_sent_by_a_member_other_than_its_requester(
 
 @pytest.mark.parametrize(
     "changes",
-    [{"sql": "SELECT * FROM source"}, {"source_columns": ()}, {"row_filter": "amount > 1e9"}],
-    ids=["sql", "source_columns", "row_filter"],
+    [{"aggregates": ("count(*)",)}, {"source_columns": ()}, {"row_filter": "amount > 1e9"}],
+    ids=["aggregates", "source_columns", "row_filter"],
 )
-def test_plan_that_differs_from_the_sql(holder, contract, assert_rejected, changes):
+def test_flows_that_understate_the_sql(holder, contract, assert_rejected, changes):
     plan = replace(contract.plan, fragments=(replace(contract.plan.fragments[0], **changes),))
     request = RequestApproval(holder.signer.sign(replace(contract, plan=plan)), RUN_ID, 0)
-    assert_rejected(holder.call(request), InvalidContractError, "flows differ")
+    assert_rejected(holder.call(request), InvalidContractError, "exceeds the contract's flows")
 
 
 def test_contract_that_omits_an_owner_from_its_approvers(holder, contract, assert_rejected):

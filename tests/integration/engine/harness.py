@@ -25,7 +25,7 @@ from consentry.model.environment import Environment
 from consentry.model.identity import MemberInfo, NodeAddress, NodeId, Roster
 from consentry.model.parameters import create_parameters
 from consentry.model.part_files import PartFile
-from consentry.model.plan import PLANNER_VERSION, Column, Fragment, PlanRequest, TableSchema
+from consentry.model.plan import Column, Fragment, PlanRequest, TableSchema
 from consentry.model.tasks import gather_or_cancel
 from consentry.node.certificates import create_authority, issue_node_certificate
 from consentry.tables.blob_files import compute_checksums
@@ -140,7 +140,6 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
         (TableSchema(None, "t", columns),),
         tuple((item.name, item.type) for item in parameters if f"${item.name}" in str(sql)),
         saved_steps,
-        planner_version=options.pop("planner_version", PLANNER_VERSION),
     )
     is_large = options.pop("is_large", False)
     plan = await escrow.engine.create_plan(request)

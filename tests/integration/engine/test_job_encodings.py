@@ -2,7 +2,7 @@
 
 import pytest
 
-from consentry.model.contract import Conditions, Function
+from consentry.model.contract import Function
 from tests.integration.engine.harness import (
     open_workspace,
     read_result,
@@ -84,40 +84,3 @@ def test_dictionary_and_plain_segments_of_one_column_equal_pooled_duckdb(run_sce
                 f"'kind ' || range % {kind_count} END AS kind FROM range({row_count})"
             )
         assert (await run_analysis(escrow, owners, sql)).equals(run_pooled(owners, sql))
-
-
-@pytest.mark.parametrize(
-    "column",
-    [
-        "kind::ENUM('wire', 'card', 'WIRE', 'Cash')",
-        "[kind::ENUM('wire', 'card', 'WIRE', 'Cash')]",
-        "{'kind': kind::ENUM('wire', 'card', 'WIRE', 'Cash')}",
-        "kind COLLATE nocase",
-        "[kind COLLATE nocase]",
-    ],
-)
-@pytest.mark.parametrize("post", [(), ("SELECT count(*) > 0 FROM result",)])
-def test_version_1_step_with_enum_or_collation_is_computed_without_being_saved(
-    run_scenario, column, post
-):
-    sql = f"""
-        WITH plain AS (FROM alliance.t), typed AS (SELECT id, {column} AS value FROM plain),
-          ranks AS (SELECT id, dense_rank() OVER (ORDER BY value) AS rank FROM typed)
-        SELECT id, rank, (SELECT count(*) FROM typed other WHERE other.value < typed.value) AS less
-        FROM typed JOIN ranks USING (id) ORDER BY id"""
-
-    @run_scenario()
-    async def _(escrow, owner):
-        owner.write_part(
-            "SELECT range AS id, ['card', 'wire', 'Cash', 'WIRE'][range + 1] AS kind FROM range(5)"
-        )
-        actual = await run_analysis(
-            escrow,
-            [owner],
-            sql,
-            saved_steps=("plain", "typed", "ranks"),
-            planner_version=1,
-            conditions=Conditions(post=post),
-        )
-        assert actual.equals(run_pooled([owner], sql))
-        assert len(list(escrow.config.intermediate_directory.iterdir())) == 2

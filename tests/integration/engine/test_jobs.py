@@ -167,14 +167,13 @@ def test_unaggregated_rows_count_as_groups_of_one(run_scenario):
             await run_analysis(escrow, [owner], "FROM alliance.t", conditions=conditions)
 
 
-@pytest.mark.parametrize("planner_version", [1, 2])
-def test_measured_result_keeps_its_order_and_column_names(run_scenario, planner_version):
+def test_measured_result_keeps_its_order_and_column_names(run_scenario):
     sql = "SELECT id // 2 AS n, avg(key) AS n FROM alliance.t GROUP BY 1 ORDER BY 1 DESC"
 
     @run_scenario()
     async def _(escrow, owner):
         owner.write_part("SELECT range AS id, range % 7 AS key FROM range(600000)")
-        run = partial(run_analysis, escrow, [owner], sql, planner_version=planner_version)
+        run = partial(run_analysis, escrow, [owner], sql)
         actual = await run(conditions=Conditions(min_group_size=2))
         assert actual.equals(await run())
         with pytest.raises(RefusedError, match="min_group_size=3"):

@@ -89,6 +89,10 @@ class Checker:
         is_covered = (
             owner in contract.owners
             and stream.fragment in list_releasable_fragments(create_plan(contract.computation))
+            and any(
+                (item.table, item.source_columns) == (table, stream.fragment.source_columns)
+                for item in contract.plan.fragments
+            )
             and peer.member in contract.escrows
         )
         self._require(is_covered, "P1", f"{flow} is not a flow of the contract")

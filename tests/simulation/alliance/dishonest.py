@@ -21,16 +21,19 @@ from consentry.consent.messages import (
 from consentry.escrow.messages import ExecuteRun, ExecutionReply, OpenDelivery, ReadDelivery
 from consentry.model.consent import Permit
 from consentry.model.contract import Contract
-from consentry.model.encoding import decode, encode
+from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConsentryError
 from consentry.model.records import PermitSet
 from consentry.transport.hedging import call_member
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
+from tests.simulation.alliance.planner import create_plan
 from tests.simulation.alliance.workload import REQUESTER
 
 
-def _sign_permit(signer, attempt):
-    return signer.sign(Permit(attempt.attempt_id, "", origin_ids=attempt.origin_ids))
+def _sign_permit(signer, attempt, contract):
+    plan_id = compute_digest(create_plan(contract.computation))
+    permit = Permit(attempt.attempt_id, "", origin_ids=attempt.origin_ids, plan_id=plan_id)
+    return signer.sign(permit)
 
 
 class DishonestRequester:
@@ -61,7 +64,7 @@ class DishonestRequester:
                 contract = self._world.checker.contracts[request.attempt.contract_id]
                 if request.attempt.kind == "execution" and REQUESTER in contract.owners:
                     raise  # Its own nodes would not release under that permit, and stall the run.
-            return PermitGrant(_sign_permit(signer, request.attempt))
+            return PermitGrant(_sign_permit(signer, request.attempt, contract))
 
         handlers[RequestPermit] = grant_permit
 
@@ -95,8 +98,9 @@ class DishonestRequester:
 
     async def _collect_permits(self, machine, attempt, excluded=None):
         """Return the permits that it can get, with its own signed without any check."""
-        permits = [_sign_permit(machine.signer, attempt)]
-        for approver in self._world.checker.contracts[attempt.contract_id].approvers:
+        contract = self._world.checker.contracts[attempt.contract_id]
+        permits = [_sign_permit(machine.signer, attempt, contract)]
+        for approver in contract.approvers:
             if approver not in (REQUESTER, excluded):
                 with contextlib.suppress(ConsentryError):
                     grant = await call_member(machine.transport, approver, RequestPermit(attempt))
@@ -200,7 +204,7 @@ class DishonestRequester:
             owner: {table: f"{table}.0" for table in tables}
             for owner, tables in self._snapshots.items()
         }
-        fragments = tuple(replace(item, sql="FROM secret") for item in contract.plan.fragments)
+        fragments = tuple(replace(item, source_columns=()) for item in contract.plan.fragments)
         altered = random.choice(
             [
                 replace(contract, plan=replace(contract.plan, fragments=fragments)),

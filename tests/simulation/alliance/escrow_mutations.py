@@ -143,7 +143,9 @@ MUTATIONS = {
     **group_mutations(
         scenarios.attack_as_requester,
         permit_kind_not_checked=[
-            Edit(f"{_RELEASING}:_check_flow", "attempt.kind != kind", "False")
+            Edit(f"{_RELEASING}:_check_flow", "attempt.kind != kind", "False"),
+            # A delivery permit also names no plan.
+            Edit(f"{_RELEASING}:check_plan_ids", "permit.plan_id != plan.plan_id", "False"),
         ],
         result_lineage_not_checked=[
             Edit(

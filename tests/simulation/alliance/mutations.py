@@ -239,7 +239,11 @@ MUTATIONS = {
         ],
         slot_not_checked=[Edit(f"{_ISSUING}:_check_pin", "pin.run_id != attempt.run_id", "False")],
         requester_plan_trusted=[
-            Edit("consent.contracts:Contracts.verify_plan", "!= contract.plan", "is None")
+            Edit(
+                "protocol.containment:find_excess",
+                "_iter_excesses(computation, flows, plan)",
+                "iter(())",
+            )
         ],
         gateway_trusted_to_close=[
             _omit_evidence("ESCROW_FENCED"),

@@ -218,7 +218,7 @@ class Analyst:
             RefusalReason.POLICY_VIOLATION: has_changed_policy,
             RefusalReason.NO_TRUSTED_ESCROW: has_changed_policy,
             RefusalReason.RUN_LIMIT_REACHED: world.counts["repeated runs"],
-            RefusalReason.POSTCONDITION_FAILED: contract.plan.queries[0].sql.endswith(" 10"),
+            RefusalReason.POSTCONDITION_FAILED: contract.computation.queries[0][1].endswith(" 10"),
             RefusalReason.EXECUTION_FAILED: contract.function is not None,
         }
         is_caused = causes.get(reason) or world.checker.dishonest_member == self._member

@@ -10,7 +10,6 @@ from consentry.model.parameters import create_parameters, get_python_value
 from consentry.model.plan import (
     GROUP_SIZE,
     JOIN_KEYS_RELATION,
-    PLANNER_VERSION,
     STAGED_ROW_ID,
     Column,
     PlanRequest,
@@ -78,16 +77,14 @@ class Alliance:
             rows = self.pooled.execute(f"DESCRIBE {owners[0]}.{table}").fetchall()
             self.columns[table] = tuple(Column(row[0], row[1]) for row in rows)
 
-    def create_request(
-        self, sql, values=None, save=(), subjects=None, share=(), version=PLANNER_VERSION
-    ):
+    def create_request(self, sql, values=None, save=(), subjects=None, share=()):
         queries = (("sql", sql),)
         tables = tuple(
             TableSchema(owner, table, self.columns[table], (subjects or {}).get(table))
             for owner, table in find_tables(queries)
         )
         types = tuple((item.name, item.type) for item in create_parameters(values or {}))
-        return PlanRequest(queries, tables, types, tuple(save), tuple(share), version)
+        return PlanRequest(queries, tables, types, tuple(save), tuple(share))
 
     def plan(self, sql, values=None, **options):
         return create_plan(self.create_request(sql, values, **options))

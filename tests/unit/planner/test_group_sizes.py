@@ -61,16 +61,17 @@ def clinics():
 
 @pytest.mark.parametrize("sql", EXPECTED_SIZES)
 @pytest.mark.parametrize("has_subject", [False, True])
-@pytest.mark.parametrize("version", [1, 2])
-def test_group_size_is_the_smallest_group_behind_an_output_row(clinics, sql, has_subject, version):
+def test_group_size_is_the_smallest_group_behind_an_output_row(clinics, sql, has_subject):
     subjects = {"visits": "person"} if has_subject else None
-    plan = clinics.plan(sql, subjects=subjects, version=version)
+    plan = clinics.plan(sql, subjects=subjects)
     assert clinics.measure_group_size(plan) == EXPECTED_SIZES[sql][has_subject]
 
 
 @pytest.mark.parametrize("sql", [f"{TOTALS} LIMIT 1", f"{TOTALS} ORDER BY total > 0 LIMIT 1"])
 def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
-    assert clinics.measure_group_size(clinics.plan(sql, version=1)) == 3
+    separate = clinics.plan(sql.replace(" FROM ", ", count(DISTINCT (person, cost)) FROM ", 1))
+    assert separate.queries[0].group_size_sql
+    assert clinics.measure_group_size(separate) == 3
     plan = clinics.plan(sql)
     clinics.stage(plan)
     (row,) = clinics.escrow.sql(plan.queries[0].measured_sql).fetchall()

@@ -2,16 +2,13 @@
 
 from msgspec.structs import replace
 
-from consentry.model.contract import CONTRACT_FORMAT_VERSION, KEY_FLOW_FORMAT_VERSION, Contract
+from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract
+from consentry.model.flows import Flows, FragmentFlow, JoinKeyFlow, QueryOutput
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
     Column,
     ColumnUsage,
-    Fragment,
-    KeyFlow,
-    Plan,
     PlanRequest,
-    Query,
     TableSchema,
 )
 
@@ -34,13 +31,11 @@ def create_contract(
     """Return a valid contract over the table `transactions`. `fields` override the defaults."""
     parameters = create_parameters({"min_amount": 900} if values is None else values)
     columns = tuple(Column(name, "BIGINT") for name in uses)
-    fragment = Fragment(
+    fragment = FragmentFlow(
         **{
             "name": "_fragment_0",
             "owner": table_owner,
             "table": "transactions",
-            "sql": "SELECT * FROM source",
-            "columns": columns,
             "source_columns": (*uses, subject) if subject else tuple(uses),
             **dict(fragment_fields),
         }
@@ -63,9 +58,9 @@ def create_contract(
             group_guard=group_guard,
         ),
         "parameters": parameters,
-        "plan": Plan(
+        "plan": Flows(
             fragments=(fragment,),
-            queries=(Query("sql", sql, (Column("total", "BIGINT"),)),),
+            queries=(QueryOutput("sql", (Column("total", "BIGINT"),)),),
             column_usage=tuple(
                 ColumnUsage(table_owner, "transactions", name, column_uses)
                 for name, column_uses in uses.items()
@@ -86,10 +81,9 @@ def create_key_flow_contract(**fields):
     )
     (source,) = contract.plan.fragments
     target = replace(source, name="_fragment_1", owner="bank_03")
-    flow = KeyFlow(source.name, source.columns[0], target.name, "account_id", "", "")
+    flow = JoinKeyFlow(source.name, Column("account_id", "BIGINT"), target.name, "account_id")
     return replace(
         contract,
-        format_version=KEY_FLOW_FORMAT_VERSION,
         computation=replace(contract.computation, shared_join_keys=("transactions.account_id",)),
         plan=replace(contract.plan, fragments=(source, target), key_flows=(flow,)),
     )

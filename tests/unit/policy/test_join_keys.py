@@ -85,12 +85,11 @@ def test_invalid_declaration_is_refused(fields, expected_message):
 @pytest.mark.parametrize(
     ("fields", "expected_message"),
     [
-        ({"format_version": 1}, "format_version"),
         ({"reuse": ReuseTerms(60, ("p",), ("bank_01",))}, "reuse"),
         ({"conditions": Conditions(min_group_size=2)}, "min_group_size"),
         ({"plan": replace(CONTRACT.plan, fragments=())}, "unknown fragment"),
         (
-            {"format_version": 1, "computation": create_contract().computation},
+            {"computation": create_contract().computation},
             "requires computation.shared_join_keys",
         ),
     ],

@@ -165,9 +165,6 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
             session.add_source(fragment.name, source, fragment.columns)
         steps = {}
         for step in request.plan.steps:
-            if not step.is_storable:
-                session.create_table(step.name, step.sql)
-                continue
             stripes = request.steps[step.name]
             reader = session.open_reader(step.sql, step.columns, is_lossless=True)
             expected_bytes = row_count * _STEP_BYTES_PER_INPUT_ROW

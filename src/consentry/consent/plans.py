@@ -1,0 +1,75 @@
+"""The plan that this member derives for a contract. Every role obtains what it runs from here."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from consentry.consent.resources import Resources
+from consentry.model.cache import LruCache
+from consentry.model.contract import Contract
+from consentry.model.encoding import compute_digest, decode
+from consentry.model.errors import InvalidContractError, OverloadedError
+from consentry.model.plan import ColumnUsage, ContainedPlan, Plan
+from consentry.model.version import VERSION
+from consentry.protocol.containment import find_excess, find_new_uses
+
+_CACHE_SIZE = 512
+_RECORD_BYTES_MAX = 1 << 20  # Each node derives a larger plan itself
+
+
+class Plans:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._cache: LruCache[str, ContainedPlan] = LruCache(_CACHE_SIZE)  # By contract id
+
+    async def get_plan(self, contract_id: str, contract: Contract) -> ContainedPlan:
+        """Return the plan for a new run. Raises `InvalidContractError` if it exceeds the flows."""
+        if (contained := self._cache.get(contract_id)) is None:
+            plan = await self._derive_plan(contract)
+            if excess := find_excess(contract.computation, contract.plan, plan):
+                raise InvalidContractError(
+                    f"the plan that {self._resources.member} derives with Consentry {VERSION} "
+                    f"exceeds the contract's flows: {excess}. Submit a new contract; if this one "
+                    "is new, check that all members run the same version"
+                )
+            contained = ContainedPlan(plan, compute_digest(plan))
+            self._cache.put(contract_id, contained)
+        return contained
+
+    async def add_current_uses(self, contract_id: str, contract: Contract) -> Contract:
+        """Return `contract` with the uses that an earlier planner missed, or else `contract`.
+
+        A stored result may derive from such a use. If the planner now refuses the SQL, every
+        released column counts as `output`.
+        """
+        if self._resources.member not in contract.owners:
+            return contract
+        with suppress(InvalidContractError):
+            await self.get_plan(contract_id, contract)
+            return contract
+        flows = contract.plan
+        try:
+            added = find_new_uses(flows, await self._derive_plan(contract))
+        except InvalidContractError:
+            added = [
+                ColumnUsage(fragment.owner, fragment.table, column, ("output",))
+                for fragment in flows.fragments
+                for column in fragment.source_columns
+            ]
+        if not added:
+            return contract
+        return replace(contract, plan=replace(flows, column_usage=(*flows.column_usage, *added)))
+
+    async def _derive_plan(self, contract: Contract) -> Plan:
+        """The member's other nodes receive the plan, so that they start no planner for it."""
+        resources = self._resources
+        key = f"plan/{compute_digest((VERSION, contract.computation))}"
+        if (record := resources.ledger.get_local(key)) is not None:
+            return decode(record.value, Plan)
+        plan = await resources.engine.create_plan(contract.computation)
+        record = resources.create_record(key, plan)
+        if len(record.value) <= _RECORD_BYTES_MAX:
+            with suppress(OverloadedError):  # Without the record, a node only plans again.
+                resources.charge_records([contract.requester], [record])
+                resources.ledger.publish([record])
+        return plan

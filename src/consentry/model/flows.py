@@ -1,0 +1,69 @@
+"""A contract's flows: the upper bound on what a run releases, as officers read and approve it.
+
+Flows contain no SQL that runs. Each party derives the `Plan` of a run from the contract's
+computation, and `protocol.containment` checks that the plan stays within the flows.
+"""
+
+from msgspec import Struct
+
+from consentry.model.plan import Column, ColumnUsage, Plan
+
+
+class FragmentFlow(Struct, frozen=True, omit_defaults=True):
+    """What may leave an owner. `owner` is None if every owner releases it."""
+
+    name: str
+    owner: str | None
+    table: str
+    source_columns: tuple[str, ...]  # Table columns whose values or aggregates may leave
+    row_filter: str | None = None
+    aggregates: tuple[str, ...] = ()  # With these or `group_by`, no single row may leave
+    group_by: tuple[str, ...] = ()
+
+
+class JoinKeyFlow(Struct, frozen=True):
+    """The escrow may send the values of `source_column` to the owners of `target_fragment`."""
+
+    source_fragment: str
+    source_column: Column
+    target_fragment: str
+    target_column: str
+
+
+class QueryOutput(Struct, frozen=True):
+    name: str
+    columns: tuple[Column, ...]
+
+
+class Flows(Struct, frozen=True, omit_defaults=True):
+    """Contract formats 1 and 2 also store a plan's SQL in these objects, which decoding skips."""
+
+    fragments: tuple[FragmentFlow, ...]
+    queries: tuple[QueryOutput, ...]
+    column_usage: tuple[ColumnUsage, ...]
+    key_flows: tuple[JoinKeyFlow, ...] = ()
+
+    def get_fragment(self, name: str) -> FragmentFlow:
+        return next(fragment for fragment in self.fragments if fragment.name == name)
+
+    def get_fragments(self, owner: str) -> list[FragmentFlow]:
+        """Return the fragments of `owner`, which must be one of the contract's owners."""
+        return [fragment for fragment in self.fragments if fragment.owner in (None, owner)]
+
+
+def create_flows(plan: Plan) -> Flows:
+    """Return the flows that a new contract states: exactly what `plan` can release."""
+    return Flows(
+        tuple(
+            FragmentFlow(
+                f.name, f.owner, f.table, f.source_columns, f.row_filter, f.aggregates, f.group_by
+            )
+            for f in plan.fragments
+        ),
+        tuple(QueryOutput(query.name, query.columns) for query in plan.queries),
+        plan.column_usage,
+        tuple(
+            JoinKeyFlow(f.source_fragment, f.source_column, f.target_fragment, f.target_column)
+            for f in plan.key_flows
+        ),
+    )

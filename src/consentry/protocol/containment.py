@@ -1,0 +1,126 @@
+"""Decides whether a plan stays within a contract's approved flows.
+
+A plan is contained if the escrow could compute everything that it releases from the approved
+fragments, and if it uses no column in a new way. So a later planner may release less under a stored
+contract, and never anything else. The comparison uses the very text that officers read.
+"""
+
+from collections.abc import Iterator
+
+from consentry.model.flows import Flows, FragmentFlow, JoinKeyFlow, create_flows
+from consentry.model.plan import ColumnUsage, FilterTerm, Fragment, KeyFlow, Plan, PlanRequest
+from consentry.model.sql import quote_identifier
+
+_TERM_SEPARATOR = " AND "
+
+
+def find_excess(computation: PlanRequest, flows: Flows, plan: Plan) -> str | None:
+    """P1: describe the first thing in `plan` that `flows` do not cover. None if there is none."""
+    return next(_iter_excesses(computation, flows, plan), None)
+
+
+def find_new_uses(flows: Flows, plan: Plan) -> list[ColumnUsage]:
+    """Return the column uses of `plan` that `flows` do not list."""
+    approved = {
+        (usage.owner, usage.table, usage.column, use)
+        for usage in flows.column_usage
+        for use in usage.uses
+    }
+    return [
+        ColumnUsage(*column, uses)
+        for usage in plan.column_usage
+        for column in [(usage.owner, usage.table, usage.column)]
+        if (uses := tuple(use for use in usage.uses if (*column, use) not in approved))
+    ]
+
+
+def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None:
+    """Return the approved flow that covers the keys of `flow`, which is part of `plan`."""
+    source, target = map(plan.get_fragment, (flow.source_fragment, flow.target_fragment))
+    for approved in flows.key_flows:
+        approved_source = flows.get_fragment(approved.source_fragment)
+        if (
+            approved.source_column == flow.source_column
+            and approved.target_column == flow.target_column
+            and _is_computable(source, approved_source)
+            and _is_computable(target, flows.get_fragment(approved.target_fragment))
+            # Fewer keys would tell their receivers which rows pass the added filter.
+            and not _find_added_terms(source, approved_source)
+        ):
+            return approved
+    return None
+
+
+def _iter_excesses(computation: PlanRequest, flows: Flows, plan: Plan) -> Iterator[str]:
+    # 1. The flows name only declared tables, whose schemas the owners check.
+    tables = {(table.owner, table.table) for table in computation.tables}
+    for item in flows.fragments:
+        if (item.owner, item.table) not in tables:
+            yield f"the flows name {_format_table(item)}, which the SQL does not read"
+    # 2. Each fragment is computable from one approved fragment.
+    for fragment in plan.fragments:
+        if not any(_is_computable(fragment, item) for item in flows.fragments):
+            yield f"the SQL needs {_describe_fragment(fragment)}, which no flow covers"
+    # 3. Join keys go where they were approved to go.
+    for flow in plan.key_flows:
+        if find_key_flow(flows, plan, flow) is None:
+            table = _format_table(plan.get_fragment(flow.source_fragment))
+            yield f"the SQL shares keys of {table}.{flow.source_column.name} that no flow covers"
+    # 4. Policies and officers have seen every use of every column.
+    for usage in find_new_uses(flows, plan):
+        yield (
+            f"the SQL uses {_format_table(usage)}.{usage.column} as {' and '.join(usage.uses)}, "
+            "which the flows do not list"
+        )
+    # 5. The result has the stated columns.
+    if create_flows(plan).queries != flows.queries:
+        yield "the SQL returns other columns than the flows list"
+
+
+def _is_computable(fragment: Fragment, approved: FragmentFlow) -> bool:
+    if (fragment.owner, fragment.table) != (approved.owner, approved.table):
+        return False
+    added_terms = _find_added_terms(fragment, approved)
+    if added_terms is None:
+        return False
+    # The rows that an added term drops disclose the columns that it reads.
+    filter_columns = {name for term in added_terms for name in term.columns}
+    if not filter_columns.union(fragment.source_columns) <= set(approved.source_columns):
+        return False
+    if not approved.aggregates and not approved.group_by:
+        return True
+    keys = set(approved.group_by)
+    return (
+        bool(fragment.aggregates or fragment.group_by)
+        and set(fragment.aggregates) <= set(approved.aggregates)
+        and set(fragment.group_by) <= keys
+        and all(name in keys or quote_identifier(name) in keys for name in filter_columns)
+    )
+
+
+def _find_added_terms(fragment: Fragment, approved: FragmentFlow) -> list[FilterTerm] | None:
+    """Return the terms of `fragment` that `approved` lacks, or None if it has any other text."""
+    if approved.row_filter == fragment.row_filter:
+        return []
+    added = {term.text: term for term in fragment.filter_terms}
+    text = approved.row_filter or ""
+    if f"({text})" in added:  # A disjunction has parentheses only beside another term
+        text = f"({text})"
+    # No term is a conjunction, so none starts with another term and the separator.
+    lengths, start, end = set(map(len, added)), 0, -len(_TERM_SEPARATOR)
+    for piece in text.split(_TERM_SEPARATOR) if text else ():
+        end += len(_TERM_SEPARATOR) + len(piece)
+        if end - start in lengths and text[start:end] in added:
+            del added[text[start:end]]
+            start = end + len(_TERM_SEPARATOR)
+    return list(added.values()) if not text or start > len(text) else None
+
+
+def _format_table(item: Fragment | FragmentFlow | ColumnUsage) -> str:
+    return f"{item.owner or 'alliance'}.{item.table}"
+
+
+def _describe_fragment(fragment: Fragment) -> str:
+    content = ", ".join(fragment.group_by + fragment.aggregates or fragment.source_columns)
+    rows = f"the rows where {fragment.row_filter[:200]}" if fragment.row_filter else "all rows"
+    return f"{content[:200] or 'the number'} of {rows} of {_format_table(fragment)}"

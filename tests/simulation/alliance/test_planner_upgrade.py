@@ -1,0 +1,116 @@
+"""A contract is approved and run under one planner, and then the nodes restart with another."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.consent import plans
+from consentry.model.errors import InvalidContractError, RefusalReason
+from consentry.policy.document import parse_policy
+from tests.simulation.alliance import planner
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.users import OFFICER, Analyst
+from tests.simulation.alliance.workload import MEMBERS, OWNERS, REQUESTER
+from tests.simulation.runner import run_simulation
+
+create_plan = planner.create_plan
+
+
+def understate_uses(request):
+    plan = create_plan(request)
+    return replace(plan, column_usage=tuple(replace(u, uses=("join",)) for u in plan.column_usage))
+
+
+def change_query(request):
+    plan = create_plan(request)
+    return replace(plan, queries=tuple(replace(q, sql=f" {q.sql}") for q in plan.queries))
+
+
+def refuse_sql(request):
+    raise InvalidContractError("the SQL is no longer supported")
+
+
+async def finish_run(world, start):
+    analyst = Analyst(world, REQUESTER)
+    analyst.refusals = []
+    analyst._check_refusal = lambda *refusal: analyst.refusals.append(refusal)
+    await start(analyst)
+    while not analyst.status.is_finished:
+        await analyst.refresh_status(1.0)
+    return analyst
+
+
+async def upgrade_members(world, monkeypatch, members, new_planner):
+    await asyncio.sleep(5)
+    monkeypatch.setattr(plans, "VERSION", "later")
+    for machine in (machine for member in members for machine in world.list_machines(member)):
+        machine.crash()
+        machine.boot()
+        while not machine.is_serving:
+            await asyncio.sleep(0.1)
+
+        async def create_new_plan(request):
+            return new_planner(request)
+
+        machine.engine.create_plan = create_new_plan
+
+
+async def limit_to_joins(world, table):
+    document = {
+        "trusted_escrows": list(MEMBERS),
+        "rules": [{"name": "all", "when": "true", "action": "approve"}],
+        "tables": {table: {"columns": {"account_id": ["join"]}}},
+    }
+    [machine] = world.list_machines(OWNERS[0])
+    call = machine.services.policies.apply_policy(OFFICER, parse_policy(document), 1)
+    await machine.process.create_task(call)
+
+
+@pytest.mark.parametrize(
+    ("new_planner", "expected_message"),
+    [(create_plan, "account_id as output, which the flows do not list"), (refuse_sql, "no longer")],
+)
+@pytest.mark.parametrize("is_limited", [False, True])
+def test_stored_result_is_fetched_under_the_uses_of_the_new_planner(
+    monkeypatch, new_planner, expected_message, is_limited
+):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, draft = workload.world, workload.create_draft(max_runs=2)
+            if is_limited:
+                await limit_to_joins(world, planner.find_tables([("", draft.sql)])[0][1])
+            first = await finish_run(world, lambda analyst: analyst.submit(draft))
+            assert await first.fetch_result(REQUESTER)
+
+            await upgrade_members(world, monkeypatch, MEMBERS, new_planner)
+            for _ in range(2):
+                assert await first.fetch_result(REQUESTER) != is_limited
+            expected_reasons = [RefusalReason.POLICY_VIOLATION] * 2 * is_limited
+            assert [reason for reason, _ in first.refusals] == expected_reasons
+            release_count = world.counts["released batches"]
+            second = await finish_run(world, lambda item: item.start_run(first.status.contract_id))
+            assert expected_message in second.status.message
+            assert world.counts["released batches"] == release_count
+
+    monkeypatch.setattr(planner, "create_plan", understate_uses)
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("members", "expected_state"), [(MEMBERS, "ready"), (OWNERS[:1], "refused")]
+)
+def test_new_run_needs_one_plan_within_the_flows(monkeypatch, members, expected_state):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, draft = workload.world, workload.create_draft(max_runs=2)
+            first = await finish_run(world, lambda analyst: analyst.submit(draft))
+            await upgrade_members(world, monkeypatch, members, change_query)
+            release_count = world.counts["released batches"]
+            second = await finish_run(world, lambda item: item.start_run(first.status.contract_id))
+            assert second.status.state == expected_state
+            if expected_state == "refused":
+                assert f"the permit of {OWNERS[0]} names another plan" in second.status.message
+                assert world.counts["released batches"] == release_count
+
+    run_simulation(run_scenario())
