@@ -18,11 +18,12 @@ from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, R
 from tests.simulation.runner import run_simulation
 
 
-def count_requests(world, member):
+def count_requests(world, member, caller_member=None):
     counts = Counter()
 
     def count_request(caller, callee, request):
-        counts[type(request).__name__] += callee.member == member
+        if caller_member in (None, caller.member):
+            counts[type(request).__name__] += callee.member == member
 
     world.network.request_observers.append(count_request)
     return counts

@@ -33,7 +33,9 @@ def test_permits_share_their_calls(is_holder_silent, monkeypatch):
             await asyncio.sleep(1)
             assert len(started) == 4
             delay_requests(workload, StopAttempts, seconds=2.0 * is_holder_silent)
-            holder_counts, owner_counts = (count_requests(world, m) for m in (ESCROW, OWNERS[1]))
+            # The requester also closes its own permits, once it learns of the refusal.
+            holder_counts = count_requests(world, ESCROW, OWNERS[0])
+            owner_counts = count_requests(world, OWNERS[1])
             await world.wait_for(workload.officers[OWNERS[0]].revoke(SCOPE), 1, "the revocation")
             assert holder_counts["StopAttempts"] == 1
             assert owner_counts["FenceAttempts"] == is_holder_silent
