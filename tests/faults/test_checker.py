@@ -214,6 +214,9 @@ VIOLATIONS = {
             s.add_removal(42, 48),
             s.remove_record("b", "roster_change", 42),
         ),
+        "delivery_during_a_hold": lambda s: s.add_call(
+            "restore_fetch", 90, bank="b", kind="rollback", case="held"
+        ),
         "fetch_by_a_removed_member": add_fetch_during_a_removal,
         "fetch_while_another_bank_is_faulty": lambda s: add_fetch_during_a_removal(s, "a/0"),
         "transfer_to_a_removed_member": add_transfer_during_a_removal,

@@ -114,13 +114,14 @@ class MemberClock:
     async def _sample_offset(self, transport: Transport, origin: float) -> float | None:
         """Return the majority's time minus the local one, or None if too few nodes answer."""
         request, self._has_changed = ReadClock(self._has_changed), False
+        correction_seconds = self.correction_seconds
 
         async def read_offset(node: NodeId) -> float:
             sent_at = origin + self._get_monotonic_time()
             peer_time = await transport.call(node, request, _CALL_TIMEOUT_SECONDS)
-            # The smallest offset that is consistent with the round trip.
+            # Of the offsets that are consistent with the round trip, the nearest to the current one
             received_at = origin + self._get_monotonic_time()
-            return min(max(0.0, peer_time - received_at), peer_time - sent_at)
+            return min(max(correction_seconds, peer_time - received_at), peer_time - sent_at)
 
         offsets = [0.0]
         tasks = [self._tasks.start(read_offset(node)) for node in self._peers]

@@ -1,4 +1,4 @@
-"""What the other pages of docs/ promise of roster changes, deletions and audit exports."""
+"""What the other pages of docs/ promise of roster changes, deletions, exports and restores."""
 
 from tests.faults.checker.history import has_received_bytes
 from tests.faults.checker.verdict import Verdict
@@ -7,6 +7,14 @@ from tests.faults.checker.verdict import Verdict
 _NOTIFICATION_TIMEOUT_SECONDS = 2.0
 # By then each of five nodes has had its turn to repeat a lost request for deletion.
 _DELETION_TIMEOUT_SECONDS = 360.0
+# The outcomes that each fetch around a whole bank's restore may have. `unknown` is a timeout.
+_RESTORE_OUTCOMES = {
+    "before": ("ok",),
+    "older": ("refused",),
+    "held": ("unknown",),
+    "revoked": ("refused",),
+    "after": ("ok",),
+}
 
 
 def check_operations(history):
@@ -27,6 +35,10 @@ def check_operations(history):
         verdict.evidence["verified exports"] += 1
         if entry["problem"]:
             verdict.violations.append(f"the export of {entry['bank']}: {entry['problem']}")
+    for entry in history.list_entries("restore_fetch"):
+        verdict.evidence["fetches around a restore"] += 1
+        if entry["outcome"] not in _RESTORE_OUTCOMES[entry["case"]]:
+            verdict.violations.append(f"a fetch around a {entry['kind']} was {entry}")
     verdict.require_audit_trails(history)
     return verdict
 

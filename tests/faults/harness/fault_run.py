@@ -4,6 +4,7 @@ import time
 from typing import NamedTuple
 
 from tests.faults.harness.injector import Injector
+from tests.faults.harness.restores import record_restores
 from tests.faults.harness.users import Users, map_in_threads
 from tests.faults.harness.workload import Workload
 
@@ -28,6 +29,8 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
         recorder.has_error.wait(load.duration_seconds)
     record_observations(testbed, users)
     _record_operations(users)
+    with recorder.record_errors():
+        record_restores(testbed, recorder)
 
 
 def run_without_faults(alliance, recorder, load):

@@ -47,11 +47,17 @@ class Injector:
         disk_faults = {
             "roll_back": self._roll_back_disks,
             "wipe": self._wipe_disks,
+            "failed_sync": lambda nodes: testbed.fail_sync(nodes[0]),
             "corrupt": self._corrupt_part,
             "corrupt_objects": self._corrupt_objects,
             **({"fill": self._fill_disk} if testbed.tmpfs_nodes else {}),
         }
-        minority_faults = {**faults, "partition_between_banks": self._partition_from_other_banks}
+        minority_faults = {
+            **faults,
+            "partition_between_banks": self._partition_from_other_banks,
+            "clock_ahead": lambda nodes: testbed.shift_clock(nodes[0], 25 * 3600),
+            "clock_behind": lambda nodes: testbed.shift_clock(nodes[0], -2 * 3600),
+        }
         schedules = [
             (minority_faults, self._inject_minority_fault, 0.1),
             (minority_faults, self._inject_minority_fault, 0.1),

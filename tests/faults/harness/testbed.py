@@ -7,9 +7,11 @@ import re
 import shutil
 import subprocess
 import threading
+import time
 import uuid
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from unittest import mock
 
 import psutil
 
@@ -22,6 +24,8 @@ from tests.faults.harness.relay import ADVERTISED_HOST, LISTEN_HOST, Rule, run_r
 NODES_PER_BANK = 5
 RECOVERY_TIMEOUT_SECONDS = 120
 
+_HOOK_DIRECTORY = Path(__file__).with_name("node_hooks")
+_CLOCK_POLL_SECONDS = 0.05  # Of the hook that reads a node's clock offset
 _TMPFS_SIZE = "4g"
 _FILLER_BYTES = 16 << 20
 _OBJECT_HEADER = b"CONSENTRY-OBJECT"
@@ -60,6 +64,7 @@ class Testbed:
         self.banks = self.alliance.banks
         self.nodes = self.list_nodes(*self.banks)
         self.tmpfs_nodes = []
+        self._control_root = self.directory / "faults"
         self._relay_lock = threading.Lock()
         self._cleanup = ExitStack()
 
@@ -97,6 +102,11 @@ class Testbed:
         self._cleanup.callback(self._relay_pipe.close)
         self.list_transfers()  # Returns once the relay listens
         self._cleanup.callback(self.alliance.stop)
+        variables = {
+            "PYTHONPATH": str(_HOOK_DIRECTORY),
+            "CONSENTRY_FAULTS": str(self._control_root),
+        }
+        self._cleanup.enter_context(mock.patch.dict(os.environ, variables))
         self.alliance.start()
 
     def list_nodes(self, *banks):
@@ -115,17 +125,26 @@ class Testbed:
     def start_nodes(self, nodes):
         self.alliance.start_nodes([split_node(node) for node in nodes])
 
+    def launch_nodes(self, nodes):
+        """Start `nodes`, and return once they listen."""
+        entries = self.alliance._launch([split_node(node) for node in nodes])
+        wait_for_nodes(self.directory, entries, ["serving", "recovering"], RECOVERY_TIMEOUT_SECONDS)
+
     def wait_until_serving(self, nodes):
         entries = [self.alliance.get_node(*split_node(node)) for node in nodes]
         wait_for_nodes(self.directory, entries, ["serving"], RECOVERY_TIMEOUT_SECONDS)
 
     def copy_disk(self, node):
         """Return a directory with the state that a crash of `node` would leave now."""
-        copy = self.directory / "disk_copies" / uuid.uuid4().hex
-        with self.pause_nodes([node]):
-            ignore = shutil.ignore_patterns("engine", "node.log")
-            shutil.copytree(self.get_directory(node), copy, ignore=ignore)
-        return copy
+        return self.copy_disks([node])[0]
+
+    def copy_disks(self, nodes):
+        copies = [self.directory / "disk_copies" / uuid.uuid4().hex for _ in nodes]
+        ignore = shutil.ignore_patterns("engine", "node.log")
+        with self.pause_nodes(nodes):
+            for node, copy in zip(nodes, copies, strict=True):
+                shutil.copytree(self.get_directory(node), copy, ignore=ignore)
+        return copies
 
     def wipe_disk(self, node):
         """Leave only the configuration and keys of a stopped node, as on a new machine."""
@@ -226,6 +245,29 @@ class Testbed:
         finally:
             self._resize_tmpfs(directory, _TMPFS_SIZE)
             (directory / "filler").unlink(missing_ok=True)
+
+    @contextmanager
+    def shift_clock(self, node, offset_seconds):
+        with self._write_control_file(node, "clock_offset", str(offset_seconds)):
+            time.sleep(_CLOCK_POLL_SECONDS)
+            yield
+
+    @contextmanager
+    def fail_sync(self, node):
+        """Fail the next sync of the ledger's log. The node is restarted on exit."""
+        with self._write_control_file(node, "fail_sync", ""):
+            yield
+        self.alliance.restart_node(*split_node(node))
+
+    @contextmanager
+    def _write_control_file(self, node, name, text):
+        path = self._control_root / node / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+        try:
+            yield
+        finally:
+            path.unlink(missing_ok=True)
 
     def _list_files(self, node, pattern, header):
         change_times = {}

@@ -120,7 +120,8 @@ class Bank:
         return self.run_as("admin", "roster", "add", *files, *options)
 
     def replace_node(self, index, *options):
-        self.kill_node(index)
+        if index in self.processes:
+            self.kill_node(index)
         self.node_directories[index] = self.root / f"replacement_{index}"
         arguments = [self.member_directory, index, "--output", self.node_directories[index]]
         self.fingerprint = run_command("member", "replace-node", *arguments, *options)[

@@ -9,6 +9,7 @@ import pytest
 from consentry import RefusedError
 from tests.integration.operations.production_harness import (
     Bank,
+    allocate_host,
     create_contract,
     fetch_total,
     run_command,
@@ -74,6 +75,31 @@ def test_restore_never_revives_a_revoked_contract(tmp_path):
         check_contract_is_refused()
         (event,) = bank.run_as("auditor", "audit", "list", "--kind", "forced_recovery")
         assert (event["user"], event["details"]["reason"]) == ("admin", "site lost")
+
+
+def test_replacement_at_a_new_address_ends_a_recovery_wait_without_voiding(tmp_path):
+    with Bank(tmp_path, "bank_a", 3) as bank:
+        bank.set_up([1, 2])
+        with bank.connect("analyst") as analyst:
+            run = analyst.submit(create_contract([bank], escrow=bank, max_runs=3))
+            assert fetch_total(run) == 3
+
+        def restart_survivors(expected_state):
+            for index in (0, 1):
+                bank.kill_node(index)
+            bank.start_nodes([0, 1], expected_state)
+
+        bank.kill_node(2)
+        restart_survivors("waiting")
+        bank.replace_node(2, "--node", allocate_host())
+        wait_until(lambda: all(bank.get_state(index) == "ready" for index in range(3)))
+        restart_survivors("ready")  # The roster still has the old address.
+        bank.add_to_roster([bank])
+        restart_survivors("ready")
+        with bank.connect("analyst") as analyst:
+            assert fetch_total(analyst.get_run(run.run_id)) == 3
+            assert fetch_total(analyst.start_run(run.contract_id)) == 3
+        assert not bank.run_as("officer", "hold")["is_held"]
 
 
 def test_invalid_roster_changes_are_refused_with_their_cause(tmp_path):
