@@ -44,6 +44,7 @@ _EXPORTS = {
         "PermissionDeniedError",
         "RefusalReason",
         "RefusedError",
+        "PolicyPendingError",
         "RevocationPendingError",
         "RunPendingError",
     ),

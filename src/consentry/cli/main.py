@@ -93,7 +93,9 @@ def _report_error(error: Exception) -> int:
         source = f" by {error.member}" if error.member else ""
         print_line(f"Refused{source} ({error.reason}): {error}", "red", stderr=True)
         return EXIT_REFUSED
-    if isinstance(error, errors.RevocationPendingError | errors.RunPendingError):
+    if isinstance(
+        error, errors.PolicyPendingError | errors.RevocationPendingError | errors.RunPendingError
+    ):
         print_line(f"Pending: {error}", "yellow", stderr=True)
         return EXIT_PENDING
     print_line(f"Error: {error}", "red", stderr=True)

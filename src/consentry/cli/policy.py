@@ -22,6 +22,7 @@ def show() -> None:
     """Print the current policy as YAML that `apply` accepts."""
     info = connect().get_policy()
     author = f", applied by {info.user}" if info.user else ""
+    author += f", proposed by {info.proposed_by}" if info.proposed_by else ""
     text = f"# Version {info.version}{author}\n{info.text.rstrip()}"
     print_result(info, lambda: print_line(text))
 
@@ -29,7 +30,7 @@ def show() -> None:
 @policy.command()
 @_file_argument
 def check(file: Path) -> None:
-    """Check the fields and rules of FILE offline."""
+    """Check the fields and rules of FILE offline. `apply` also checks that its names exist."""
     from consentry.client.documents import encode_policy
     from consentry.policy.document import parse_policy
 
@@ -40,6 +41,29 @@ def check(file: Path) -> None:
 @policy.command()
 @_file_argument
 def apply(file: Path) -> None:
-    """Replace the policy with FILE."""
-    version = connect().apply_policy(file)
+    """Replace the policy with FILE. Exit code 4 means that it waits for a second officer."""
+    _print_version(connect().apply_policy(file))
+
+
+@policy.command()
+def proposals() -> None:
+    """Print the looser policies that wait for a second officer."""
+    items = connect().list_policy_proposals()
+    texts = [
+        f"# Proposal {item.proposal_id} by {item.user}, to replace version {item.base_version}\n"
+        + "".join(f"# - {change}\n" for change in item.loosenings)
+        + item.text
+        for item in items
+    ]
+    print_result(items, lambda: print_line("\n".join(texts).rstrip() or "No proposal waits."))
+
+
+@policy.command()
+@click.argument("proposal_id")
+def approve(proposal_id: str) -> None:
+    """Apply another officer's proposal."""
+    _print_version(connect().approve_policy(proposal_id))
+
+
+def _print_version(version: int) -> None:
     print_result({"version": version}, lambda: print_line(f"Applied policy version {version}."))

@@ -109,6 +109,8 @@ class Client(BlockingWrapper):
     get_hold = wrap_coroutine(AsyncClient.get_hold)
     end_hold = wrap_coroutine(AsyncClient.end_hold)
     get_policy = wrap_coroutine(AsyncClient.get_policy)
+    list_policy_proposals = wrap_coroutine(AsyncClient.list_policy_proposals)
+    approve_policy = wrap_coroutine(AsyncClient.approve_policy)
     apply_policy = wrap_coroutine(AsyncClient.apply_policy)
 
     iter_audit_records = wrap_iterator(AsyncClient.iter_audit_records)

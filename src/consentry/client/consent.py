@@ -10,6 +10,7 @@ from consentry.client.session import ClientBase, Deadline, quote
 from consentry.model.api import (
     ApproveRequest,
     PolicyInfo,
+    PolicyProposalInfo,
     ReinstateRequest,
     RejectRequest,
     RevokeRequest,
@@ -17,7 +18,12 @@ from consentry.model.api import (
 from consentry.model.consent import Scope, ScopeKind
 from consentry.model.contract import Conditions
 from consentry.model.drafts import parse_conditions
-from consentry.model.errors import InvalidRequestError, RevocationPendingError, UnavailableError
+from consentry.model.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    RevocationPendingError,
+    UnavailableError,
+)
 from consentry.model.views import ContractInfo, Holding, RevocationPreview, RevocationStatus
 
 # A node that cannot record a revocation within this time loses it to the next node.
@@ -171,11 +177,25 @@ class ConsentMethods(ClientBase):
     async def get_policy(self) -> PolicyInfo:
         return await self._session.request("GET", "/v1/policy", PolicyInfo)
 
+    async def list_policy_proposals(self) -> list[PolicyProposalInfo]:
+        """Return the looser policies that wait for a second officer."""
+        return await self._session.request("GET", "/v1/policy/proposals", list[PolicyProposalInfo])
+
+    async def approve_policy(self, proposal_id: str) -> int:
+        """Apply another officer's proposal, and return the new version."""
+        for proposal in await self.list_policy_proposals():
+            if proposal.proposal_id == proposal_id:
+                return await self.apply_policy(proposal.policy, proposal.base_version)
+        raise NotFoundError(
+            f"no proposal {proposal_id!r} waits; it lapses once a version is applied"
+        )
+
     async def apply_policy(self, policy: Document, expected_version: int | None = None) -> int:
         """Replace the policy and return its version.
 
         Raises `ConflictError` if another policy replaced `expected_version`, by default the current
-        one. A delayed copy of the request therefore cannot overwrite a later policy.
+        one. A delayed copy of the request therefore cannot overwrite a later policy. Raises
+        `PolicyPendingError` if the policy is looser and needs a second officer.
         """
         content = encode_policy(policy)
         if expected_version is None:

@@ -11,6 +11,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from consentry.client.blocking import Client, connect
 from consentry.devtools import layout, ports, processes
 from consentry.devtools.health import NodeState, get_node_states, wait_for_nodes
@@ -23,6 +25,8 @@ from consentry.devtools.preparation import (
 )
 from consentry.devtools.synthetic.dataset import Dataset
 from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.policy.document import parse_policy
+from consentry.policy.names import list_names
 
 START_TIMEOUT_SECONDS = 600.0
 _RECOVERY_TIMEOUT_SECONDS = 60.0
@@ -185,7 +189,10 @@ class LocalAlliance:
             write_dataset(self.dataset, self.data_directory, numbers)
 
     def _initialize_banks(self, banks: list[str]) -> None:
-        policy = layout.read_cluster_file(self.directory).setup.policy
+        parsed = parse_policy(layout.read_cluster_file(self.directory).setup.policy)
+        # All banks share one policy, whichever tables each of them holds now or loads later.
+        names = dict.fromkeys([*parsed.intended_names, *list_names(parsed)])
+        policy = msgspec.to_builtins(msgspec.structs.replace(parsed, intended_names=tuple(names)))
         data_directory = self.data_directory
 
         def initialize_bank(bank: str) -> None:

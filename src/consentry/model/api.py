@@ -65,6 +65,19 @@ class PolicyInfo(Struct, frozen=True):
     user: str
     policy: dict[str, Any]
     text: str  # `policy` as YAML
+    proposed_by: str | None = None  # The first officer, if the version needed two
+
+
+class PolicyProposalInfo(Struct, frozen=True):
+    """A looser policy that waits for a second officer. It lapses once any version is applied."""
+
+    proposal_id: str
+    base_version: int
+    user: str
+    proposed_at: float
+    loosenings: tuple[str, ...]
+    policy: dict[str, Any]
+    text: str  # `policy` as YAML
 
 
 class UserInfo(Struct, frozen=True):

@@ -131,6 +131,12 @@ class RunPendingError(ConsentryError, TimeoutError):
     code = "run_pending"
 
 
+class PolicyPendingError(ConsentryError):
+    """The policy is recorded as a proposal, and applies once a second officer applies it too."""
+
+    code = "policy_pending"
+
+
 class RevocationPendingError(ConsentryError):
     """The revocation is not acknowledged yet. It continues in the background if `recorded`."""
 

@@ -119,7 +119,7 @@ def _create_summary(
     filter. A size filter applies only if its bound is at least the threshold, for the same reason.
     """
     are_effective = [
-        create_generated("BOOLEAN", f"({{}} + {int(p.name == '>')} >= {_THRESHOLD})", p.children[1])
+        create_generated("BOOLEAN", f"({{}} >= {_THRESHOLD} - {int(p.name == '>')})", p.children[1])
         for p in size_filters
     ]
     predicates = tuple(
@@ -177,7 +177,12 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
         _call("least", sizes + strict_sizes),
         _call("max", [_call("greatest", repetition_counts)]),
     )
-    groups = Aggregate((source,), form.keys, form.calls + measures)
+    # A loaded date beyond the range of TIMESTAMP would fail only if it joins a certain row.
+    keys = tuple(
+        key if key.kind == "column" else create_generated(key.type, "TRY({})", key)
+        for key in form.keys
+    )
+    groups = Aggregate((source,), keys, form.calls + measures)
     if not guard.omits_small_groups:
         return groups
     template = f"({{}} >= {_THRESHOLD} OR {_THRESHOLD} <= 1)"
@@ -218,7 +223,7 @@ def _create_general_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
         for item in outer
         if isinstance(item, Aggregate) and not item.is_constant
         for members in [(), *_list_uncounted_sets(guard)]
-    ]
+    ] or [FAILING_CHECK]
 
 
 def _inline_step(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:

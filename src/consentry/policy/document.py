@@ -62,6 +62,7 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     tables: dict[str, TableLimits] = {}  # Table and column names are in lower case
     rules: tuple[Rule, ...] = ()
     templates: tuple[Template, ...] = ()
+    intended_names: tuple[str, ...] = ()  # Members, tables and `table.column` that may not exist
 
     @property
     def entries(self) -> tuple[Rule | Template, ...]:

@@ -12,12 +12,12 @@ from consentry.model.validation import EXPRESSION_LENGTH_MAX, check_length
 _COMPILED_COUNT_MAX = 4096
 _COMPILE_ERROR = re.compile(r"ERROR: <input>:(\d+):(\d+): (.*)")
 _UNDECLARED_NAME = re.compile(r"undeclared reference to '([^']*)'")
-_STRING_LITERAL = re.compile(r""""((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'""")
+STRING_LITERAL_PATTERN = r"""(?:"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*')"""
 
 
 def list_string_literals(expression: str) -> list[str]:
     """Return the text of each quoted literal in `expression`, with escapes as written."""
-    return [first or second for first, second in _STRING_LITERAL.findall(expression)]
+    return [literal[1:-1] for literal in re.findall(STRING_LITERAL_PATTERN, expression)]
 
 
 class EvaluationError(Exception):

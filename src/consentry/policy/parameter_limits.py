@@ -31,6 +31,17 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
             return False
         return all(map(self._allows_item, items))
 
+    def is_within(self, other: "ParameterLimits") -> bool:
+        """Return whether `other` provably allows every value that these limits allow."""
+        if other.max_items is not None and (self.max_items or math.inf) > other.max_items:
+            return False
+        if self.values is not None:
+            return all(map(other._allows_item, self.values))
+        bounds = ((other.min, self.min), (other.max, self.max))
+        return other.values is None and all(
+            outer is None or other._allows_item(inner) for outer, inner in bounds
+        )
+
     def _allows_item(self, item: Any) -> bool:
         key = _get_sort_key(item)
         if self.values is not None and not any(_is_equal(item, allowed) for allowed in self.values):

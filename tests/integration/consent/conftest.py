@@ -1,7 +1,7 @@
 import pytest
 
 from consentry.devtools.pooled import PooledDatabase
-from tests.integration.consent.helpers import create_policy
+from tests.integration.consent.helpers import apply_as_both_officers, create_policy
 
 
 @pytest.fixture(scope="module")
@@ -27,8 +27,8 @@ def apply_policy(alliance):
 
     def apply(bank, **fields):
         changed_banks.append(bank)
-        alliance.connect(bank, "officer").apply_policy(create_policy(**fields))
+        apply_as_both_officers(alliance, bank, create_policy(**fields))
 
     yield apply
     for bank in changed_banks:
-        alliance.connect(bank, "officer").apply_policy(create_policy())
+        apply_as_both_officers(alliance, bank, create_policy())

@@ -22,6 +22,13 @@ def create_policy(**fields):
     return {"trusted_escrows": ["*"], "host_for": ["*"], "rules": rules, **fields}
 
 
+def apply_as_both_officers(alliance, bank, policy):
+    try:
+        alliance.connect(bank, "officer").apply_policy(policy)
+    except consentry.PolicyPendingError:
+        alliance.connect(bank, "officer_2").apply_policy(policy)
+
+
 def create_purpose(prefix="fraud"):
     return f"{prefix}_{uuid.uuid4().hex[:8]}"
 

@@ -145,6 +145,15 @@ def test_policy_edit_requires_two_officers(alliance, open_console, save_screensh
         click(page, "Approve")
         expect(page.locator(".sticky")).to_contain_text(expected_text)
 
+    click(first_officer, "Policy", "link")
+    editor.fill(text)
+    first_officer.get_by_role("button", name="Apply as version").click()
+    expect(first_officer.locator("main")).to_contain_text("required_officers falls to 1")
+    expect(first_officer.get_by_role("button", name="Approve and apply")).to_have_count(0)
+    click(page, "Policy", "link")
+    click(page, "Approve and apply")
+    expect(page.locator("main")).to_contain_text("applied by officer and officer_2")
+
     run = submit_contract(
         alliance,
         "SELECT country FROM bank_01.accounts",

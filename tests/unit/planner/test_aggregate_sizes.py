@@ -33,7 +33,7 @@ def count_values(value):
 
 
 def iter_calls(bank, name, arity):
-    """Yield one call for each result type and value count that the arguments can produce."""
+    """Yield one call for each result type, value count and number of list arguments."""
     seen = set()
     for first, *others in itertools.product(COLUMNS, *[OTHER_ARGUMENTS] * (arity - 1)):
         sql = f"SELECT {name}({', '.join([first, *others])}) FROM bank_01.t"
@@ -42,7 +42,7 @@ def iter_calls(bank, name, arity):
             value_count = count_values(relation.fetchall()[0][0])
         except duckdb.Error:
             continue
-        if (key := (str(relation.types[0]), value_count > 1)) not in seen:
+        if (key := (str(relation.types[0]), value_count > 1, sql.count("["))) not in seen:
             seen.add(key)
             yield sql, value_count
 

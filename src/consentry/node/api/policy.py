@@ -1,11 +1,12 @@
 """Routes for the member's policy."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import yaml
 
-from consentry.model.api import PolicyInfo
+from consentry.consent.policies import PolicyVersion
+from consentry.model.api import PolicyInfo, PolicyProposalInfo
 from consentry.node.api.routing import Call, Router
 from consentry.policy.document import Policy
 
@@ -18,22 +19,46 @@ Version = Annotated[int, msgspec.Meta(ge=0)]
 async def get_policy(call: Call) -> PolicyInfo:
     """Return the current policy. Version 0 is the empty policy of a new member."""
     current = await call.context.services.policies.get_policy()
-    return _describe_policy(current.version, current.user, current.policy)
+    return _describe_version(current)
 
 
 @router.route("PUT", "/v1/policy")
 async def apply_policy(
     call: Call, body: Policy, expected_version: Version | None = None
 ) -> PolicyInfo:
-    """Replace the policy. With `expected_version`, only if that version is the current one."""
-    version = await call.context.services.policies.apply_policy(call.user, body, expected_version)
+    """Replace the policy. With `expected_version`, only if that version is the current one.
+
+    Under `required_officers: 2` a looser policy fails with the code `policy_pending`, and waits as
+    a proposal until another officer sends the same policy.
+    """
+    applied = await call.context.services.policies.apply_policy(call.user, body, expected_version)
     await call.context.services.catalog.announce_change()
-    if version > 1:  # The loss of the first version leaves a policy that permits nothing.
+    if applied.version > 1:  # The loss of the first version leaves a policy that permits nothing.
         await call.context.services.witnesses.publish()
-    return _describe_policy(version, call.user.name, body)
+    return _describe_version(applied)
 
 
-def _describe_policy(version: int, user: str, policy: Policy) -> PolicyInfo:
+@router.route("GET", "/v1/policy/proposals", roles=("officer", "auditor", "admin"))
+async def list_policy_proposals(call: Call) -> list[PolicyProposalInfo]:
+    """List the looser policies that wait for a second officer."""
+    policies = call.context.services.policies
+    return [
+        PolicyProposalInfo(
+            item.proposal_id,
+            item.base_version,
+            item.user,
+            item.proposed_at,
+            item.loosenings,
+            *_format_policy(item.policy),
+        )
+        for item in await policies.list_proposals((await policies.get_policy()).version)
+    ]
+
+
+def _describe_version(item: PolicyVersion) -> PolicyInfo:
+    return PolicyInfo(item.version, item.user, *_format_policy(item.policy), item.proposed_by)
+
+
+def _format_policy(policy: Policy) -> tuple[dict[str, Any], str]:
     document = msgspec.json.decode(msgspec.json.encode(policy))
-    text = yaml.safe_dump(document, sort_keys=False, default_flow_style=None, width=100)
-    return PolicyInfo(version, user, document, text)
+    return document, yaml.safe_dump(document, sort_keys=False, default_flow_style=None, width=100)

@@ -29,6 +29,7 @@ const KINDS = [
   "reinstatement",
   "deletion",
   "policy",
+  "policy_proposal",
   "table_load",
   "table_undo",
   "table_add_column",

@@ -1,9 +1,10 @@
 import { createCodeBlock } from "../components/code.js";
 import { createEditor } from "../components/editor.js";
-import { createForm } from "../components/forms.js";
+import { createActionButton, createForm } from "../components/forms.js";
 import { createTable } from "../components/tables.js";
 import {
   createBadge,
+  createBulletList,
   createCard,
   createPageHeader,
   createStatistics,
@@ -11,7 +12,7 @@ import {
 import { tags } from "../core/dom.js";
 import { formatNames } from "../core/format.js";
 import { reloadRoute } from "../core/router.js";
-import { callApi, hasRole } from "../core/session.js";
+import { callApi, hasRole, session } from "../core/session.js";
 
 const { button, code, div, p } = tags;
 
@@ -40,6 +41,7 @@ function createPolicyForm({ version, text }) {
     try {
       await callApi("PUT", "policy", { query: { expected_version: version }, body: values.text });
     } catch (error) {
+      if (error.code === "policy_pending") return reloadRoute();
       editor.markError(error.message);
       throw error;
     }
@@ -60,8 +62,26 @@ function createPolicyForm({ version, text }) {
   );
 }
 
+function createProposalCard({ proposal_id, base_version, user, loosenings, text }) {
+  async function approveProposal() {
+    await callApi("PUT", "policy", { query: { expected_version: base_version }, body: text });
+    reloadRoute();
+  }
+  return createCard(
+    `Proposal ${proposal_id} waits for a second officer`,
+    p(`${user} proposes a looser policy. It is not applied yet:`),
+    createBulletList(loosenings),
+    createCodeBlock(text, "yaml"),
+    hasRole("officer") &&
+      user !== session.name &&
+      div({ class: "row end" }, createActionButton("Approve and apply", approveProposal)),
+  );
+}
+
 export async function renderPage({ signal }) {
-  const info = await callApi("GET", "policy", { signal });
+  const [info, proposals] = await Promise.all(
+    ["policy", "policy/proposals"].map((path) => callApi("GET", path, { signal })),
+  );
   const {
     trusted_escrows,
     host_for,
@@ -73,9 +93,10 @@ export async function renderPage({ signal }) {
     createPageHeader(
       "Policy",
       info.version
-        ? `Version ${info.version}, applied by ${info.user}.`
+        ? `Version ${info.version}, applied by ${[info.proposed_by, info.user].filter(Boolean).join(" and ")}.`
         : "No policy has been applied.",
     ),
+    ...proposals.map(createProposalCard),
     createStatistics({
       "Trusted escrows": describeMembers(trusted_escrows),
       "We host jobs for": describeMembers(host_for),

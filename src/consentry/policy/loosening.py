@@ -1,0 +1,133 @@
+"""Compares two policies. A change that is not proved to only tighten counts as loosening."""
+
+import re
+from collections.abc import Iterator, Sequence
+from typing import get_args
+
+from consentry.model.contract import Conditions
+from consentry.model.plan import ColumnUse
+from consentry.policy.document import WILDCARD, Policy, Rule, Template, matches_member
+from consentry.policy.expressions import STRING_LITERAL_PATTERN
+
+Entry = Rule | Template
+
+_ACTIONS = ("approve", "review", "reject")  # From the loosest
+# What can make a `when` expression fail, which sends a contract to review
+_FAILING_OPERATION = re.compile(
+    r"parameters|[\w)\]]\[|[-+*/%]|\b(?:int|uint|double|timestamp|duration|matches)\("
+)
+
+
+def list_loosenings(old: Policy, new: Policy) -> list[str]:
+    """Describe each way in which `new` may allow what `old` does not."""
+    changes = [
+        f"{field} gains {member}"
+        for field in ("trusted_escrows", "host_for")
+        for member in getattr(new, field)
+        if not matches_member(getattr(old, field), member)
+    ]
+    if new.required_officers < old.required_officers:
+        changes.append(f"required_officers falls to {new.required_officers}")
+    for table in dict.fromkeys([*old.tables, *new.tables]):
+        changes += _compare_table(old, new, table)
+    return [*changes, *_compare_entries(old.entries, new.entries)]
+
+
+def _compare_table(old: Policy, new: Policy, table: str) -> Iterator[str]:
+    if (size := new.get_min_group_size(table) or 1) < (old.get_min_group_size(table) or 1):
+        yield f"min_group_size of table {table} falls to {size}"
+    old_subject, subject = old.get_subject(table), new.get_subject(table)
+    # A subject column leaves the member, whatever its allowed uses.
+    if subject != old_subject and (old_subject or not _list_uses(old, table, subject or "")):
+        yield f"the subject of table {table} becomes {subject or 'none'}"
+    limits = (p.tables[name] for p in (old, new) for name in (table, WILDCARD) if name in p.tables)
+    for column in dict.fromkeys(
+        [*(name for item in limits for name in item.columns or ()), WILDCARD]
+    ):
+        old_uses = _list_uses(old, table, column)
+        if added := [use for use in _list_uses(new, table, column) if use not in old_uses]:
+            yield f"column {table}.{column} gains the use {', '.join(added)}"
+
+
+def _list_uses(policy: Policy, table: str, column: str) -> Sequence[str]:
+    uses = policy.get_allowed_uses(table, column)
+    return get_args(ColumnUse) if uses is None or "output" in uses else uses
+
+
+def _compare_entries(old: Sequence[Entry], new: Sequence[Entry]) -> Iterator[str]:
+    """The first match wins, so a changed entry also changes what the later ones decide."""
+    old_by_name = {entry.name: entry for entry in old}
+    kept = {e.name: e for e in new if e.name in old_by_name and _is_same(old_by_name[e.name], e)}
+    if list(kept) != [name for name in old_by_name if name in kept]:
+        yield "the order of the rules and templates changes"
+        return
+    for index, entry in enumerate(old):
+        later = [kept[item.name] for item in old[index + 1 :] if item.name in kept]
+        successor = kept.get(entry.name)
+        if successor is None and _get_action(entry) != "approve":
+            yield f"{_name_entry(entry)} is removed, or its condition changes"
+        elif successor is not None and _allows_more(entry, successor):
+            yield f"{_name_entry(entry)} allows more"
+        elif successor is None or _matches_less(entry, successor):
+            yield from (
+                f"{_name_entry(other)} may approve what {_name_entry(entry)} has restricted"
+                for other in later
+                if _get_action(other) == "approve"
+                and (_can_fail(entry) or not _implies(other.conditions, entry.conditions))
+            )
+    for index, entry in enumerate(new):
+        if entry.name in kept or _get_action(entry) == "reject":
+            continue
+        if _get_action(entry) == "approve":
+            yield f"{_name_entry(entry)} is new, or its condition changes"
+            continue
+        yield from (
+            f"{_name_entry(entry)} may send to review what {_name_entry(other)} has restricted"
+            for other in new[index + 1 :]
+            if other.name in kept
+            and (_get_action(other) == "reject" or not _implies(entry.conditions, other.conditions))
+        )
+
+
+def _is_same(old: Entry, new: Entry) -> bool:
+    if isinstance(old, Rule) and isinstance(new, Rule):
+        return (old.when, set(old.function_hashes)) == (new.when, set(new.function_hashes))
+    is_template = isinstance(old, Template) and isinstance(new, Template) and old.hash == new.hash
+    return is_template and old.when == new.when
+
+
+def _allows_more(old: Entry, new: Entry) -> bool:
+    if _ACTIONS.index(_get_action(new)) < _ACTIONS.index(_get_action(old)):
+        return True
+    if _get_action(new) != "reject" and not _implies(new.conditions, old.conditions):
+        return True
+    if isinstance(old, Template) and isinstance(new, Template):
+        return not all(
+            name in new.parameters and new.parameters[name].is_within(limits)
+            for name, limits in old.parameters.items()
+        )
+    return _matches_less(new, old)
+
+
+def _matches_less(old: Entry, new: Entry) -> bool:
+    if isinstance(old, Rule) and isinstance(new, Rule):
+        return old.action == new.action == "approve" and old.allow_join_keys > new.allow_join_keys
+    return (
+        isinstance(old, Template) and isinstance(new, Template) and old.parameters != new.parameters
+    )
+
+
+def _implies(stricter: Conditions, other: Conditions) -> bool:
+    return stricter.merge(other) == stricter
+
+
+def _can_fail(entry: Entry) -> bool:
+    return bool(_FAILING_OPERATION.search(re.sub(STRING_LITERAL_PATTERN, "''", entry.when or "")))
+
+
+def _get_action(entry: Entry) -> str:
+    return entry.action if isinstance(entry, Rule) else "approve"
+
+
+def _name_entry(entry: Entry) -> str:
+    return f"{'rule' if isinstance(entry, Rule) else 'template'} {entry.name!r}"

@@ -1,0 +1,98 @@
+"""Finds the tables, columns and members that a policy names and that do not exist.
+
+A limit on a misspelled name would protect nothing.
+"""
+
+import re
+from collections.abc import Collection, Iterator, Mapping
+from typing import Literal
+
+from consentry.model.conversion import suggest_name
+from consentry.model.errors import InvalidPolicyError
+from consentry.policy.document import WILDCARD, Policy
+from consentry.policy.expressions import STRING_LITERAL_PATTERN, list_string_literals
+
+NameKind = Literal["member", "table", "column"]
+
+_LISTED_NAME_COUNT_MAX = 20
+_VARIABLE_KINDS: dict[str, NameKind] = {
+    **dict.fromkeys(("requester", "owners", "approvers", "recipients", "escrows"), "member"),
+    **dict.fromkeys(("reuse_recipients", "join_key_receivers"), "member"),
+    "tables": "table",
+    **dict.fromkeys(("columns", "column_uses", "join_keys"), "column"),
+}
+_VARIABLE = rf"contract\.(?P<variable>{'|'.join(_VARIABLE_KINDS)})\b"
+_LITERALS = rf"(?P<literals>{STRING_LITERAL_PATTERN}|\[[^\[\]]*\])"
+_OPERATOR = r"\s*(?:==|!=|\bin\b)\s*"
+# The ways in which an expression compares a variable with literal names
+_COMPARISONS = [
+    re.compile(pattern)
+    for pattern in (
+        rf"{_LITERALS}{_OPERATOR}{_VARIABLE}(?![\[.])",
+        _VARIABLE + _OPERATOR + _LITERALS,
+        rf"{_VARIABLE}\[\s*{_LITERALS}",
+        rf"{_VARIABLE}\.\w+\(\s*(?P<item>\w+)\s*,[\s!(]*(?P=item){_OPERATOR}{_LITERALS}",
+        rf"{_LITERALS}\.\w+\(\s*(?P<item>\w+)\s*,[\s!(]*(?P=item){_OPERATOR}{_VARIABLE}",
+    )
+]
+_PRECONDITION_TABLE = re.compile(r"input\.tables\.(\w+)")
+
+
+def list_names(policy: Policy) -> dict[str, NameKind]:
+    """Return each name in `policy`. A column is `table.column`, where the table may be `*`."""
+    return {name: kind for name, kind in _iter_names(policy) if name != WILDCARD}
+
+
+def check_names(
+    policy: Policy, columns_by_table: Mapping[str, Collection[str]], members: Collection[str]
+) -> None:
+    """Raise `InvalidPolicyError` if a name does not exist and is not in `intended_names`."""
+    known_names: dict[NameKind, Collection[str]] = {
+        "member": members,
+        "table": columns_by_table,
+        "column": dict.fromkeys(
+            f"{prefix}.{column.lower()}"
+            for table, columns in columns_by_table.items()
+            for prefix in (table, WILDCARD)
+            for column in columns
+        ),
+    }
+    unknown = {
+        name: kind
+        for name, kind in list_names(policy).items()
+        if name not in known_names[kind] and name not in policy.intended_names
+        # The columns of a table that does not exist cannot be checked.
+        if kind != "column" or not _has_missing_table(name, policy, columns_by_table)
+    }
+    if unknown:
+        listed = list(unknown.items())[:_LISTED_NAME_COUNT_MAX]
+        causes = (
+            f"{k} {name[:200]!r} ({suggest_name(name, known_names[k])})" for name, k in listed
+        )
+        raise InvalidPolicyError(
+            f"the policy names what does not exist: {'; '.join(causes)}. Correct each name, or "
+            "list it under intended_names if it is meant for later"
+        )
+
+
+def _has_missing_table(column: str, policy: Policy, tables: Collection[str]) -> bool:
+    table = column.partition(".")[0]
+    is_declared = table in policy.tables or table in policy.intended_names
+    return table != WILDCARD and is_declared and table not in tables
+
+
+def _iter_names(policy: Policy) -> Iterator[tuple[str, NameKind]]:
+    for member in (*policy.trusted_escrows, *policy.host_for):
+        yield member, "member"
+    for table, limits in policy.tables.items():
+        yield table, "table"
+        for column in (*(limits.columns or ()), limits.subject):
+            if column not in (None, WILDCARD):
+                yield f"{table}.{column}", "column"
+    for entry in policy.entries:
+        for match in (item for p in _COMPARISONS for item in p.finditer(entry.when or "")):
+            for name in list_string_literals(match["literals"]):
+                yield name, _VARIABLE_KINDS[match["variable"]]
+        for expression in entry.conditions.pre:
+            for table in _PRECONDITION_TABLE.findall(expression):
+                yield table, "table"
