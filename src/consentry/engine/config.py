@@ -8,6 +8,10 @@ JOB_TIMEOUT_SECONDS = 3600
 JOB_DISK_BYTES = 512 << 30
 RESULT_BYTES = 4 << 30
 
+_MEMORY_BYTES_PER_SCANNER = 512 << 20  # Of the node's budget. A scanner usually needs a quarter
+_SCANNER_COUNT_MAX = 16
+_SCANNER_MEMORY_BYTES_MIN = 1 << 30
+
 
 @dataclass(frozen=True, kw_only=True)
 class EngineConfig:
@@ -25,6 +29,16 @@ class EngineConfig:
     result_bytes: int = RESULT_BYTES
     function_timeout_seconds: float = 600.0
     function_memory_bytes: int = 2 << 30  # A larger `Job.memory_bytes` takes precedence
+
+    @property
+    def scanner_count(self) -> int:
+        affordable_count = self.memory_bytes // _MEMORY_BYTES_PER_SCANNER
+        return max(min(self.thread_count, affordable_count, _SCANNER_COUNT_MAX), 2)
+
+    @property
+    def scanner_memory_bytes(self) -> int:
+        """The size at which one scanner is killed."""
+        return max(self.memory_bytes // 2, _SCANNER_MEMORY_BYTES_MIN)
 
     @property
     def spill_directory(self) -> Path:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import Any, cast
 
 from consentry.engine.config import EngineConfig
-from consentry.engine.messages import SegmentFile
+from consentry.engine.messages import ReceivedStream
 from consentry.engine.pools import SharedPool, SharedWorker, WorkerFactory
 from consentry.engine.sockets import (
     HANDSHAKE_TIMEOUT_SECONDS,
@@ -27,10 +27,11 @@ from consentry.transport.resolution import connect_socket
 _RECEIVER_COUNT_MAX = 16
 _SMALL_RECEIVER_COUNT = 2
 _STREAMS_PER_SMALL_RECEIVER = 16
+_STREAMS_PER_LARGE_RECEIVER = 8
 _IDLE_CONNECTIONS_PER_NODE = 8
 _PROGRESS_INTERVAL_SECONDS = 0.05
 
-_PullReply = tuple[SegmentFile | None, ErrorInfo | None]
+_PullReply = tuple[ReceivedStream | None, ErrorInfo | None]
 
 
 @dataclass(eq=False)
@@ -75,7 +76,7 @@ class StreamClient:
         # Keyed by `is_large`. Small streams never wait behind large ones, and start few workers.
         self._receivers = {
             False: SharedPool(create_worker, _SMALL_RECEIVER_COUNT, _STREAMS_PER_SMALL_RECEIVER),
-            True: SharedPool(create_worker, receiver_count, streams_per_worker=1),
+            True: SharedPool(create_worker, receiver_count, _STREAMS_PER_LARGE_RECEIVER),
         }
         self._spill_directory = str(config.spill_directory)
         self._connections: set[_Connection] = set()
@@ -98,8 +99,13 @@ class StreamClient:
             task.add_done_callback(tasks.discard)
 
     async def pull(
-        self, node: NodeId, request: bytes, is_large: bool, on_progress: Callable[[int], None]
-    ) -> SegmentFile:
+        self,
+        node: NodeId,
+        request: bytes,
+        input_count: int,
+        is_large: bool,
+        on_progress: Callable[[int], None],
+    ) -> ReceivedStream:
         """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more.
 
         Meanwhile `on_progress` is called at intervals with the number of staged bytes.
@@ -109,7 +115,7 @@ class StreamClient:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             connection = self._take_idle_connection(node, is_large)
         connection = connection or await self._open_connection(node, is_large)
-        arguments = (connection.connection_id, request, self._spill_directory)
+        arguments = (connection.connection_id, request, input_count, self._spill_directory)
         with _poll_progress(connection, on_progress):
             data, error = await self._call_receiver(
                 connection, "receiver:pull", arguments, _PullReply
@@ -117,7 +123,7 @@ class StreamClient:
         self._release(connection)
         if data is None:
             raise ConsentryError.from_info(error)
-        return cast("SegmentFile", data)
+        return cast("ReceivedStream", data)
 
     def disconnect_members(self, members: Collection[str]) -> None:
         for connection in list(self._connections):
@@ -176,9 +182,6 @@ class StreamClient:
     def _take_idle_connection(self, node: NodeId, is_large: bool) -> _Connection | None:
         while idle := self._idle.get((node, is_large)):
             connection = min(reversed(idle), key=lambda item: item.receiver.stream_count)
-            # One large stream can saturate a receiver, so sharing costs more than a handshake.
-            if is_large and self._receivers[is_large].has_better_worker(connection.receiver):
-                break
             if connection.receiver.has_failed or not is_idle_and_open(connection.tcp_socket):
                 self._close(connection)
                 continue

@@ -1,6 +1,6 @@
 """The node's view of its worker processes. Imports neither DuckDB nor Arrow."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol, TypeVar
 
 from msgspec import Struct
@@ -23,6 +23,8 @@ from consentry.model.storage import Blob
 ResultT = TypeVar("ResultT")
 
 JOIN_KEY_BYTES_MAX = 12 << 20
+
+_ARROW_BYTES_PER_STORED_BYTE = 2
 
 
 class RowPartition(Struct, frozen=True):
@@ -47,6 +49,15 @@ class KeyFilter(Struct, frozen=True):
     keys: JoinKeys
 
 
+class ScanEstimate(Struct, frozen=True):
+    """Stays at the owner."""
+
+    # For each of the scan's parts. Exact, but 0 if the part's bounds exclude the row filter
+    row_counts: tuple[int, ...]
+    filter_row_bytes: float  # What the row filter reads of each such row
+    output_row_bytes: float  # The Arrow size of the output, per such row
+
+
 class Scan(Struct, frozen=True):
     """Evaluates `fragment.sql` with the relation `source` bound to the given Parquet parts."""
 
@@ -57,13 +68,34 @@ class Scan(Struct, frozen=True):
     partition: RowPartition | None = None
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
     requester: str = ""  # "member/user". Requesters share the workers fairly
+    estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
+
+    def estimate_output_bytes(self) -> float:
+        if self.estimate is None:
+            return _ARROW_BYTES_PER_STORED_BYTE * sum(part.byte_count for part in self.parts)
+        return sum(self.estimate.row_counts) * self.estimate.output_row_bytes
+
+
+class InputEstimate(Struct, frozen=True):
+    """What an owner tells the escrow about one input, instead of sending it in one stream."""
+
+    size_class: int  # The expected Arrow size, as a power of two
+    # The part indexes at which the second and later stripes start. They have similar row counts.
+    stripe_starts: tuple[int, ...]
 
 
 class StagedPart(Struct, frozen=True):
-    """A complete stream whose row count and checksum were verified."""
+    """One input of a complete stream, whose row count and checksum were verified."""
 
     part_id: str
     byte_count: int  # Uncompressed Arrow size
+
+
+class StagedStream(Struct, frozen=True):
+    """Either of the two has one item for each requested input, and the other is empty."""
+
+    parts: tuple[StagedPart, ...]
+    estimates: tuple[InputEstimate, ...] = ()
 
 
 class StagedInput(Struct, frozen=True):
@@ -100,17 +132,19 @@ class OutgoingStream(Protocol):
     @property
     def peer(self) -> NodeId: ...
 
-    @property
-    def byte_count(self) -> int:
-        """Payload bytes written. Final once `send` or `abort` has returned or raised."""
+    def get_byte_count(self, input_index: int) -> int:
+        """Return the bytes written for one scan. Final once `send` or `abort` has ended."""
 
-    async def send(self, scan: Scan) -> None:
-        """Stream the scan, and return once the receiver has confirmed the trailer.
+    async def send(self, scans: Sequence[Scan]) -> None:
+        """Stream one scan per requested input, and return once the receiver has confirmed them.
 
         When this raises, no byte of the stream can leave this node any more. A failed query raises
         `RefusedError(execution_failed)` without engine text, and malformed join keys raise
         `InvalidRequestError`. Other failures are `UnavailableError`.
         """
+
+    async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
+        """Like `send`, with one estimate per requested input and no rows."""
 
     async def abort(self) -> None:
         """Return once no byte of this stream can leave this node. A later `send` raises."""
@@ -119,10 +153,12 @@ class OutgoingStream(Protocol):
 class Workspace(Protocol):
     """The staged inputs and workers of one attempt, at the escrow."""
 
-    async def pull(self, node: NodeId, request: bytes, is_large: bool = False) -> StagedPart:
+    async def pull(
+        self, node: NodeId, request: bytes, input_count: int = 1, is_large: bool = False
+    ) -> StagedStream:
         """Send `request` on a data connection to `node`, and stage the stream that it returns.
 
-        `is_large` says that the stream may be long enough to merit a worker of its own.
+        `is_large` says that the stream may be long, and must not share a worker with short ones.
         Raises the `ConsentryError` of the owner's handler, `DiskWriteError` if this node cannot
         store the stream, `RefusedError` past the job's disk or time limit, or `UnavailableError`
         for a broken stream. Cancellation resets the connection and discards the partial data.
@@ -181,6 +217,9 @@ class Engine(Protocol):
         self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
     ) -> None:
         """Raise `InvalidContractError` for an invalid statement. None checks syntax only."""
+
+    async def estimate_scan(self, scan: Scan) -> Scan:
+        """Return `scan` with its `estimate`, unless it is too small to need one, or would fail."""
 
     async def count_rows(self, scan: Scan) -> int:
         """Return the number of table rows that pass the fragment's row filter."""

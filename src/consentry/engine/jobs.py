@@ -31,6 +31,7 @@ from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, Worker, WorkerFai
 from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.storage import Blob
+from consentry.runtime.priority import Priority
 
 ResultT = TypeVar("ResultT")
 
@@ -125,7 +126,8 @@ class JobRunner:
         staged_bytes = sum(part.data.byte_count for part in inputs)
         # DuckDB keeps to `job.memory_bytes` only in what it accounts for.
         memory_bytes = min(2 * job.memory_bytes, self._config.memory_bytes * 5 // 4)
-        async with self.pool.acquire(job.memory_bytes, job.requester) as worker:
+        priority = Priority(job.requester, staged_bytes)
+        async with self.pool.acquire(job.memory_bytes, priority) as worker:
             activity = Activity(
                 requester=job.requester,
                 worker=worker,

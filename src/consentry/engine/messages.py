@@ -5,6 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from consentry.engine.interface import InputEstimate
 from consentry.model.contract import Conditions
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import MemberInfo
@@ -62,6 +63,18 @@ class SegmentFile(Struct, frozen=True):
     @property
     def byte_count(self) -> int:
         return sum(segment.padded_byte_count for segment in self.segments)
+
+
+class ScanOutput(Struct, frozen=True):
+    data: SegmentFile
+    is_last: bool
+
+
+class ReceivedStream(Struct, frozen=True):
+    """Either of the two has one item for each requested input, and the other is empty."""
+
+    inputs: list[SegmentFile]
+    estimates: tuple[InputEstimate, ...]
 
 
 class InputPart(Struct, frozen=True):

@@ -2,35 +2,39 @@
 
 import asyncio
 import contextlib
-import io
+import itertools
 import logging
-import mmap
 import socket
-from collections.abc import Awaitable, Callable, Collection, Coroutine
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from consentry.engine.channel import Message
 from consentry.engine.config import EngineConfig
-from consentry.engine.interface import OutgoingStream, Scan
-from consentry.engine.linux import create_memory_file
-from consentry.engine.pools import SharedPool
-from consentry.engine.sockets import STALL_TIMEOUT_SECONDS, configure_socket, reset_connection
-from consentry.engine.workers import Worker
-from consentry.model.errors import (
-    ConsentryError,
-    InvalidRequestError,
-    OverloadedError,
-    RefusedError,
-    UnavailableError,
+from consentry.engine.interface import InputEstimate, OutgoingStream, Scan
+from consentry.engine.messages import SegmentFile
+from consentry.engine.pools import SharedPool, WorkerFactory
+from consentry.engine.scanners import Scanners
+from consentry.engine.sockets import (
+    STALL_TIMEOUT_SECONDS,
+    configure_socket,
+    is_remote,
+    reset_connection,
 )
+from consentry.engine.transfer import LINK_CAPACITY, Transfer
+from consentry.engine.workers import Worker
+from consentry.model.errors import ConsentryError, OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.part_files import CorruptPartError
+from consentry.runtime.priority import PrioritySemaphore
 from consentry.transport.resolution import create_listeners
 
 StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
 
 _CONNECTION_COUNT_MAX = 4096
 _HANDSHAKE_COUNT_MAX = 256
-_STREAM_COUNT_MAX = 512
+_STREAM_COUNT_MAX = 2048
 _ACCEPT_RETRY_SECONDS = 0.1
 
 _logger = logging.getLogger(__name__)
@@ -39,77 +43,105 @@ _logger = logging.getLogger(__name__)
 @dataclass(eq=False)
 class _Connection:
     tcp_socket: socket.socket
-    index: int  # Names the connection in the worker, and its byte counter
+    index: int  # Names the connection in the worker
+    is_remote: bool = False
     peer: NodeId | None = None
 
 
 class _Stream:
-    def __init__(self, connection: _Connection, worker: Worker, counters: memoryview) -> None:
+    def __init__(self, server: "StreamServer", connection: _Connection, worker: Worker) -> None:
         assert connection.peer is not None
         self.peer = connection.peer
+        self._server = server
         self._connection = connection
         self._worker = worker
-        self._counters = counters
-        self._initial_count = counters[connection.index]
-        self._final_count = 0
-        self._reply: asyncio.Future[None] | None = None
+        self._byte_counts: Counter[int] = Counter()
+        self._answer: asyncio.Task[None] | None = None
         # Completes with whether the connection can carry another stream.
         self.finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
-    @property
-    def byte_count(self) -> int:
-        if self.finished.done():
-            return self._final_count
-        return self._counters[self._connection.index] - self._initial_count
+    def get_byte_count(self, input_index: int) -> int:
+        return self._byte_counts[input_index]
 
-    async def send(self, scan: Scan) -> None:
-        await self._answer("sender:send_scan", scan)
+    async def send(self, scans: Sequence[Scan]) -> None:
+        await self._run_answer(self._send_rows(scans))
+
+    async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
+        await self._run_answer(self._end_stream("sender:send_trailer", estimates))
 
     async def refuse(self, error: ConsentryError) -> None:
         with contextlib.suppress(UnavailableError):
-            await self._answer("sender:send_error", error.to_info())
+            await self._run_answer(self._end_stream("sender:send_error", error.to_info()))
 
     async def abort(self) -> None:
-        self._finish(is_confirmed=False)
+        self.reset()
 
-    async def _answer(self, function: str, argument: object) -> None:
-        if self._reply is not None or self.finished.done():
-            raise UnavailableError("the stream was aborted or already answered")
-        reply = self._reply = self._worker.call(function, (self._connection.index, argument), None)
-        is_confirmed = False
-        try:
-            await reply
-            is_confirmed = True
-        except (RefusedError, InvalidRequestError):
-            is_confirmed = True
-            raise
-        finally:
-            self._finish(is_confirmed=is_confirmed)
-
-    def _finish(self, *, is_confirmed: bool) -> None:
-        if self.finished.done():
-            return
-        if not is_confirmed:
+    def reset(self) -> None:
+        """Unless the receiver has confirmed the stream, end it and stop its scans."""
+        if not self.finished.done():
             reset_connection(self._connection.tcp_socket)
-        # The worker counts before it writes, so after a reset this is an upper bound.
-        self._final_count = self.byte_count
-        self.finished.set_result(is_confirmed)
-        if self._reply is not None and not self._reply.done():
-            self._reply.set_exception(UnavailableError("the stream was aborted"))
+            self.finished.set_result(False)
+            if self._answer is not None:
+                self._answer.cancel()
+
+    async def _run_answer(self, answer: Coroutine[None, None, None]) -> None:
+        if self._answer is not None or self.finished.done():
+            answer.close()
+            raise UnavailableError("the stream was aborted or already answered")
+        task = self._answer = asyncio.create_task(answer)
+        try:
+            await asyncio.wait([task])
+        finally:
+            self.reset()
+        if task.cancelled():
+            raise UnavailableError("the stream was aborted")
+        task.result()
+
+    async def _send_rows(self, scans: Sequence[Scan]) -> None:
+        server = self._server
+        # Compression pays on a network link, and costs more than it saves within one machine.
+        is_compressed = self._connection.is_remote
+        transfer = Transfer(server.scanners, server.link, scans, self._write_segment, is_compressed)
+        try:
+            await transfer.send_rows()
+        except ConsentryError as error:
+            # Only this node can act on a damaged part. The peer tries another replica.
+            is_corrupt = isinstance(error, CorruptPartError)
+            reported = UnavailableError(str(error)) if is_corrupt else error
+            with contextlib.suppress(UnavailableError):
+                await self._end_stream("sender:send_error", reported.to_info())
+            raise
+        await self._end_stream("sender:send_trailer", ())
+
+    def _write_segment(
+        self, input_index: int, data: SegmentFile, segment_index: int, offset: int
+    ) -> asyncio.Future[None]:
+        if self.finished.done():
+            raise UnavailableError("the stream was aborted")
+        segment = data.segments[segment_index]
+        # Counted before it is written, so after a reset the count is an upper bound.
+        self._byte_counts[input_index] += segment.byte_count
+        arguments = (self._connection.index, input_index, segment, data.file, offset)
+        return self._worker.call("sender:send_segment", arguments, None)
+
+    async def _end_stream(self, function: str, argument: object) -> None:
+        await self._worker.call(function, (self._connection.index, argument), None)
+        if not self.finished.done():
+            self.finished.set_result(True)
 
 
 class StreamServer:
     def __init__(
-        self, config: EngineConfig, create_worker: Callable[[io.FileIO], Awaitable[Worker]]
+        self, config: EngineConfig, scanners: Scanners, create_worker: WorkerFactory
     ) -> None:
         self.handler: StreamHandler | None = None
+        self.scanners = scanners
+        self.link = PrioritySemaphore(LINK_CAPACITY)
+        # A sender only encrypts, at about 5 Gbit/s.
+        self.senders = SharedPool(create_worker, 1, _STREAM_COUNT_MAX)
         self._config = config
-        self._counter_file = create_memory_file("stream-counters")
-        self._counter_file.truncate(8 * _CONNECTION_COUNT_MAX)
-        self._counters = memoryview(mmap.mmap(self._counter_file.fileno(), 0)).cast("Q")
-        self.senders = SharedPool(lambda: create_worker(self._counter_file), 1, _STREAM_COUNT_MAX)
         self._connections: dict[int, _Connection] = {}
-        self._last_index = 0
+        self._indexes = itertools.count()
         self._stream_count = 0
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -124,7 +156,6 @@ class StreamServer:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        self._counter_file.close()
 
     def disconnect_members(self, members: Collection[str]) -> None:
         """Reset the connections of `members`, and those that are not authenticated yet."""
@@ -156,13 +187,12 @@ class StreamServer:
         ):
             reset_connection(tcp_socket)
             return
-        while (index := (self._last_index + 1) % _CONNECTION_COUNT_MAX) in self._connections:
-            self._last_index = index
-        self._last_index = index
+        index = next(self._indexes)
         connection = self._connections[index] = _Connection(tcp_socket, index)
         sender = self.senders.acquire()
         try:
             configure_socket(tcp_socket)
+            connection.is_remote = is_remote(tcp_socket)
             worker = await asyncio.shield(sender.started)
             connection.peer = await worker.call("sender:accept", (index, tcp_socket), NodeId)
             await self._serve_requests(connection, worker)
@@ -186,13 +216,16 @@ class StreamServer:
                 timer.cancel()
                 if request is None:
                     return
-                stream = _Stream(connection, worker, self._counters)
+                stream = _Stream(self, connection, worker)
                 self._start_task(self._handle_request(stream, request.decode(bytes)))
                 try:
-                    if not await asyncio.shield(stream.finished):
-                        return
+                    # The end of `reading` shows a reset while the stream waits for its scans.
+                    ends: list[asyncio.Future[Any]] = [stream.finished, reading]
+                    await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
                 finally:
-                    await stream.abort()
+                    stream.reset()
+                if not stream.finished.result():
+                    return
         finally:
             if not reading.cancel() and not reading.cancelled():
                 reading.result()

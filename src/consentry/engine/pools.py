@@ -5,9 +5,9 @@ import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
-from consentry.engine.fair_queue import FairQueue
 from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError
+from consentry.runtime.priority import Priority, PrioritySemaphore
 
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
 _LARGE_IDLE_TIMEOUT_SECONDS = 20.0
@@ -34,7 +34,7 @@ class ExclusivePool:
         self._create_worker = create_worker
         self._size_max = size_max
         self._idle_timeout_seconds = idle_timeout_seconds
-        self._slots = FairQueue(size_max, is_elastic=True)
+        self.slots = PrioritySemaphore(size_max, is_elastic=True)
         self._user_count = 0
         self._available_bytes = memory_bytes
         self._idle: dict[Worker, asyncio.TimerHandle] = {}
@@ -47,12 +47,15 @@ class ExclusivePool:
             self._prestart = asyncio.create_task(self._add_idle_worker())
 
     @contextlib.asynccontextmanager
-    async def acquire(self, memory_bytes: int = 0, requester: str = "") -> AsyncIterator[Worker]:
+    async def acquire(
+        self, memory_bytes: int = 0, priority: Priority | None = None
+    ) -> AsyncIterator[Worker]:
         """Yield a worker for a call that has reserved `memory_bytes`.
 
         If the body fails or is cancelled, this returns only after the worker has exited.
         """
-        await self._slots.acquire(requester, 1)
+        priority = priority or Priority()
+        await self.slots.acquire(priority)
         self._user_count += 1
         try:
             with self._reserve_memory(memory_bytes):
@@ -65,7 +68,7 @@ class ExclusivePool:
             self._release(worker, memory_bytes)
         finally:
             self._user_count -= 1
-            self._slots.release(requester, 1)
+            self.slots.release(priority)
 
     @contextlib.contextmanager
     def _reserve_memory(self, memory_bytes: int) -> Iterator[None]:
@@ -165,13 +168,6 @@ class SharedPool:
 
     def get_workers(self) -> list[Worker]:
         return [worker for entry in self._entries if (worker := entry.worker) is not None]
-
-    def has_better_worker(self, entry: SharedWorker) -> bool:
-        """Whether `entry` is busy, and `acquire` would return a less busy worker."""
-        return entry.stream_count >= self._streams_per_worker and (
-            len(self._entries) < self._size_max
-            or any(other.stream_count < entry.stream_count for other in self._entries)
-        )
 
     def acquire(self) -> SharedWorker:
         """Assign a new connection to the least busy worker, starting another if all are busy."""

@@ -1,7 +1,6 @@
 """The production `Engine`: wires the pools of planner, task, stream and compute workers."""
 
 import asyncio
-import io
 import resource
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -18,6 +17,7 @@ from consentry.engine.object_files import delete_intermediate, open_object_files
 from consentry.engine.outgoing import StreamServer
 from consentry.engine.planners import Planners
 from consentry.engine.pools import ExclusivePool
+from consentry.engine.scanners import Scanners
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Supervisor
 from consentry.engine.template import Template
@@ -42,8 +42,6 @@ from consentry.model.storage import Blob
 ResultT = TypeVar("ResultT")
 
 _PLAN_CACHE_BYTES = 4 << 20
-_SENDER_MEMORY_BYTES_MIN = 512 << 20
-_COLUMN_CACHE_BYTES_MAX = 4 << 30
 _TASK_WORKER_COUNT = 4
 _TASK_IDLE_TIMEOUT_SECONDS = 5.0
 
@@ -62,7 +60,8 @@ class WorkerEngine:
             lambda: self._spawner.spawn("task"), _TASK_WORKER_COUNT, _TASK_IDLE_TIMEOUT_SECONDS
         )
         self._plans = Memo(_PLAN_CACHE_BYTES)
-        self._server = StreamServer(config, self._create_sender)
+        self._scanners = Scanners(environment.member, config, self._spawner, self._supervisor)
+        self._server = StreamServer(config, self._scanners, self._create_sender)
         self._client = StreamClient(config, environment.roster, self._create_receiver)
         self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
         self._members = tuple(environment.roster)
@@ -124,16 +123,11 @@ class WorkerEngine:
         if statements:
             await self._plan("check_postconditions", (statements, result_columns), None)
 
+    async def estimate_scan(self, scan: Scan) -> Scan:
+        return await self._scanners.estimate_scan(scan)
+
     async def count_rows(self, scan: Scan) -> int:
-        sender = self._server.senders.acquire()
-        try:
-            worker = await asyncio.shield(sender.started)
-            return await worker.call("sender:count_rows", (scan,), int)
-        finally:
-            # A release usually follows, so the worker is kept.
-            asyncio.get_running_loop().call_later(
-                self._config.idle_timeout_seconds, self._server.senders.release, sender
-            )
+        return await self._scanners.count_rows(scan)
 
     async def run_task(
         self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]
@@ -181,21 +175,10 @@ class WorkerEngine:
         worker = await self._spawner.spawn("planner")
         return await self._spawner.prepare_worker(worker, "main:prepare_planner", ())
 
-    async def _create_sender(self, counter_file: io.FileIO) -> Worker:
+    async def _create_sender(self) -> Worker:
         self._spawner.check_sandbox()
-        worker = await self._spawner.spawn("sender", is_concurrent=True)
-        await self._spawner.prepare_worker(
-            worker,
-            "sender:prepare",
-            (
-                str(self._spawner.create_spill_directory(worker)),
-                self._config.thread_count,
-                max(self._config.memory_bytes // 4, _SENDER_MEMORY_BYTES_MIN),
-                min(self._config.memory_bytes // 16, _COLUMN_CACHE_BYTES_MAX),
-                counter_file,
-            ),
-        )
-        return self._configure_tls(worker)
+        self._scanners.pool.prestart()
+        return self._configure_tls(await self._spawner.spawn("sender", is_concurrent=True))
 
     async def _create_receiver(self) -> Worker:
         return self._configure_tls(await self._spawner.spawn("receiver", is_concurrent=True))

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import ipaddress
 import os
 import socket
 
@@ -10,6 +11,8 @@ from consentry.transport.tls import set_abortive_close
 STALL_TIMEOUT_SECONDS = 60
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 
+# Unsent bytes in the kernel would compete with the streams that the node has ranked higher.
+_UNSENT_BYTES_MAX = 1 << 20
 _UNSPECIFIED_ADDRESS = bytes(16)  # A `sockaddr` with the family AF_UNSPEC
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -18,6 +21,7 @@ def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setblocking(False)
     set_abortive_close(tcp_socket)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES_MAX)
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, STALL_TIMEOUT_SECONDS // 2)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
@@ -42,6 +46,11 @@ def disconnect_socket(tcp_socket: socket.socket) -> None:
         code = ctypes.get_errno()
         if code != errno.ENOTCONN:
             raise OSError(code, f"cannot reset a data connection: {os.strerror(code)}")
+
+
+def is_remote(tcp_socket: socket.socket) -> bool:
+    peer_host, local_host = tcp_socket.getpeername()[0], tcp_socket.getsockname()[0]
+    return peer_host != local_host and not ipaddress.ip_address(peer_host).is_loopback
 
 
 def is_idle_and_open(tcp_socket: socket.socket) -> bool:

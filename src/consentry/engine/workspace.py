@@ -5,7 +5,7 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 from consentry.engine.incoming import StreamClient
-from consentry.engine.interface import Job, JobOutput, JoinKeys, StagedPart
+from consentry.engine.interface import Job, JobOutput, JoinKeys, StagedPart, StagedStream
 from consentry.engine.jobs import JobRunner
 from consentry.engine.messages import InputPart, SegmentFile
 from consentry.engine.supervisor import Activity, Supervisor
@@ -25,8 +25,11 @@ class AttemptWorkspace:
         self._operations: dict[asyncio.Task[Any], bool] = {}  # Whether it is a pull
         self._is_closed = False
 
-    async def pull(self, node: NodeId, request: bytes, is_large: bool = False) -> StagedPart:
-        return await self._run_operation(self._stage_part(node, request, is_large), is_pull=True)
+    async def pull(
+        self, node: NodeId, request: bytes, input_count: int = 1, is_large: bool = False
+    ) -> StagedStream:
+        staging = self._stage_stream(node, request, input_count, is_large)
+        return await self._run_operation(staging, is_pull=True)
 
     async def compute(self, job: Job) -> JobOutput:
         return await self._run_operation(self._runner.run(job, self._get_inputs(job)))
@@ -50,7 +53,9 @@ class AttemptWorkspace:
             # Closing frees the files' pages, which takes time.
             asyncio.get_running_loop().run_in_executor(None, _close_files, list(parts.values()))
 
-    async def _stage_part(self, node: NodeId, request: bytes, is_large: bool) -> StagedPart:
+    async def _stage_stream(
+        self, node: NodeId, request: bytes, input_count: int, is_large: bool
+    ) -> StagedStream:
         stream_bytes = 0
 
         def set_stream_bytes(byte_count: int) -> None:
@@ -58,18 +63,24 @@ class AttemptWorkspace:
             self._staged_bytes += byte_count - stream_bytes
             stream_bytes = byte_count
 
-        part_id = None
+        parts = None
         activity = Activity(get_staged_bytes=lambda: self._staged_bytes)
         try:
             with self._runner.refuse_past_limits():
                 async with self._supervisor.supervise(activity):
-                    data = await self._client.pull(node, request, is_large, set_stream_bytes)
-                    part_id = str(len(self._parts))
-                    self._parts[part_id] = data
-                    set_stream_bytes(data.byte_count)
+                    stream = await self._client.pull(
+                        node, request, input_count, is_large, set_stream_bytes
+                    )
+                    parts = tuple(map(self._add_part, stream.inputs))
+                    set_stream_bytes(sum(data.byte_count for data in stream.inputs))
         finally:
-            if part_id is None:
+            if parts is None:
                 set_stream_bytes(0)
+        return StagedStream(parts, stream.estimates)
+
+    def _add_part(self, data: SegmentFile) -> StagedPart:
+        part_id = str(len(self._parts))
+        self._parts[part_id] = data
         return StagedPart(part_id, sum(segment.arrow_byte_count for segment in data.segments))
 
     def _get_inputs(self, job: Job) -> list[InputPart]:

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from consentry.engine.fair_queue import FairQueue
 from consentry.model.contract import Contract
 from consentry.model.errors import OverloadedError
+from consentry.runtime.priority import Priority, PrioritySemaphore
 
 _JOB_MEMORY_BYTES_MIN = 1 << 30
 _LARGE_TRANSFER_COUNT = 2
@@ -33,46 +33,48 @@ class Reservation:
 
     def __init__(self, admission: "Admission", requester: str, may_queue: bool) -> None:
         self._admission = admission
-        self._requester = requester
+        self._priority = Priority(requester)
         self._may_queue = may_queue
-        self._held: tuple[FairQueue, int] | None = None
+        self._held: tuple[PrioritySemaphore, int] | None = None
 
     async def acquire_slot(self) -> None:
         admission = self._admission
         # A large transfer fills the node's link, so a job with a choice goes elsewhere.
-        if not self._may_queue and admission.large_transfers.is_in_use:
+        if not self._may_queue and admission.large_transfers.used_weight:
             raise OverloadedError("the escrow node is receiving a large job")
         if not self._may_queue and len(admission.long_jobs) >= admission.worker_count:
             raise OverloadedError("long jobs occupy all workers of the escrow node")
         # A short wait costs less than starting workers and connections on another node.
-        is_queue_short = admission.slots.count_waiters(self._requester) < admission.worker_count
-        await self._exchange(admission.slots, 1, self._may_queue or is_queue_short)
+        waiter_count = admission.slots.count_waiters(self._priority.requester)
+        if not self._may_queue and waiter_count >= admission.worker_count:
+            raise OverloadedError("the escrow node is at capacity")
+        await self._exchange(admission.slots, 1)
 
-    async def reserve_transfer(self, stored_bytes: int) -> None:
+    async def reserve_transfer(self, input_bytes: int) -> None:
         """If the inputs may be large, give the slot to small jobs and queue with the large."""
-        admission = self._admission
-        if _MEMORY_PER_STAGED_BYTE_MIN * stored_bytes > admission.slot_bytes:
-            # Nothing is released yet, so moving to another node costs only a round of permits.
+        admission, self._priority.size = self._admission, input_bytes
+        if _MEMORY_PER_STAGED_BYTE_MIN * input_bytes > admission.slot_bytes:
+            # Little is released yet, so moving to another node costs mainly a round of permits.
             if admission.long_jobs and not self._may_queue:
                 raise OverloadedError("the escrow node is already running a long job")
             admission.long_jobs.add(self)
-        if stored_bytes > admission.slot_bytes:
+        if input_bytes > admission.slot_bytes:
             self._release_share()
-            await self._exchange(admission.large_transfers, 1, self._may_queue)
+            await self._exchange(admission.large_transfers, 1)
 
     async def reserve_link(self) -> None:
         """Wait until no other large job is being staged. A partition needs this, not a slot."""
-        await self._exchange(self._admission.large_transfers, _LARGE_TRANSFER_COUNT, True)
+        await self._exchange(self._admission.large_transfers, _LARGE_TRANSFER_COUNT)
 
     async def reserve_memory(self, staged_bytes: int) -> int:
         """Return the memory limit of a job whose inputs have this Arrow size."""
-        admission = self._admission
+        admission, self._priority.size = self._admission, staged_bytes
         # A power of two, because a change of its limit makes a warm worker return its memory.
         memory_bytes = 1 << (_MEMORY_PER_STAGED_BYTE_MIN * staged_bytes).bit_length()
         memory_bytes = min(memory_bytes, admission.large_bytes)
         if memory_bytes > admission.slot_bytes:
             # The earlier share is kept meanwhile, which bounds the staged data that waits here.
-            await self._exchange(admission.large_jobs, memory_bytes, True)
+            await self._exchange(admission.large_jobs, memory_bytes)
         # The input size says nothing of join fan-out, so small jobs get room to exceed it.
         return max(memory_bytes, admission.job_bytes_min)
 
@@ -84,10 +86,10 @@ class Reservation:
         if self._held is not None:
             queue, weight = self._held
             self._held = None
-            queue.release(self._requester, weight)
+            queue.release(self._priority, weight)
 
-    async def _exchange(self, queue: FairQueue, weight: int, may_queue: bool) -> None:
-        await queue.acquire(self._requester, weight, may_queue=may_queue)
+    async def _exchange(self, queue: PrioritySemaphore, weight: int) -> None:
+        await queue.acquire(self._priority, weight)
         self._release_share()
         self._held = queue, weight
 
@@ -103,9 +105,9 @@ class Admission:
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.worker_count = limits.job_count
         self.long_jobs: set[Reservation] = set()  # Each will probably use all cores for seconds
-        self.slots = FairQueue(_SLOTS_PER_WORKER * limits.job_count, is_elastic=True)
-        self.large_transfers = FairQueue(_LARGE_TRANSFER_COUNT)
-        self.large_jobs = FairQueue(self.large_bytes)
+        self.slots = PrioritySemaphore(_SLOTS_PER_WORKER * limits.job_count, is_elastic=True)
+        self.large_transfers = PrioritySemaphore(_LARGE_TRANSFER_COUNT)
+        self.large_jobs = PrioritySemaphore(self.large_bytes)
 
     @contextmanager
     def create_reservation(self, requester: str, may_queue: bool) -> Iterator[Reservation]:

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import nullcontext
-from functools import partial
 
 from consentry.consent.attempts import Attempts, MemberUnavailableError
 from consentry.consent.messages import ReleaseRequest
@@ -95,7 +94,10 @@ class Stager:
         payload = encode(request)
 
         async def pull_from_node(node: NodeId) -> StagedPart | DiskWriteError:
-            pull = partial(execution.workspace.pull, node, payload, item.needs_own_receiver)
+            async def pull() -> StagedPart:
+                stream = await execution.workspace.pull(node, payload, 1, item.needs_own_receiver)
+                return stream.parts[0]
+
             try:
                 if key_set is None:
                     return await pull()

@@ -66,7 +66,7 @@ class FragmentSender:
         async def stop_stream(is_received: bool) -> ReleaseClosure:
             if not is_complete:
                 await stream.abort()
-            return ReleaseClosure(stream.byte_count, is_complete)
+            return ReleaseClosure(stream.get_byte_count(0), is_complete)
 
         record = ReleaseRecord(
             kind="release",
@@ -87,7 +87,7 @@ class FragmentSender:
         )
         try:
             with resources.tables.repair_on_corruption(scan.parts):
-                await stream.send(scan)
+                await stream.send([await resources.engine.estimate_scan(scan)])
             is_complete = True
         finally:
             await self._releases.close_release(key)

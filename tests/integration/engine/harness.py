@@ -16,8 +16,7 @@ from msgspec.structs import replace
 from consentry.engine.config import EngineConfig
 from consentry.engine.interface import Job, Scan, StagedInput
 from consentry.engine.service import WorkerEngine
-from consentry.engine.worker.column_cache import ColumnCache
-from consentry.engine.worker.scans import ScanReader
+from consentry.engine.worker.scans import iter_segments
 from consentry.engine.worker.segments import decode_segment
 from consentry.model.contract import Conditions
 from consentry.model.encoding import compute_digest, decode, encode
@@ -52,7 +51,7 @@ class Member:
 
 
 async def send_requested_scan(stream, request):
-    await stream.send(decode(request, Scan))
+    await stream.send([decode(request, Scan)])
 
 
 def create_member(directory: Path, name, roster, template, **options):
@@ -123,11 +122,10 @@ def create_part_scan(sql, *paths):
     )
 
 
-def read_scan(scan, cache=None):
+def read_scan(scan):
     """Run `scan` in this process, and return its rows, or None if it has none."""
-    reader, batches = ScanReader(scan, "bank_01", cache or ColumnCache(0), False), []
-    while not reader.is_finished:
-        batches += [decode_segment(item, bytes(data)) for item, data in reader.read_segments()]
+    segments = iter_segments(scan, "bank_01", is_compressed=False)
+    batches = [decode_segment(item, bytes(data)) for item, data in segments]
     return pyarrow.Table.from_batches(batches) if batches else None
 
 
@@ -146,11 +144,8 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
 
     async def pull(fragment, owner):
         scan = Scan(fragment, parameters, columns, create_part_files(*owner.get_part_paths()))
-        return StagedInput(
-            fragment.name,
-            owner.name,
-            await workspace.pull(owner.node, encode(scan), is_large=is_large),
-        )
+        stream = await workspace.pull(owner.node, encode(scan), is_large=is_large)
+        return StagedInput(fragment.name, owner.name, *stream.parts)
 
     inputs = await gather_or_cancel(
         pull(fragment, owner) for owner in owners for fragment in plan.fragments

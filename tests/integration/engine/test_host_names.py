@@ -47,7 +47,7 @@ def test_stream_reaches_a_node_at_the_second_address_of_its_name(run_scenario, s
         roster = escrow.environment.roster
         roster.replace_members([rename_host(info, "dual.test") for info in roster])
         async with open_workspace(escrow) as workspace:
-            assert (await workspace.pull(owner.node, SCAN)).byte_count > 0
+            assert (await workspace.pull(owner.node, SCAN)).parts[0].byte_count > 0
 
 
 @run_async

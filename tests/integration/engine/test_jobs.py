@@ -77,7 +77,7 @@ def test_every_type_survives_a_fragment_and_a_step(run_scenario):
         owner.write_part(ROWS_SQL.format(1))
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
-            part = await workspace.pull(owner.node, encode(scan))
+            (part,) = (await workspace.pull(owner.node, encode(scan))).parts
             step = Step(
                 "_step_0",
                 "step",
@@ -223,7 +223,8 @@ def test_part_with_other_column_types_is_refused(run_scenario):
         owner.write_part("SELECT 1::BIGINT AS n")
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
-            part = await workspace.pull(owner.node, encode(create_scan("SELECT 1.5::DOUBLE AS n")))
+            request = encode(create_scan("SELECT 1.5::DOUBLE AS n"))
+            (part,) = (await workspace.pull(owner.node, request)).parts
             with pytest.raises(RefusedError, match=f"{owner.name} sent data that is not valid"):
                 await workspace.compute(replace(job, inputs=(replace(job.inputs[0], part=part),)))
 

@@ -10,8 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.engine import database
-from consentry.engine.worker.column_cache import ColumnCache
-from consentry.engine.worker.scans import count_scan_rows
+from consentry.engine.worker.scans import count_rows
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusedError, UnavailableError
 from consentry.model.part_files import BLOCK_BYTES, CorruptPartError
@@ -39,17 +38,16 @@ def flip_bit(path, offset):
         os.pwrite(file.fileno(), bytes([value ^ 1]), offset)
 
 
-@pytest.mark.parametrize("cache_bytes", [0, 1 << 30], ids=["duckdb", "column_cache"])
-def test_flipped_bit_in_any_block_fails_the_scan_until_it_is_repaired(part_path, cache_bytes):
+def test_flipped_bit_in_any_block_fails_the_scan_until_it_is_repaired(part_path):
     scan = create_part_scan("SELECT a, b FROM source", part_path)
-    cache, size = ColumnCache(cache_bytes), part_path.stat().st_size
+    size = part_path.stat().st_size
     # The footer is first, since DuckDB caches it once it is verified.
     for offset in (size - 20, *range(BLOCK_BYTES // 2, size - BLOCK_BYTES, BLOCK_BYTES)):
         flip_bit(part_path, offset)
         with pytest.raises(CorruptPartError):
-            read_scan(scan, cache)
+            read_scan(scan)
         flip_bit(part_path, offset)
-    assert read_scan(scan, cache).equals(duckdb.sql(ROWS_SQL).to_arrow_table())
+    assert read_scan(scan).equals(duckdb.sql(ROWS_SQL).to_arrow_table())
 
 
 @pytest.mark.parametrize("size", [0, BLOCK_BYTES, 3 * BLOCK_BYTES + 5])
@@ -58,7 +56,7 @@ def test_truncated_part_fails_a_row_count(part_path, size):
     scan = replace(scan, fragment=replace(scan.fragment, count_sql=scan.fragment.sql))
     os.truncate(part_path, size)
     with pytest.raises(CorruptPartError):
-        count_scan_rows(scan, "bank_01")
+        count_rows(scan, "bank_01")
 
 
 def test_intermittent_read_error_never_changes_a_result(part_path, monkeypatch):
@@ -101,7 +99,7 @@ def test_corruption_is_reported_to_the_owner_and_is_retryable_for_the_escrow(run
 
         async def send_scan(stream, request):
             try:
-                await stream.send(decode(request, type(scan)))
+                await stream.send([decode(request, type(scan))])
             except CorruptPartError as error:
                 errors.append(error)
 
@@ -128,4 +126,4 @@ def test_filter_sees_a_nan_that_the_footer_omits(tmp_path, predicate, row_count)
     path = tmp_path / "part"
     pyarrow.parquet.write_table(pyarrow.table({"x": [1.0, float("nan"), 1.0]}), path)
     scan = create_part_scan(f"SELECT x FROM source WHERE {predicate}", path)
-    assert [len(read_scan(scan, ColumnCache(size))) for size in (0, 1 << 20)] == [row_count] * 2
+    assert len(read_scan(scan)) == row_count

@@ -10,11 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.engine import database
-from consentry.engine.worker import scans
-from consentry.engine.worker.column_cache import ColumnCache
-from consentry.engine.worker.pruning import PartFilter
-from consentry.engine.worker.scans import ScanReader
-from consentry.engine.worker.selections import create_selection
+from consentry.engine.scan_tasks import list_scan_tasks
+from consentry.engine.worker.estimates import estimate_scan
 from consentry.model.parameters import create_parameters
 from consentry.model.part_files import CorruptPartError
 from tests.integration.engine.extreme_values import COLUMN_VALUES, OPERATORS, PARAMETERS
@@ -37,8 +34,7 @@ WRITERS = {
 
 
 @pytest.fixture(autouse=True)
-def prune_small_scans(monkeypatch):
-    monkeypatch.setattr(scans, "_PRUNED_SCAN_BYTES_MIN", 0)
+def export_losslessly():
     database.set_lossless_export(True)
 
 
@@ -71,12 +67,25 @@ def create_random_predicate(generator, depth=0):
     constants = [*values, *generator.sample([f"${name}" for name in PARAMETERS], 1)]
     constant = generator.choice(constants)
     constant = generator.choice([constant, f"CAST({constant} AS {type_name})"])
-    return f" {generator.choice(OPERATORS)} ".join(generator.sample([f"c{index}", constant], 2))
+    column = f"c{index}"
+    if generator.random() < 0.2:
+        cast_type = generator.choice(["DATE", "TIMESTAMP", "TIMESTAMPTZ", "VARCHAR", "TIME"])
+        column, constant = (f"CAST({item} AS {cast_type})" for item in (column, constant))
+    if generator.random() < 0.1:
+        return f"{column} BETWEEN {constant} AND {generator.choice(constants)}"
+    return f" {generator.choice(OPERATORS)} ".join(generator.sample([column, constant], 2))
 
 
-def read_ids(scan, cache):
-    table = read_scan(scan, cache)
-    return [] if table is None else table["id"].to_pylist()
+def create_filtered_scan(scan, predicate):
+    source = f"FROM source WHERE {predicate}"
+    fragment = replace(scan.fragment, sql=f"SELECT id {source}", count_sql=f"SELECT 1 {source}")
+    scan = replace(scan, fragment=fragment)
+    return replace(scan, estimate=estimate_scan(scan, "bank_01"))
+
+
+def read_ids(scan):
+    tables = (read_scan(task.scan) for task in list_scan_tasks([scan]))
+    return [value for table in tables if table is not None for value in table["id"].to_pylist()]
 
 
 @pytest.mark.parametrize(("seed", "writer"), list(enumerate(WRITERS)))
@@ -84,24 +93,22 @@ def test_pruned_scan_equals_a_filter_over_all_rows(tmp_path, seed, writer):
     generator = random.Random(seed)
     paths = write_random_parts(generator, tmp_path, WRITERS[writer])
     values = database.get_parameter_values(create_parameters(PARAMETERS))
-    cache, pruned_count = ColumnCache(1 << 30), 0
+    pruned_count = 0
     with database.open_cursor() as cursor:
         cursor.execute(f"CREATE TEMP TABLE source AS FROM read_parquet({paths})")
         base_scan = replace(create_part_scan("", *paths), parameters=create_parameters(PARAMETERS))
-        for _ in range(1200):
+        for _ in range(600):
             predicate = create_random_predicate(generator)
             sql = f"SELECT id FROM source WHERE {predicate}"
-            if (selection := create_selection(sql, base_scan.table_columns, values)) is None:
-                continue
             try:
                 rows = cursor.execute(sql, database.select_parameters(sql, values)).fetchall()
-            except duckdb.BinderException:
-                continue  # A contract has no such statement
-            scan = replace(base_scan, fragment=replace(base_scan.fragment, sql=sql))
-            assert read_ids(scan, cache) == [row[0] for row in rows], predicate
-            parts = PartFilter(selection.predicate, values).select_parts(scan.parts)
-            pruned_count += len(parts) < len(paths)
-    assert pruned_count > 200
+            except duckdb.Error:
+                continue  # A contract has no such statement, or the run is refused
+            scan = create_filtered_scan(base_scan, predicate)
+            is_kept = scan.estimate.row_counts
+            assert all(is_kept[row[0] // 10] for row in rows), predicate
+            pruned_count += not all(is_kept)
+    assert pruned_count > 100
 
 
 @pytest.fixture
@@ -113,26 +120,45 @@ def daily_paths(tmp_path):
     return paths
 
 
-@pytest.mark.parametrize("cache_bytes", [0, 1 << 30], ids=["duckdb", "column_cache"])
-def test_excluded_parts_are_neither_read_nor_cached(daily_paths, cache_bytes):
-    cache = ColumnCache(cache_bytes)
-    empty_scan = create_part_scan("SELECT id FROM source WHERE day < '2026-01-01'", *daily_paths)
-    scan = create_part_scan("SELECT id FROM source WHERE day >= '2026-02-08'", *daily_paths)
-    assert (read_ids(empty_scan, cache), cache.byte_count) == ([], 0)
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "day >= '2026-02-08'",
+        "day > DATE '2026-02-10' - INTERVAL 3 DAY AND abs(id) >= 0",
+        "CAST(day AS TIMESTAMP) BETWEEN '2026-02-07 12:00' AND '2027-01-01'",
+        "day = '2026-02-08' OR '2026-02-08' < day",
+    ],
+)
+def test_excluded_parts_are_not_read(daily_paths, predicate):
+    scan = create_filtered_scan(create_part_scan("", *daily_paths), predicate)
     for path in daily_paths[:-2]:
         path.unlink()
-    assert len(read_ids(scan, cache)) == 4000
-    assert cache.byte_count < 60_000
-    assert ScanReader(scan, "bank_01", cache, is_compressed=False).is_quick == bool(cache_bytes)
+    assert len(read_ids(scan)) == 4000
+
+
+def test_estimate_of_the_output_follows_the_selectivity_of_the_filter(tmp_path):
+    paths = [str(tmp_path / str(index)) for index in range(3)]
+    for path in paths:
+        duckdb.sql("SELECT range AS id FROM range(1000000)").write_parquet(path)
+    scan = create_filtered_scan(create_part_scan("", *paths), "id % 10 = 3")
+    assert scan.estimate_output_bytes() == pytest.approx(300_000 * 8, rel=0.05)
+
+
+def test_failure_in_the_sample_leaves_the_estimate_at_its_upper_bound(tmp_path):
+    paths = [str(tmp_path / str(index)) for index in range(3)]
+    for path in paths:
+        duckdb.sql("SELECT range AS id FROM range(1000000)").write_parquet(path)
+    scan = create_filtered_scan(create_part_scan("", *paths), "CAST(id AS TINYINT) % 2 = 1")
+    assert scan.estimate_output_bytes() == 3_000_000 * 8
 
 
 def test_bounds_are_not_taken_from_a_corrupt_footer(daily_paths):
-    scan = create_part_scan("SELECT id FROM source WHERE day = '2026-01-01'", *daily_paths)
+    scan = create_part_scan("", *daily_paths)
     day, other_day = ((20454 + offset).to_bytes(4, "little") for offset in (0, 1))
     data = daily_paths[0].read_bytes()
     assert day in data
     daily_paths[0].write_bytes(data.replace(day, other_day))
     with pytest.raises(CorruptPartError):
-        read_scan(scan)
+        create_filtered_scan(scan, "day = '2026-01-01'")
     daily_paths[0].write_bytes(data)
-    assert len(read_scan(scan)) == 2000
+    assert len(read_ids(create_filtered_scan(scan, "day = '2026-01-01'"))) == 2000

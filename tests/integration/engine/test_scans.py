@@ -5,22 +5,22 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.engine.interface import JoinKeys, KeyFilter, RowPartition
-from consentry.engine.worker.column_cache import ColumnCache
-from consentry.engine.worker.scans import ScanReader
-from consentry.engine.worker.segments import decode_segment
+from consentry.engine.worker.scans import iter_segments
 from consentry.model.errors import InvalidRequestError
 from consentry.model.plan import JOIN_KEY_COUNT_MAX
-from tests.integration.engine.harness import create_part_files, create_scan
+from tests.integration.engine.harness import (
+    create_part_files,
+    create_part_scan,
+    create_scan,
+    read_scan,
+)
 
 REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM join_keys)")
 
 
 def read_values(scan):
-    reader, values = ScanReader(scan, "bank_01", ColumnCache(0), is_compressed=False), []
-    while not reader.is_finished:
-        for segment, data in reader.read_segments():
-            values += decode_segment(segment, bytes(data))[0].to_pylist()
-    return values
+    table = read_scan(scan)
+    return [] if table is None else table[0].to_pylist()
 
 
 def test_partitions_are_disjoint_and_cover_the_fragment():
@@ -107,7 +107,29 @@ def test_null_slots_do_not_disclose_excluded_rows(tmp_path, expression):
     scan = replace(
         create_scan(sql, (("id", "BIGINT"), ("n", "BIGINT"))), parts=create_part_files(path)
     )
-    [(_, data)] = ScanReader(scan, "bank_01", ColumnCache(0), is_compressed=False).read_segments()
+    [(_, data)] = iter_segments(scan, "bank_01", is_compressed=False)
     assert secret.to_bytes(8, "little")[2:] not in bytes(data)
     assert secret.to_bytes(8, "big")[:6] not in bytes(data)
     assert len(read_values(scan)) == 5000
+
+
+@pytest.mark.parametrize("row_count", [30, 30_000], ids=["plain", "packed"])
+def test_stream_holds_no_byte_of_an_excluded_row(tmp_path, row_count):
+    marker, path = b"SECRET", str(tmp_path / "part")
+    number = f"if(is_excluded, {int.from_bytes(marker, 'little')}, range)"
+    text = "if(is_excluded, 'SECRET', 'public')"
+    values = [number, f"{number}::DECIMAL(18,0)", f"make_timestamp({number})", text]
+    values.append(f"{text} || range")
+    items = (f"if(range % 3 > 0, {value}, NULL) AS c{index}" for index, value in enumerate(values))
+    duckdb.sql(
+        f"SELECT is_excluded::INTEGER AS id, {', '.join(items)} "
+        f"FROM (SELECT range, range % 5 = 1 AS is_excluded FROM range({row_count}))"
+    ).write_parquet(path)
+
+    def read_bytes(excluded_value):
+        sql = f"SELECT c0, c1, c2, c3, c4 FROM source WHERE id <> {excluded_value}"
+        segments = iter_segments(create_part_scan(sql, path), "bank_01", is_compressed=False)
+        return b"".join(data for _, data in segments)
+
+    assert marker in read_bytes(0)
+    assert marker not in read_bytes(1)

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from blake3 import blake3
 
+from consentry.engine.interface import InputEstimate
 from consentry.engine.messages import Segment
 from consentry.engine.worker import wire
 from consentry.model.encoding import decode, encode
@@ -38,7 +39,7 @@ def serve_scan(owner, scan):
 
     async def send(stream, request):
         streams.append(stream)
-        outcomes.extend(await asyncio.gather(stream.send(scan), return_exceptions=True))
+        outcomes.extend(await asyncio.gather(stream.send([scan]), return_exceptions=True))
 
     owner.engine.serve_streams(send)
     return streams, outcomes
@@ -79,26 +80,25 @@ def test_stream_reports_peer_and_byte_count_and_reuses_its_connection(run_scenar
     async def _(escrow, owner):
         streams, outcomes = serve_scan(owner, SMALL_SCAN)
         async with open_workspace(escrow) as workspace:
-            parts = [await workspace.pull(owner.node, b"request") for _ in range(3)]
+            parts = [(await workspace.pull(owner.node, b"")).parts[0] for _ in range(3)]
         await wait_until(lambda: len(outcomes) == 3)
         assert outcomes == [None] * 3
         assert [stream.peer for stream in streams] == [escrow.node] * 3
-        assert [stream.byte_count for stream in streams] == [part.byte_count for part in parts]
+        assert [stream.get_byte_count(0) for stream in streams] == [
+            part.byte_count for part in parts
+        ]
         assert 8000 < parts[0].byte_count < 9000
         assert len(list_workers("sender")[0].net_connections("tcp")) == 1
 
 
-def test_concurrent_large_streams_do_not_share_a_receiver(run_scenario, list_workers):
-    @run_scenario(owner_count=2)
-    async def _(escrow, *owners):
+def test_large_and_small_streams_do_not_share_a_receiver(run_scenario, list_workers):
+    @run_scenario()
+    async def _(escrow, owner):
         async with open_workspace(escrow) as workspace:
-            for owner in owners:  # Leaves two pooled connections in one receiver
-                await workspace.pull(owner.node, encode(SMALL_SCAN), is_large=True)
-            assert len(list_workers("receiver")) == 1
-            await asyncio.gather(
-                *(workspace.pull(owner.node, encode(SMALL_SCAN), is_large=True) for owner in owners)
-            )
-            assert len(list_workers("receiver")) == 2
+            for is_large in (False, True, False, True):
+                await workspace.pull(owner.node, encode(SMALL_SCAN), is_large=is_large)
+            receivers = list_workers("receiver")
+            assert [len(worker.net_connections("tcp")) for worker in receivers] == [1, 1]
 
 
 @pytest.mark.parametrize("is_established", [False, True])
@@ -127,7 +127,7 @@ def test_handler_error_reaches_the_puller_and_keeps_the_connection_usable(run_sc
         if request == b"refuse":
             raise PermissionDeniedError("no permit")
         if request == b"send":
-            await stream.send(SMALL_SCAN)
+            await stream.send([SMALL_SCAN])
 
     @run_scenario()
     async def _(escrow, owner):
@@ -137,7 +137,7 @@ def test_handler_error_reaches_the_puller_and_keeps_the_connection_usable(run_sc
                 await workspace.pull(owner.node, b"refuse")
             with pytest.raises(UnavailableError, match="sent no stream"):
                 await workspace.pull(owner.node, b"return")
-            assert (await workspace.pull(owner.node, b"send")).byte_count > 0
+            assert (await workspace.pull(owner.node, b"send")).parts[0].byte_count > 0
 
 
 @pytest.mark.parametrize("failing_row", [0, 900_000])
@@ -189,8 +189,8 @@ def test_send_after_abort_raises(run_scenario):
 
     async def abort_then_send(stream, request):
         await stream.abort()
-        outcomes.extend(await asyncio.gather(stream.send(SMALL_SCAN), return_exceptions=True))
-        outcomes.append(stream.byte_count)
+        outcomes.extend(await asyncio.gather(stream.send([SMALL_SCAN]), return_exceptions=True))
+        outcomes.append(stream.get_byte_count(0))
 
     @run_scenario()
     async def _(escrow, owner):
@@ -208,19 +208,20 @@ def test_abort_discards_unsent_bytes_while_the_sender_is_paused(run_scenario, li
         streams, outcomes = serve_scan(owner, ENDLESS_SCAN)
         with await asyncio.to_thread(connect_raw, escrow, owner) as tls_socket:
             tls_socket.sendall(encode_frame(wire.StreamRequest(wire.PROTOCOL_VERSION, b"")))
-            await wait_until(lambda: streams and streams[0].byte_count > 1 << 20)
+            await wait_until(lambda: streams and streams[0].get_byte_count(0) > 1 << 20)
             (sender,) = list_workers("sender")
-            keep_sender = asyncio.create_task(owner.engine.count_rows(SMALL_SCAN))
+            keep_sender = await asyncio.to_thread(connect_raw, escrow, owner)
             sender.suspend()
             await asyncio.sleep(0.1)
             await streams[0].abort()
-            byte_count = streams[0].byte_count
+            byte_count = streams[0].get_byte_count(0)
             receive_buffer_bytes = tls_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
             sender.resume()
             received = await asyncio.to_thread(read_until_closed, tls_socket)
-        await asyncio.gather(keep_sender, return_exceptions=True)
+        keep_sender.close()
+        await wait_until(lambda: outcomes)
         assert len(received) <= receive_buffer_bytes < byte_count
-        assert streams[0].byte_count == byte_count
+        assert streams[0].get_byte_count(0) == byte_count
         assert isinstance(outcomes[0], UnavailableError)
 
 
@@ -233,7 +234,7 @@ def test_interrupted_stream_fails_at_both_ends_and_the_next_succeeds(
         streams, outcomes = serve_scan(owner, ENDLESS_SCAN)
         async with open_workspace(escrow) as workspace:
             pull = asyncio.create_task(workspace.pull(owner.node, b""))
-            await wait_until(lambda: streams and streams[0].byte_count)
+            await wait_until(lambda: streams and streams[0].get_byte_count(0))
             if action in ("stop", "close"):
                 await getattr(workspace, action)()
                 with pytest.raises(UnavailableError):
@@ -248,10 +249,10 @@ def test_interrupted_stream_fails_at_both_ends_and_the_next_succeeds(
         assert isinstance(outcomes[0], UnavailableError)
         serve_scan(owner, SMALL_SCAN)
         async with open_workspace(escrow) as workspace:
-            assert (await workspace.pull(owner.node, b"")).byte_count > 0
+            assert (await workspace.pull(owner.node, b"")).parts[0].byte_count > 0
 
 
-SEGMENT = encode_frame(wire.SegmentHeader(Segment(5, 8))) + b"12345678"
+SEGMENT = encode_frame(wire.SegmentHeader(0, Segment(5, 8))) + b"12345678"
 CHECKSUM = blake3(b"12345678").digest()
 
 
@@ -261,9 +262,19 @@ CHECKSUM = blake3(b"12345678").digest()
         pytest.param(SEGMENT, "closed", id="cut_at_batch_boundary"),
         pytest.param(SEGMENT + encode_frame(wire.Trailer(6, CHECKSUM)), "trailer", id="row_count"),
         pytest.param(SEGMENT + encode_frame(wire.Trailer(5, bytes(32))), "trailer", id="checksum"),
-        pytest.param(encode_frame(wire.SegmentHeader(Segment(1, 1 << 40))), "size", id="segment"),
-        pytest.param(encode_frame(wire.SegmentHeader(Segment(1, 8, 1 << 40))), "size", id="bomb"),
-        pytest.param(encode_frame(wire.SegmentHeader(Segment(1, -8))), "size", id="negative"),
+        pytest.param(
+            encode_frame(wire.SegmentHeader(0, Segment(1, 1 << 40))), "size", id="segment"
+        ),
+        pytest.param(
+            encode_frame(wire.SegmentHeader(0, Segment(1, 8, 1 << 40))), "size", id="bomb"
+        ),
+        pytest.param(encode_frame(wire.SegmentHeader(0, Segment(1, -8))), "size", id="negative"),
+        pytest.param(encode_frame(wire.SegmentHeader(1, Segment(1, 8))), "input_index", id="input"),
+        pytest.param(
+            SEGMENT + encode_frame(wire.Trailer(5, CHECKSUM, (InputEstimate(1, ()),))),
+            "estimates",
+            id="estimate_after_rows",
+        ),
         pytest.param(b"\xff\xff\xff\xff", "exceeds", id="oversized_message"),
         pytest.param(b"\x03\0\0\0abc", "failed", id="malformed_message"),
     ],

@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import replace
 
-from consentry.engine.interface import JobOutput, JoinKeys, StagedPart
+from consentry.engine.interface import JobOutput, JoinKeys, StagedPart, StagedStream
 from consentry.model.errors import (
     InvalidContractError,
     RefusalReason,
@@ -32,7 +32,7 @@ class FakeWorkspace:
         self._slices = {}
         self._is_closed = False
 
-    async def pull(self, node, request, is_large=False):
+    async def pull(self, node, request, input_count=1, is_large=False):
         self._verify_open()
         stream = Stream(self.machine, self._world.machines[node], request)
         self.streams.append(stream)
@@ -44,7 +44,8 @@ class FakeWorkspace:
         part_id = self.machine.environment.create_id()
         self._slices[part_id] = received
         share_count = received.count * received.hash_share[2]
-        return StagedPart(part_id, self._world.staged_bytes[received.table] // share_count)
+        byte_count = self._world.staged_bytes[received.table] // share_count
+        return StagedStream((StagedPart(part_id, byte_count),))
 
     async def collect_keys(self, job):
         self._verify_open()
@@ -154,6 +155,9 @@ class FakeEngine:
     async def check_postconditions(self, statements, result_columns):
         if statements:
             raise InvalidContractError("the simulated planner accepts no postcondition")
+
+    async def estimate_scan(self, scan):
+        return scan
 
     def serve_streams(self, handler):
         self.handler = handler

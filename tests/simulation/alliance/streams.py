@@ -45,7 +45,11 @@ class Stream:
         await self.world.sleep_in_worker()
         self.reset()
 
-    async def send(self, scan):
+    def get_byte_count(self, input_index):
+        return self.byte_count
+
+    async def send(self, scans):
+        (scan,) = scans
         self.slice, self.fragment = Slice.parse(scan.parts[0].path), scan.fragment
         if (partition := scan.partition) is not None:
             share = partition.hash_sql, partition.index, partition.count

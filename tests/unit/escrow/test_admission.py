@@ -4,87 +4,11 @@ from dataclasses import replace
 
 import pytest
 
-from consentry.engine.fair_queue import FairQueue
 from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.model.errors import OverloadedError
 
 GIB = 1 << 30
 LIMITS = EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0, partition_bytes=8 * GIB)
-
-
-def test_members_take_turns():
-    async def run():
-        queue, order = FairQueue(1), []
-
-        async def run_job(member):
-            await queue.acquire(member, 1)
-            order.append(member)
-            await asyncio.sleep(0)
-            queue.release(member, 1)
-
-        await asyncio.gather(*map(run_job, "aaaabc"))
-        return "".join(order)
-
-    assert asyncio.run(run()) == "aabcaa"
-
-
-def test_analysts_take_turns_within_the_turn_of_their_member():
-    async def run():
-        queue, order = FairQueue(1), []
-
-        async def run_job(requester):
-            await queue.acquire(requester, 1)
-            order.append(requester)
-            await asyncio.sleep(0)
-            queue.release(requester, 1)
-
-        await asyncio.gather(*map(run_job, ["a/x", "a/x", "a/x", "a/y", "a/z", "b/x", "b/x"]))
-        return order
-
-    assert asyncio.run(run()) == ["a/x", "a/x", "b/x", "a/y", "b/x", "a/z", "a/x"]
-
-
-def test_analyst_who_fills_an_elastic_queue_leaves_its_whole_capacity_to_the_others():
-    async def run():
-        queue = FairQueue(2, is_elastic=True)
-        requesters = ["a/x"] * 5 + ["a/y", "b/x", "c/x"]
-        waiters = [asyncio.create_task(queue.acquire(name, 1)) for name in requesters]
-        await asyncio.sleep(0)
-        assert [index for index, item in enumerate(waiters) if item.done()] == [0, 1, 5, 6]
-        queue.release("a/y", 1)
-        await asyncio.sleep(0)
-        assert [index for index, item in enumerate(waiters) if item.done()] == [0, 1, 5, 6, 7]
-
-    asyncio.run(run())
-
-
-def test_full_queue_refuses_only_its_own_member():
-    async def run():
-        queue = FairQueue(0)
-        with pytest.raises(OverloadedError):
-            await queue.acquire("a", 1, may_queue=False)
-        waiters = [asyncio.create_task(queue.acquire(member, 1)) for member in "a" * 257 + "b"]
-        await asyncio.sleep(0)
-        assert isinstance(waiters[256].exception(), OverloadedError)
-        assert [index for index, waiter in enumerate(waiters) if waiter.done()] == [256]
-
-    asyncio.run(run())
-
-
-def test_cancelled_waiter_leaks_no_capacity():
-    async def run():
-        queue = FairQueue(1)
-        await queue.acquire("a", 1)
-        waiter = asyncio.create_task(queue.acquire("b", 1))
-        await asyncio.sleep(0)
-        queue.release("a", 1)
-        waiter.cancel()
-        await asyncio.gather(waiter, return_exceptions=True)
-        await queue.acquire("c", 1, may_queue=False)
-        with pytest.raises(OverloadedError):
-            await queue.acquire("c", 1, may_queue=False)
-
-    asyncio.run(run())
 
 
 async def reserve(reservation, stored_bytes, staged_bytes):

@@ -1,120 +1,170 @@
-"""Excludes the parts in which no row can pass a selection's row filter, by their column bounds."""
+"""Excludes the parts in which no row can pass a fragment's row filter, by their column bounds.
 
-import math
-import threading
-from collections.abc import Callable, Mapping, Sequence
+The filter is rewritten as a condition on each column's minimum and maximum. DuckDB evaluates that
+condition, so constants and casts mean what they mean in the scan.
+"""
+
+import re
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any
 
-import pyarrow
+import duckdb
+import msgspec
 
 from consentry.engine import database
+from consentry.engine.interface import Scan
 from consentry.engine.part_file_system import mount_parts
-from consentry.engine.worker.predicates import Comparison, Connective, Predicate, Values
 from consentry.engine.worker.sources import format_source
 from consentry.model.cache import LruCache
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
-
-_SortKey = tuple[bool, Any]
-_Bounds = tuple[_SortKey, ...]  # The minimum and the maximum. Empty if every value is NULL
-_BoundsTest = Callable[[Mapping[Column, _Bounds]], bool]
+from consentry.planner.database import Json, SqlError, parse_statements
+from consentry.planner.syntax import contains_class, format_expression, iter_nodes
 
 _BOUNDS_COUNT_MAX = 1 << 16
-_STRING_LENGTH_MAX = 64
 _PARTS_PER_STATEMENT = 32
-_GREATEST_KEY = (True, 0.0)
-
-_OVERLAP_TESTS: dict[str, Callable[[_SortKey, _SortKey, _SortKey], bool]] = {
-    "equal": lambda low, high, constant: low <= constant <= high,
-    "not_equal": lambda low, high, constant: not low == constant == high,
-    "less": lambda low, _, constant: low < constant,
-    "less_equal": lambda low, _, constant: low <= constant,
-    "greater": lambda _, high, constant: high > constant,
-    "greater_equal": lambda _, high, constant: high >= constant,
+_COMPARISON_COUNT_MAX = 64
+# The types whose bounds in a footer are exact. DuckDB would scan any other column to find them.
+_BOUNDED_TYPE = re.compile(r"U?((TINY|SMALL|BIG)INT|INTEGER)|DECIMAL.*\)|DATE|TIMESTAMP[A-Z_ ]*")
+# A cast from one of these types to another never reverses the order of two values.
+_TEMPORAL_TYPE = re.compile(r"DATE|TIMESTAMP[A-Z_ ]*")
+_ROW_DEPENDENT_CLASSES = ("COLUMN_REF", "POSITIONAL_REFERENCE", "STAR", "SUBQUERY", "LAMBDA")
+_CONNECTIVES = {"CONJUNCTION_AND": " AND ", "CONJUNCTION_OR": " OR "}
+# For each comparison, the condition if the column is on the left, and if it is on the right
+_BELOW, _ABOVE = "{low} <= {constant}", "{high} >= {constant}"
+_OVERLAPS = f"{_BELOW} AND {_ABOVE}"
+_CONDITIONS = {
+    "COMPARE_EQUAL": (_OVERLAPS, _OVERLAPS),
+    "COMPARE_LESSTHAN": ("{low} < {constant}", "{high} > {constant}"),
+    "COMPARE_GREATERTHAN": ("{high} > {constant}", "{low} < {constant}"),
+    "COMPARE_LESSTHANOREQUALTO": (_BELOW, _ABOVE),
+    "COMPARE_GREATERTHANOREQUALTO": (_ABOVE, _BELOW),
 }
 
-_bounds: LruCache[tuple[str, Column], _Bounds] = LruCache(_BOUNDS_COUNT_MAX)  # By blob id
-_bounds_lock = threading.Lock()
+# By blob id and columns: the row count, then each column's minimum and maximum, all as text
+_bounds: LruCache[tuple[str, tuple[Column, ...]], list[str | None]] = LruCache(_BOUNDS_COUNT_MAX)
 
 
-class PartFilter:
-    def __init__(self, predicate: Predicate, values: Values) -> None:
-        self._physical_types: dict[Column, pyarrow.DataType] = {}
-        self._may_match = self._bind_predicate(predicate, values)
+@dataclass(frozen=True, slots=True)
+class RowFilter:
+    columns: tuple[Column, ...]  # Those that the filter reads
+    bounded_columns: tuple[Column, ...]
+    condition: str  # True for a part that may have a matching row. Reads the list `bounds`
 
-    def has_bounds(self, parts: Sequence[PartFile]) -> bool:
-        """Return whether `select_parts` needs no file."""
-        return len(self._get_cached_bounds(parts)) == len(parts)
 
-    def select_parts(self, parts: Sequence[PartFile]) -> tuple[PartFile, ...]:
-        bounds = self._get_cached_bounds(parts)
-        missing_parts = [part for part in parts if part.blob_id not in bounds]
-        for offset in range(0, len(missing_parts), _PARTS_PER_STATEMENT):
-            bounds |= self._load_bounds(missing_parts[offset : offset + _PARTS_PER_STATEMENT])
-        return tuple(part for part in parts if self._may_match(bounds[part.blob_id]))
+@lru_cache(maxsize=256)
+def parse_row_filter(count_sql: str, table_columns: tuple[Column, ...]) -> RowFilter:
+    """`count_sql` is that of a `Fragment`."""
+    try:
+        (query,) = parse_statements(count_sql)
+        clause = query["where_clause"]
+        rewriter = _Rewriter(table_columns)
+        condition = rewriter.rewrite(clause) if clause else "true"
+    except (SqlError, ValueError, RecursionError):
+        return RowFilter(table_columns, (), "true")
+    names = {name for node in iter_nodes(clause) for name in node.get("column_names", ())}
+    columns = tuple(column for column in table_columns if column.name in names)
+    return RowFilter(columns, tuple(rewriter.bounded_columns), condition)
 
-    def _bind_predicate(self, predicate: Predicate, values: Values) -> _BoundsTest:
-        if isinstance(predicate, Comparison):
-            column, scalar = predicate.column, predicate.create_scalar(values)
-            self._physical_types[column] = scalar.type
-            constant, overlaps = _get_sort_key(scalar.as_py()), _OVERLAP_TESTS[predicate.function]
-            return lambda bounds: (
-                bool(pair := bounds[column]) and overlaps(pair[0], pair[1], constant)
+
+def count_candidate_rows(row_filter: RowFilter, scan: Scan, values: Mapping[str, Any]) -> list[int]:
+    """Return each part's row count, or 0 if none of its rows can pass `row_filter`."""
+    bounds = _get_bounds(scan, row_filter.bounded_columns)
+    row_counts = [int(item[0] or 0) for item in bounds]
+    if not row_filter.bounded_columns:
+        return row_counts
+    sql = (
+        f"SELECT coalesce({row_filter.condition}, false) "
+        """FROM (SELECT unnest(from_json_strict($__bounds, '[["VARCHAR"]]')) AS bounds)"""
+    )
+    values = {**values, "__bounds": msgspec.json.encode(bounds).decode()}
+    try:
+        with database.open_cursor() as cursor:
+            matches = database.open_reader(cursor, sql, values).read_all()[0].to_pylist()
+    except (duckdb.Error, OSError):  # Such as an overflow in a cast, which the scan may avoid
+        return row_counts
+    return [row_count * is_match for row_count, is_match in zip(row_counts, matches, strict=True)]
+
+
+class _Rewriter:
+    """Whatever it does not know becomes `true`, and so excludes no part."""
+
+    def __init__(self, table_columns: Sequence[Column]) -> None:
+        self.bounded_columns: list[Column] = []
+        self._comparison_count = 0
+        self._columns = {
+            (column.name,): column
+            for column in table_columns
+            if _BOUNDED_TYPE.fullmatch(column.type)
+        }
+
+    def rewrite(self, node: Json) -> str:
+        kind = node["type"]
+        if kind in _CONNECTIVES:
+            return f"({_CONNECTIVES[kind].join(map(self.rewrite, node['children']))})"
+        if kind in _CONDITIONS:
+            template, mirrored = _CONDITIONS[kind]
+            left, right = node["left"], node["right"]
+            return (
+                self._compare(template, left, right)
+                or self._compare(mirrored, right, left)
+                or "true"
             )
-        if isinstance(predicate, Connective) and predicate.function != "invert":
-            tests = [self._bind_predicate(operand, values) for operand in predicate.operands]
-            combine = all if predicate.function == "and_kleene" else any
-            return lambda bounds: combine(test(bounds) for test in tests)
-        return lambda _: True
+        if kind == "COMPARE_BETWEEN":
+            lower = self._compare(_ABOVE, node["input"], node["lower"]) or "true"
+            upper = self._compare(_BELOW, node["input"], node["upper"]) or "true"
+            return f"({lower} AND {upper})"
+        return "true"
 
-    def _get_cached_bounds(self, parts: Sequence[PartFile]) -> dict[str, dict[Column, _Bounds]]:
-        """Return, by blob id, the bounds of the parts that have them for every column."""
-        bounds = {}
-        with _bounds_lock:
-            for part in parts:
-                pairs = {
-                    column: pair
-                    for column in self._physical_types
-                    if (pair := _bounds.get((part.blob_id, column))) is not None
-                }
-                if len(pairs) == len(self._physical_types):
-                    bounds[part.blob_id] = pairs
-        return bounds
-
-    def _load_bounds(self, parts: Sequence[PartFile]) -> dict[str, dict[Column, _Bounds]]:
-        """DuckDB answers from the footers if their statistics are exact, and otherwise scans."""
-        columns = list(self._physical_types)
-        extremes = ", ".join(
-            f"min(#{index + 1}), max(#{index + 1})" for index in range(len(columns))
+    def _compare(self, template: str, operand: Json, constant: Json) -> str | None:
+        cast_type = None
+        match operand:
+            case {"class": "CAST", "try_cast": False, "type_expr": {"children": []} as target}:
+                operand, cast_type = operand["child"], target["type_name"]
+        column = self._columns.get(tuple(operand.get("column_names", ())))
+        if (
+            column is None
+            or contains_class(constant, *_ROW_DEPENDENT_CLASSES)
+            or self._comparison_count >= _COMPARISON_COUNT_MAX
+            or (cast_type and not all(map(_TEMPORAL_TYPE.fullmatch, (column.type, cast_type))))
+        ):
+            return None
+        self._comparison_count += 1
+        if column not in self.bounded_columns:
+            self.bounded_columns.append(column)
+        index = 2 * self.bounded_columns.index(column) + 2
+        low, high = (
+            f"CAST(CAST(bounds[{item}] AS {column.type}) AS {cast_type or column.type})"
+            for item in (index, index + 1)
         )
-        sql = " UNION ALL ".join(
-            f"SELECT {extremes}, {index} FROM ({format_source([part], columns)})"
-            for index, part in enumerate(parts)
-        )
-        with mount_parts(parts), database.open_cursor() as cursor:
-            *arrays, indexes = database.open_reader(cursor, sql, {}).read_all().columns
-        blob_ids = [parts[index].blob_id for index in indexes.to_pylist()]
-        bounds: dict[str, dict[Column, _Bounds]] = {blob_id: {} for blob_id in blob_ids}
-        for column, *pair in zip(columns, arrays[::2], arrays[1::2], strict=True):
-            lows, highs = (
-                array.combine_chunks().view(self._physical_types[column]).to_pylist()
-                for array in pair
-            )
-            with _bounds_lock:
-                for blob_id, low, high in zip(blob_ids, lows, highs, strict=True):
-                    bounds[blob_id][column] = _create_bounds(low, high)
-                    _bounds.put((blob_id, column), bounds[blob_id][column])
-        return bounds
+        sql = template.format(low=low, high=high, constant=f"({format_expression(constant)})")
+        return f"({sql})"
 
 
-def _create_bounds(low: Any, high: Any) -> _Bounds:
-    if low is None:
-        return ()
-    if isinstance(low, str) and max(len(low), len(high)) > _STRING_LENGTH_MAX:
-        return _get_sort_key(low[:_STRING_LENGTH_MAX]), _GREATEST_KEY
-    return _get_sort_key(low), _get_sort_key(high)
+def _get_bounds(scan: Scan, columns: tuple[Column, ...]) -> list[list[str | None]]:
+    bounds = {part: item for part in scan.parts if (item := _bounds.get((part.blob_id, columns)))}
+    missing_parts = [part for part in scan.parts if part not in bounds]
+    for offset in range(0, len(missing_parts), _PARTS_PER_STATEMENT):
+        parts = missing_parts[offset : offset + _PARTS_PER_STATEMENT]
+        bounds |= _load_bounds(parts, columns, scan.table_columns[0])
+    return [bounds[part] for part in scan.parts]
 
 
-def _get_sort_key(value: Any) -> _SortKey:
-    """Order values as SQL does. Python's order of strings is that of their UTF-8 bytes."""
-    return _GREATEST_KEY if isinstance(value, float) and math.isnan(value) else (False, value)
+def _load_bounds(
+    parts: Sequence[PartFile], columns: tuple[Column, ...], any_column: Column
+) -> dict[PartFile, list[str | None]]:
+    """DuckDB answers from the footers if they have statistics, and otherwise scans."""
+    aggregates = ["count(*)"]
+    aggregates += (f"{name}(#{i + 1})" for i in range(len(columns)) for name in ("min", "max"))
+    items = ", ".join(f"CAST({aggregate} AS VARCHAR)" for aggregate in aggregates)
+    sql = " UNION ALL ".join(
+        f"SELECT {index}, [{items}] FROM ({format_source([part], columns or [any_column])})"
+        for index, part in enumerate(parts)
+    )
+    with mount_parts(parts), database.open_cursor() as cursor:
+        bounds = {parts[index]: item for index, item in cursor.execute(sql).fetchall()}
+    for part, item in bounds.items():
+        _bounds.put((part.blob_id, columns), item)
+    return bounds

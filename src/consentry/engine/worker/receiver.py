@@ -1,68 +1,42 @@
 """Stages incoming streams in unlinked files. It does not parse Arrow: the sandbox does."""
 
 import asyncio
-import errno
-import os
-import shutil
 import socket
-import tempfile
 
-from blake3 import blake3
 from msgspec.structs import astuple
 
-from consentry.engine.config import DISK_RESERVE_BYTES
-from consentry.engine.encryption import write_fully
-from consentry.engine.linux import create_memory_file
-from consentry.engine.messages import Segment, SegmentFile
+from consentry.engine.messages import ReceivedStream, Segment
 from consentry.engine.sockets import HANDSHAKE_TIMEOUT_SECONDS
 from consentry.engine.worker import wire
+from consentry.engine.worker.spool import Spool
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
-
-# Above this, the page cache of a file costs less CPU time than shared memory (journal/streams.md).
-_MEMORY_BYTES_MAX = 256 << 10
-_SEGMENT_COUNT_MAX = 250_000
 
 _connections = wire.ConnectionTable()
 
 
 class _Staging:
-    """Keeps a short stream in memory, and moves a longer one to `directory`."""
+    def __init__(self, directory: str, input_count: int) -> None:
+        self.spools = [Spool(directory) for _ in range(input_count)]
+        self._input_index = self._segment_count = 0
 
-    def __init__(self, directory: str) -> None:
-        self._directory = directory
-        self.byte_count = 0
-        self.file = create_memory_file("staged-part")
-        self._is_in_memory = True
-        self.segments: list[Segment] = []
-        self.hasher = blake3()
-
-    def start_segment(self, segment: Segment) -> None:
+    def start_segment(self, input_index: int, segment: Segment) -> None:
         sizes = [size for size in astuple(segment) if size is not None]
         if not all(0 < size <= wire.SEGMENT_BYTES_MAX for size in sizes):
             raise ValueError(f"a size of {segment} is not between 1 and {wire.SEGMENT_BYTES_MAX}")
-        if len(self.segments) >= _SEGMENT_COUNT_MAX:
-            raise ValueError(f"the stream has more than {_SEGMENT_COUNT_MAX} segments")
-        if self.byte_count + segment.byte_count > _MEMORY_BYTES_MAX:
-            if shutil.disk_usage(self._directory).free < DISK_RESERVE_BYTES + segment.byte_count:
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-            if self._is_in_memory:
-                self._move_to_disk()
-        self.file.seek(self.byte_count)
-        self.byte_count += segment.padded_byte_count
-        self.segments.append(segment)
+        if self._segment_count >= wire.SEGMENT_COUNT_MAX:
+            raise ValueError(f"the stream has more than {wire.SEGMENT_COUNT_MAX} segments")
+        if not 0 <= input_index < len(self.spools):
+            raise ValueError(f"input_index={input_index} was not requested")
+        self._input_index, self._segment_count = input_index, self._segment_count + 1
+        self.spools[input_index].start_segment(segment)
 
     def write(self, data: memoryview) -> None:
-        self.hasher.update(data)
-        write_fully(self.file, data)
+        self.spools[self._input_index].write(data)
 
-    def _move_to_disk(self) -> None:
-        with self.file as memory_file:
-            self.file = tempfile.TemporaryFile(buffering=0, dir=self._directory)  # noqa: SIM115
-            size, offset = memory_file.seek(0, os.SEEK_END), 0
-            while offset < size:
-                offset += os.sendfile(self.file.fileno(), memory_file.fileno(), offset, size)
-        self._is_in_memory = False
+    def close(self) -> None:
+        for spool in self.spools:
+            spool.get_contents().file.close()
 
 
 async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -> None:
@@ -84,29 +58,34 @@ async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -
 def get_staged_bytes(connection_id: int) -> int:
     """Return the size of the stream in progress."""
     staging = _connections.get(connection_id).sink
-    return staging.byte_count if isinstance(staging, _Staging) else 0
+    return sum(spool.byte_count for spool in staging.spools) if isinstance(staging, _Staging) else 0
 
 
 async def pull(
-    connection_id: int, request: bytes, directory: str
-) -> tuple[SegmentFile | None, ErrorInfo | None]:
+    connection_id: int, request: bytes, input_count: int, directory: str
+) -> tuple[ReceivedStream | None, ErrorInfo | None]:
     """Return the staged stream or the owner's error. After either the connection is reusable."""
     connection = _connections.get(connection_id)
-    staging = connection.sink = _Staging(directory)
+    staging = connection.sink = _Staging(directory, input_count)
+    digest = connection.digest = wire.StreamDigest()
     connection.write_message(wire.StreamRequest(wire.PROTOCOL_VERSION, request))
     try:
         message = await connection.read_message()
-        row_count = sum(segment.row_count for segment in staging.segments)
-        if not isinstance(message, wire.Trailer | wire.Failure):
+        if isinstance(message, wire.Trailer):
+            if (message.row_count, message.checksum) != (digest.row_count, digest.hasher.digest()):
+                raise connection.abort("the trailer does not match the row count and checksum")
+            if message.estimates and (digest.row_count or len(message.estimates) != input_count):
+                raise connection.abort("the trailer's estimates do not match the request")
+        elif not isinstance(message, wire.Failure):
             raise connection.abort(f"unexpected {type(message).__name__}")
-        expected = wire.Trailer(row_count, staging.hasher.digest(), message.nonce)
-        if isinstance(message, wire.Trailer) and message != expected:
-            raise connection.abort("the trailer does not match the row count and checksum")
     except ConsentryError:
-        staging.file.close()
+        staging.close()
         raise
     connection.write_message(wire.Confirmation(message.nonce))
     if isinstance(message, wire.Failure):
-        staging.file.close()
+        staging.close()
         return None, message.error
-    return SegmentFile(staging.file, staging.segments), None
+    if message.estimates:
+        staging.close()
+        return ReceivedStream([], message.estimates), None
+    return ReceivedStream([spool.get_contents() for spool in staging.spools], ()), None

@@ -1,7 +1,7 @@
 """Converts between record batches and segments."""
 
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import groupby
 
 import pyarrow
@@ -9,12 +9,6 @@ from pyarrow.compute import call_function
 
 from consentry.engine.messages import Segment
 from consentry.engine.worker.byte_planes import join_planes, split_planes
-from consentry.engine.worker.dictionaries import (
-    VALUE_BYTES_MAX,
-    decode_strings,
-    measure_strings,
-    sort_dictionary,
-)
 from consentry.engine.worker.packing import (
     DICTIONARY_TYPE,
     is_stored_as_integer,
@@ -39,28 +33,6 @@ _OFFSET, _VTABLE_ENTRY = struct.Struct("<i"), struct.Struct("<H")
 EncodedSegment = tuple[Segment, memoryview]
 
 
-def merge_batches(
-    batches: Iterable[pyarrow.RecordBatch], row_count_max: int
-) -> Iterator[pyarrow.RecordBatch]:
-    """Yield the same rows in batches of up to `row_count_max`. Only short batches are copied."""
-    pending: list[pyarrow.RecordBatch] = []
-    for batch in batches:
-        for offset in range(0, batch.num_rows, row_count_max):
-            piece = batch.slice(offset, row_count_max)
-            if sum(map(len, pending)) + piece.num_rows > row_count_max // 2 and pending:
-                yield _concatenate(pending)
-                pending = []
-            pending.append(piece)
-    if pending:
-        yield _concatenate(pending)
-
-
-def _concatenate(batches: list[pyarrow.RecordBatch]) -> pyarrow.RecordBatch:
-    if len(batches) == 1:
-        return batches[0]
-    return pyarrow.concat_batches(map(decode_strings, batches))
-
-
 def split_batch(
     batch: pyarrow.RecordBatch, target_bytes: int = _SEGMENT_BYTES_TARGET
 ) -> Iterator[pyarrow.RecordBatch]:
@@ -73,7 +45,6 @@ def split_batch(
 
 
 def _is_oversized(batch: pyarrow.RecordBatch, target_bytes: int) -> bool:
-    target_bytes -= batch.num_rows * VALUE_BYTES_MAX * batch.schema.types.count(DICTIONARY_TYPE)
     # The first is a cheap upper bound of the second.
     return bool(batch.get_total_buffer_size() > target_bytes and batch.nbytes > target_bytes)
 
@@ -112,8 +83,6 @@ def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSe
         batch, unpacked_byte_count = _pack_batch(batch)
         if is_compressed:
             batch = split_planes(batch)
-    else:
-        batch = decode_strings(batch)
     # One copy costs less than a handoff of the GIL for each buffer that is hashed and encrypted.
     sink = pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:
@@ -160,25 +129,14 @@ def read_columns(
 
 def _pack_batch(batch: pyarrow.RecordBatch) -> tuple[pyarrow.RecordBatch, int]:
     """Return the packed batch, and its size with the declared types."""
-    columns, byte_count = [], batch.nbytes
-    for column in batch.columns:
-        if column.type == DICTIONARY_TYPE:
-            byte_count -= column.nbytes
-            if (size := measure_strings(column)) and _is_packed_form(column, pyarrow.string()):
-                byte_count += size
-            else:
-                column = column.dictionary_decode()
-                byte_count += column.nbytes
-        columns.append(_pack_column(column))
+    columns = [_pack_column(column) for column in batch.columns]
     fields = (field.with_type(item.type) for field, item in zip(batch.schema, columns, strict=True))
-    return pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields)), byte_count
+    return pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields)), batch.nbytes
 
 
 def _pack_column(column: pyarrow.Array) -> pyarrow.Array:
     packed = pack_column(column)
-    if not _is_packed_form(packed, column.type):
-        return column
-    return sort_dictionary(packed) if packed.type == DICTIONARY_TYPE else packed
+    return packed if _is_packed_form(packed, column.type) else column
 
 
 def _is_packed_form(column: pyarrow.Array, column_type: pyarrow.DataType) -> bool:

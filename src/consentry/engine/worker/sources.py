@@ -1,7 +1,6 @@
 """Runs statements with DuckDB over an owner's Parquet parts, as the relation `source`."""
 
 import contextlib
-import threading
 from collections.abc import Iterator, Sequence
 
 import duckdb
@@ -17,29 +16,27 @@ from consentry.model.sql import quote_identifier
 _IDLE_CURSOR_COUNT_MAX = 32
 
 _idle_cursors: list[tuple[object, database.Cursor]] = []  # With the key of `source`; newest first
-_idle_cursors_lock = threading.Lock()
 
 
 @contextlib.contextmanager
-def open_source(scan: Scan) -> Iterator[database.Cursor]:
+def open_source(scan: Scan, row_count_max: int | None = None) -> Iterator[database.Cursor]:
     """Yield a connection with the relations of `scan`. It is reused unless the body fails."""
-    key = (tuple(part.blob_id for part in scan.parts), scan.table_columns)
-    with _idle_cursors_lock:
-        index = next((i for i, item in enumerate(_idle_cursors) if item[0] == key), None)
-        cursor = None if index is None else _idle_cursors.pop(index)[1]
+    key = (tuple(part.blob_id for part in scan.parts), scan.table_columns, row_count_max)
+    index = next((i for i, item in enumerate(_idle_cursors) if item[0] == key), None)
+    cursor = None if index is None else _idle_cursors.pop(index)[1]
     with mount_parts(scan.parts), contextlib.ExitStack() as on_failure:
         if cursor is None:
             cursor = on_failure.enter_context(database.open_cursor())
             sql = format_source(scan.parts, scan.table_columns)
-            cursor.execute(f"CREATE TEMP VIEW source AS {sql}")
+            limit = "" if row_count_max is None else f"LIMIT {row_count_max}"
+            cursor.execute(f"CREATE TEMP VIEW source AS {sql} {limit}")
         else:
             on_failure.enter_context(cursor)
         with _bind_join_keys(cursor, scan.key_filter):
             yield cursor
         on_failure.pop_all()
-    with _idle_cursors_lock:
-        _idle_cursors.insert(0, (key, cursor))
-        del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
+    _idle_cursors.insert(0, (key, cursor))
+    del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
 
 
 def format_source(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:

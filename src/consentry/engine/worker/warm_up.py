@@ -9,9 +9,7 @@ from consentry.engine.part_file_system import register_file_system
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.segments import decode_segment, encode_segment
-from consentry.engine.worker.selections import create_selection
 from consentry.engine.worker.session import open_session
-from consentry.model.plan import Column
 from consentry.planner import api
 
 _SQL = """
@@ -21,17 +19,13 @@ FROM range(10) a JOIN range(10) b USING (range) WHERE a.range > $minimum GROUP B
 
 
 def warm_up() -> None:
-    for module_name in ("compute", "function", "receiver", "sender"):
+    for module_name in ("compute", "function", "receiver", "scanner", "sender"):
         importlib.import_module(f"consentry.engine.worker.{module_name}")
     sandbox.get_library_paths()
     api.warm_up()
     register_file_system()
     with database.open_cursor() as cursor:
         (batch,) = database.open_reader(cursor, _SQL, {"minimum": 1})
-    column = Column("id", "BIGINT")
-    selection = create_selection("SELECT id FROM source WHERE id > 2 AND id < 9", (column,), {})
-    assert selection is not None
-    selection.apply({column: batch.column(0)})
     segment, data = encode_segment(batch, is_compressed=False)
     batch = decode_segment(segment, bytes(data))
     with open_session({}, 1, 1 << 30) as session:

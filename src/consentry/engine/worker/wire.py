@@ -1,9 +1,10 @@
 """The protocol on a data connection, inside TLS.
 
-The escrow sends a `StreamRequest`. The owner answers with any number of `SegmentHeader`s, each
-followed by its bytes, and then a `Trailer` or a `Failure`. The escrow's `Confirmation` ends the
-stream and frees the connection for the next request. It repeats the last message's random `nonce`,
-which proves that every earlier byte has left the owner. A message is MessagePack after its size.
+The escrow sends a `StreamRequest` for one or more inputs. The owner answers with any number of
+`SegmentHeader`s, each followed by its bytes, and then a `Trailer` or a `Failure`. The escrow's
+`Confirmation` ends the stream and frees the connection for the next request. It repeats the last
+message's random `nonce`, which proves that every earlier byte has left the owner. A message is
+MessagePack after its size.
 """
 
 import asyncio
@@ -15,8 +16,10 @@ from pathlib import Path
 from typing import Protocol, cast
 
 import msgspec
+from blake3 import blake3
 from msgspec import Struct, field
 
+from consentry.engine.interface import InputEstimate
 from consentry.engine.messages import Segment, StreamSettings
 from consentry.model.errors import ConsentryError, DiskWriteError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
@@ -25,6 +28,7 @@ from consentry.transport.tls import TlsIdentity
 PROTOCOL_VERSION = 4
 MESSAGE_BYTES_MAX = 16 << 20
 SEGMENT_BYTES_MAX = 256 << 20
+SEGMENT_COUNT_MAX = 250_000
 
 _SIZE = struct.Struct("<I")
 _PENDING_MESSAGE_COUNT_MAX = 2  # A confirmation and the next request
@@ -47,12 +51,14 @@ class StreamRequest(Struct, tag=1):
 
 
 class SegmentHeader(Struct, tag=2):
+    input_index: int
     segment: Segment
 
 
 class Trailer(Struct, tag=3):
     row_count: int
     checksum: bytes  # BLAKE3 of the segments' bytes
+    estimates: tuple[InputEstimate, ...] = ()  # Sent instead of any segment
     nonce: bytes = field(default_factory=_create_nonce)
 
 
@@ -70,8 +76,16 @@ WireMessage = StreamRequest | SegmentHeader | Trailer | Failure | Confirmation
 _decoder = msgspec.msgpack.Decoder(WireMessage)
 
 
+class StreamDigest:
+    """What a `Trailer` states about the segments before it."""
+
+    def __init__(self) -> None:
+        self.row_count = 0
+        self.hasher = blake3()
+
+
 class SegmentSink(Protocol):
-    def start_segment(self, segment: Segment) -> None: ...
+    def start_segment(self, input_index: int, segment: Segment) -> None: ...
 
     def write(self, data: memoryview) -> None: ...
 
@@ -97,6 +111,7 @@ class DataConnection(asyncio.BufferedProtocol):
         self.sink: SegmentSink | None = None  # Segments are refused while this is None
         self.closed: asyncio.Future[ConsentryError] = asyncio.get_running_loop().create_future()
         self.is_streaming = False
+        self.digest = StreamDigest()  # Of the current stream
         self._input = bytearray()
         self._output = bytearray()
         self._remaining_segment_bytes = 0
@@ -142,17 +157,17 @@ class DataConnection(asyncio.BufferedProtocol):
         body = msgspec.msgpack.encode(message)
         self._output += _SIZE.pack(len(body)) + body
 
-    async def queue_bytes(self, data: memoryview, count_bytes: Callable[[int], None]) -> None:
-        """Small buffers are joined, so that a small stream takes one system call."""
+    async def queue_segment(self, input_index: int, segment: Segment, data: memoryview) -> None:
+        """Small segments are joined, so that a small stream takes one system call."""
+        self.digest.row_count += segment.row_count
+        self.digest.hasher.update(data)
+        self.queue_message(SegmentHeader(input_index, segment))
         if len(self._output) + len(data) <= _QUEUE_BYTES:
-            count_bytes(len(data))
             self._output += data
             return
         for offset in range(0, len(data), _WRITE_BYTES):
             await self._wait_until(lambda: self._is_writable and not self.transport.is_closing())
-            piece = data[offset : offset + _WRITE_BYTES]
-            count_bytes(len(piece))
-            self._flush(piece)
+            self._flush(data[offset : offset + _WRITE_BYTES])
 
     def _flush(self, *buffers: memoryview) -> None:
         output, self._output = self._output, bytearray()
@@ -189,6 +204,7 @@ class DataConnection(asyncio.BufferedProtocol):
         """Process a prefix of `data` and return its size."""
         if self._remaining_segment_bytes and self.sink is not None:
             data = data[: self._remaining_segment_bytes]
+            self.digest.hasher.update(data)
             self.sink.write(data)
             self._remaining_segment_bytes -= len(data)
             return len(data)
@@ -209,7 +225,8 @@ class DataConnection(asyncio.BufferedProtocol):
 
     def _handle_message(self, message: WireMessage) -> None:
         if isinstance(message, SegmentHeader) and self.sink is not None:
-            self.sink.start_segment(message.segment)
+            self.sink.start_segment(message.input_index, message.segment)
+            self.digest.row_count += message.segment.row_count
             self._remaining_segment_bytes = message.segment.byte_count
         elif (
             isinstance(message, SegmentHeader) or len(self._messages) >= _PENDING_MESSAGE_COUNT_MAX

@@ -1,0 +1,76 @@
+"""Divides a stream's scans into tasks that are short enough for a smaller run to wait for."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.engine.interface import Scan
+from consentry.model.part_files import PartFile
+
+# Encoding and sending a byte costs about as much CPU time as filtering this many.
+OUTPUT_COST_FACTOR = 4
+
+_TASK_COST = 96 << 20  # About 0.1 s
+# Partial aggregates shrink with the rows that each covers, and links are scarcer than cores.
+_AGGREGATED_ROW_COUNT_MAX = 20 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class ScanTask:
+    input_index: int
+    scan: Scan  # Over consecutive candidate parts
+    cost: float  # In bytes filtered
+    output_bytes: float
+
+    @property
+    def is_long(self) -> bool:
+        return self.cost > 2 * _TASK_COST
+
+    def split_by_part(self) -> list["ScanTask"]:
+        count = len(self.scan.parts)
+        scans = (replace(self.scan, parts=(part,)) for part in self.scan.parts)
+        return [
+            ScanTask(self.input_index, scan, self.cost / count, self.output_bytes / count)
+            for scan in scans
+        ]
+
+
+def list_scan_tasks(scans: Sequence[Scan]) -> list[ScanTask]:
+    """Return tasks whose outputs, in order, are those of `scans`."""
+    return [task for index, scan in enumerate(scans) for task in _iter_tasks(index, scan)]
+
+
+def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
+    if (estimate := scan.estimate) is None:
+        byte_count = scan.estimate_output_bytes()
+        yield ScanTask(input_index, scan, OUTPUT_COST_FACTOR * byte_count, byte_count)
+        return
+    row_cost = estimate.filter_row_bytes + OUTPUT_COST_FACTOR * estimate.output_row_bytes
+    is_aggregated = bool(scan.fragment.aggregates or scan.fragment.group_by)
+    # An aggregate with few groups gains nothing from a long task.
+    has_many_groups = is_aggregated and estimate.output_row_bytes >= 1
+    row_count_max = _AGGREGATED_ROW_COUNT_MAX if has_many_groups else _TASK_COST / row_cost
+    for parts, row_count in _group_parts(scan.parts, estimate.row_counts, row_count_max):
+        yield ScanTask(
+            input_index,
+            replace(scan, parts=tuple(parts), estimate=None),
+            row_count * row_cost,
+            row_count * estimate.output_row_bytes,
+        )
+
+
+def _group_parts(
+    parts: Sequence[PartFile], row_counts: Sequence[int], row_count_max: float
+) -> Iterator[tuple[list[PartFile], int]]:
+    """Omit the parts without candidate rows. Yield at least one group, which may be empty."""
+    group: list[PartFile] = []
+    total = 0
+    for part, row_count in zip(parts, row_counts, strict=True):
+        if row_count and group and total + row_count > row_count_max:
+            yield group, total
+            group, total = [], 0
+        if row_count:
+            group.append(part)
+            total += row_count
+    yield group, total

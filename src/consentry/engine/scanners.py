@@ -1,0 +1,130 @@
+"""Runs an owner's scans, each in a worker of its own that the node can kill."""
+
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+
+from msgspec.structs import replace
+
+from consentry.engine.config import EngineConfig
+from consentry.engine.interface import Scan, ScanEstimate
+from consentry.engine.messages import LimitError, MemoryLimitError, ScanOutput, SegmentFile
+from consentry.engine.pools import ExclusivePool
+from consentry.engine.spawner import Spawner
+from consentry.engine.supervisor import Activity, Supervisor, format_size
+from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, Worker, WorkerFailedError
+from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
+from consentry.runtime.priority import Priority, PrioritySemaphore
+
+# Below this stored size, an estimate costs about as much as the scan.
+_ESTIMATED_BYTES_MIN = 4 << 20
+
+
+class ScannerFailedError(UnavailableError):
+    """A scanner exited during a call. The scan may be the cause."""
+
+
+class Scanners:
+    def __init__(
+        self, member: str, config: EngineConfig, spawner: Spawner, supervisor: Supervisor
+    ) -> None:
+        self.pool = ExclusivePool(
+            self._create_worker, config.scanner_count, config.idle_timeout_seconds
+        )
+        # The other scanners are a lane that small scans never share with bulk scans.
+        self.bulk_slots = PrioritySemaphore(max(config.scanner_count // 2, 1))
+        self._member = member
+        self._config = config
+        self._spawner = spawner
+        self._supervisor = supervisor
+
+    async def estimate_scan(self, scan: Scan) -> Scan:
+        if sum(part.byte_count for part in scan.parts) < _ESTIMATED_BYTES_MIN:
+            return scan
+        try:
+            async with self._acquire_worker(Priority(scan.requester)) as worker:
+                estimate = await worker.call("scanner:estimate_scan", (scan,), ScanEstimate)
+        except (LimitError, RefusedError, ScannerFailedError):
+            return scan  # Such a failure depends on the rows, so it must follow a logged release.
+        return replace(scan, estimate=estimate)
+
+    async def count_rows(self, scan: Scan) -> int:
+        priority = Priority(scan.requester, sum(part.byte_count for part in scan.parts))
+        with self.refuse_failed_scan(scan):
+            for _ in range(WORKER_FAILURE_COUNT_MAX - 1):
+                with contextlib.suppress(ScannerFailedError):
+                    return await self._count_rows(scan, priority)
+            return await self._count_rows(scan, priority)
+
+    async def read_segments(
+        self,
+        scan: Scan,
+        priority: Priority,
+        consume: Callable[[SegmentFile], Awaitable[None]],
+        *,
+        is_bulk: bool,
+        is_compressed: bool,
+        thread_count: int,
+    ) -> None:
+        """Pass the output of `scan` to `consume`. Only a very large one keeps its worker waiting.
+
+        Raises `LimitError`, `ScannerFailedError`, or an error of the scan. Cancellation kills the
+        worker.
+        """
+        lane = self.bulk_slots.hold(priority, thread_count) if is_bulk else contextlib.nullcontext()
+        async with lane, self._acquire_worker(priority) as worker:
+            arguments = (scan, is_compressed, thread_count)
+            output = await worker.call("scanner:start_scan", arguments, ScanOutput)
+            while not output.is_last:
+                await consume(output.data)
+                output = await worker.call("scanner:continue_scan", (), ScanOutput)
+        await consume(output.data)
+
+    @contextlib.contextmanager
+    def refuse_failed_scan(self, scan: Scan) -> Iterator[None]:
+        """Make a limit or a repeated failure final. Another replica would meet it too."""
+        try:
+            yield
+        except MemoryLimitError:
+            size = format_size(self._config.scanner_memory_bytes)
+            raise self._create_refusal(scan, f"exceeded the memory limit of {size}") from None
+        except LimitError as error:
+            raise self._create_refusal(scan, f"exceeded {error}") from None
+        except ScannerFailedError:
+            cause = f"ended its worker {WORKER_FAILURE_COUNT_MAX} times"
+            raise self._create_refusal(scan, cause) from None
+
+    async def _count_rows(self, scan: Scan, priority: Priority) -> int:
+        async with self._acquire_worker(priority) as worker:
+            return await worker.call("scanner:count_rows", (scan,), int)
+
+    @contextlib.asynccontextmanager
+    async def _acquire_worker(self, priority: Priority) -> AsyncIterator[Worker]:
+        async with self.pool.acquire(priority=priority) as worker:
+            activity = Activity(
+                requester=priority.requester,
+                worker=worker,
+                memory_bytes_max=self._config.scanner_memory_bytes,
+            )
+            try:
+                async with self._supervisor.supervise(activity):
+                    yield worker
+            except WorkerFailedError as error:
+                raise ScannerFailedError(str(error)) from None
+            except DiskWriteError as error:  # The escrow would take it for its own disk's
+                raise UnavailableError(f"the owner's scan failed: {error}") from None
+
+    def _create_refusal(self, scan: Scan, cause: str) -> RefusedError:
+        return RefusedError(
+            RefusalReason.EXECUTION_FAILED,
+            self._member,
+            f"the part of the SQL that {self._member} evaluates on table {scan.fragment.table} "
+            f"{cause}. Read fewer rows, or compute smaller values.",
+        )
+
+    async def _create_worker(self) -> Worker:
+        self._spawner.check_sandbox()
+        worker = await self._spawner.spawn("scanner")
+        directory = str(self._spawner.create_spill_directory(worker))
+        # The other half is for what DuckDB does not account for, such as the exported batches.
+        arguments = (self._member, directory, self._config.scanner_memory_bytes // 2)
+        return await self._spawner.prepare_worker(worker, "scanner:prepare", arguments)

@@ -1,0 +1,172 @@
+"""Moves one stream's rows through the node's scanners and its link, smallest stream first."""
+
+import asyncio
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from consentry.engine.interface import Scan
+from consentry.engine.messages import MemoryLimitError, SegmentFile
+from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
+from consentry.engine.scanners import ScannerFailedError, Scanners
+from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX
+from consentry.model.errors import UnavailableError
+from consentry.runtime.priority import Priority, PrioritySemaphore
+
+# The link is shared by this many small streams at a time, or by a third as many bulk streams.
+# One stream alone would leave it idle during slow start, and whenever its receiver is busy.
+LINK_CAPACITY = 12
+_BULK_LINK_WEIGHT = 3
+_BULK_BYTES_MIN = 32 << 20
+_UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
+_LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep the link idle
+_PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes longer than the scans
+
+
+class SegmentWriter(Protocol):
+    def __call__(
+        self, input_index: int, data: SegmentFile, segment_index: int, offset: int
+    ) -> asyncio.Future[None]:
+        """Complete once the connection can take more."""
+
+
+@dataclass(slots=True)
+class _RunningTask:
+    task: ScanTask
+    is_first: asyncio.Event = field(default_factory=asyncio.Event)  # Its output is next in order
+    output_bytes: int = 0
+    has_written: bool = False
+
+
+class Transfer:
+    def __init__(
+        self,
+        scanners: Scanners,
+        link: PrioritySemaphore,
+        scans: Sequence[Scan],
+        write_segment: SegmentWriter,
+        is_compressed: bool,
+    ) -> None:
+        self._scanners = scanners
+        self._link = link
+        self._write_segment = write_segment
+        self._is_compressed = is_compressed
+        self._pending = deque(list_scan_tasks(scans))
+        self._running: deque[tuple[_RunningTask, asyncio.Task[None]]] = deque()
+        requester = scans[0].requester
+        self._scan_priority = Priority(requester, sum(task.cost for task in self._pending))
+        self._link_priority = Priority(requester, sum(task.output_bytes for task in self._pending))
+        self._is_sequential = self._scan_priority.size < _PARALLEL_COST_MIN
+        self._failure_count = 0
+        self._written_bytes = 0
+
+    @property
+    def _is_bulk(self) -> bool:
+        return self._link_priority.size >= _BULK_BYTES_MIN
+
+    async def send_rows(self) -> None:
+        """Raises the errors of `OutgoingStream.send`. Cancellation kills the running scans."""
+        try:
+            while self._pending or self._running:
+                self._start_tasks()
+                first, future = self._running[0]
+                first.is_first.set()
+                with self._scanners.refuse_failed_scan(first.task.scan):
+                    try:
+                        await future
+                        self._running.popleft()
+                    except (MemoryLimitError, ScannerFailedError) as error:
+                        self._repeat_first_task(error)
+        finally:
+            self._cancel_tasks()
+
+    def _start_tasks(self) -> None:
+        """The tasks ahead of the one that is being sent bound the spooled bytes."""
+        scanners = self._scanners
+        count = scanners.bulk_slots.capacity + 1 if self._is_bulk else scanners.pool.slots.capacity
+        while self._pending and len(self._running) < (1 if self._is_sequential else count):
+            running = _RunningTask(self._pending.popleft())
+            self._running.append((running, asyncio.create_task(self._run_task(running))))
+
+    def _cancel_tasks(self) -> None:
+        while self._running:
+            running, future = self._running.pop()
+            if not future.cancel() and not future.cancelled():
+                future.exception()  # Only the first task's error is reported
+            self._pending.appendleft(running.task)
+
+    def _repeat_first_task(self, error: MemoryLimitError | ScannerFailedError) -> None:
+        """Or raise `error`, if that cannot help."""
+        first = self._running[0][0]
+        if isinstance(error, MemoryLimitError):
+            if first.has_written or len(first.task.scan.parts) <= 1:
+                raise error
+            tasks = first.task.split_by_part()
+        else:
+            self._failure_count += 1
+            if self._failure_count >= WORKER_FAILURE_COUNT_MAX:
+                raise error
+            if first.has_written:
+                raise UnavailableError(f"the owner's scan failed: {error}")
+            tasks = [first.task]
+        # The later tasks may hold the scanners while they wait for this one.
+        self._cancel_tasks()
+        self._pending.popleft()
+        self._pending.extendleft(reversed(tasks))
+
+    async def _run_task(self, running: _RunningTask) -> None:
+        task = running.task
+
+        async def write_output(data: SegmentFile) -> None:
+            with data.file:
+                self._record_output(running, data)
+                await running.is_first.wait()
+                running.has_written = True
+                await self._write_file(task.input_index, data)
+
+        await self._scanners.read_segments(
+            task.scan,
+            self._scan_priority,
+            write_output,
+            is_bulk=self._is_bulk or task.is_long,
+            is_compressed=self._is_compressed,
+            thread_count=self._scanners.bulk_slots.capacity if task.is_long else 1,
+        )
+
+    def _record_output(self, running: _RunningTask, data: SegmentFile) -> None:
+        """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
+        previous_bytes = running.output_bytes or running.task.output_bytes
+        running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
+        self._link_priority.size += running.output_bytes - previous_bytes
+        self._scan_priority.size += OUTPUT_COST_FACTOR * (running.output_bytes - previous_bytes)
+
+    async def _write_file(self, input_index: int, data: SegmentFile) -> None:
+        link, priority = self._link, self._link_priority
+        held_weight = offset = 0
+        try:
+            for segment_index, segment in enumerate(data.segments):
+                self._written_bytes += segment.byte_count
+                if self._written_bytes > _UNQUEUED_BYTES_MAX:
+                    weight = _BULK_LINK_WEIGHT if self._is_bulk else 1
+                    released_weight, held_weight = held_weight, 0
+                    await link.acquire(priority, weight, released_weight)
+                    held_weight = weight
+                written = self._write_segment(input_index, data, segment_index, offset)
+                offset += segment.padded_byte_count
+                if held_weight and not await _finishes_in_time(written):
+                    link.release(priority, held_weight)
+                    held_weight = 0
+                await written
+        finally:
+            if held_weight:
+                link.release(priority, held_weight)
+
+
+async def _finishes_in_time(future: asyncio.Future[None]) -> bool:
+    try:
+        await asyncio.wait([future], timeout=_LINK_HOLD_SECONDS_MAX)
+    except asyncio.CancelledError:
+        future.cancel()
+        raise
+    return future.done()

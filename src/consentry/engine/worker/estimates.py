@@ -1,0 +1,58 @@
+"""Estimates the work and the output of a scan, from its parts' footers and one sample."""
+
+import re
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import duckdb
+import pyarrow
+from msgspec.structs import replace
+
+from consentry.engine import database
+from consentry.engine.interface import Scan, ScanEstimate
+from consentry.engine.worker.pruning import count_candidate_rows, parse_row_filter
+from consentry.engine.worker.scans import get_parameter_values, hide_engine_errors
+from consentry.engine.worker.sources import format_query, open_source
+from consentry.model.plan import Column
+
+_SAMPLE_ROW_COUNT = 16_384
+_SAMPLED_OUTPUT_BYTES_MIN = 16 << 20
+_NARROW_TYPE = re.compile(r"BOOLEAN|.*INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL.*\)|DATE|TIME[A-Z_ ]*")
+_NARROW_VALUE_BYTES, _WIDE_VALUE_BYTES = 8, 20
+
+
+def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
+    values = get_parameter_values(scan, member)
+    with hide_engine_errors(scan.fragment, member):
+        row_filter = parse_row_filter(scan.fragment.count_sql, scan.table_columns)
+        row_counts = count_candidate_rows(row_filter, scan, values)
+    output_row_bytes: float = _estimate_row_bytes(scan.fragment.columns)
+    candidates = [index for index, row_count in enumerate(row_counts) if row_count]
+    # The actual size of one part's output is known as early as a sample would be.
+    if len(candidates) > 1 and sum(row_counts) * output_row_bytes > _SAMPLED_OUTPUT_BYTES_MIN:
+        # A time window covers its middle part entirely.
+        index = candidates[len(candidates) // 2]
+        row_count = min(row_counts[index], _SAMPLE_ROW_COUNT)
+        byte_count = _measure_sample(replace(scan, parts=(scan.parts[index],)), row_count, values)
+        output_row_bytes = output_row_bytes if byte_count is None else byte_count / row_count
+    filter_row_bytes = max(_estimate_row_bytes(row_filter.columns), _NARROW_VALUE_BYTES)
+    return ScanEstimate(tuple(row_counts), filter_row_bytes, output_row_bytes)
+
+
+def _measure_sample(scan: Scan, row_count: int, values: Mapping[str, Any]) -> int | None:
+    """Return None if the statement fails. Only a logged release may tell the escrow of that."""
+    try:
+        with (
+            open_source(scan, row_count) as cursor,
+            database.open_reader(cursor, format_query(scan), values) as reader,
+        ):
+            return int(sum(batch.nbytes for batch in reader))
+    except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError):
+        return None
+
+
+def _estimate_row_bytes(columns: Iterable[Column]) -> int:
+    return sum(
+        _NARROW_VALUE_BYTES if _NARROW_TYPE.fullmatch(column.type) else _WIDE_VALUE_BYTES
+        for column in columns
+    )

@@ -1,0 +1,62 @@
+"""The calls of a scanner: a worker that evaluates one fragment at a time over an owner's parts."""
+
+from collections.abc import Iterator
+
+from consentry.engine import database
+from consentry.engine.interface import Scan, ScanEstimate
+from consentry.engine.messages import ScanOutput
+from consentry.engine.part_file_system import URL_PREFIX
+from consentry.engine.worker import estimates, sandbox, scans
+from consentry.engine.worker.segments import EncodedSegment
+from consentry.engine.worker.spool import Spool
+from consentry.model.errors import UnavailableError
+
+_OUTPUT_BYTES_PER_CALL = 64 << 20
+
+_member: str
+_spill_directory: str
+_segments: Iterator[EncodedSegment] = iter(())
+
+
+def prepare(member: str, spill_directory: str, memory_bytes: int) -> None:
+    global _member, _spill_directory
+    _member, _spill_directory = member, spill_directory
+    sandbox.restrict_writes(spill_directory)
+    database.set_lossless_export(True)
+    database.apply_settings(
+        memory_limit=f"{memory_bytes}B",
+        parquet_metadata_cache=True,
+        enable_external_file_cache=False,  # The page cache already holds the parts
+    )
+    database.restrict_database(spill_directory, [URL_PREFIX])
+
+
+def estimate_scan(scan: Scan) -> ScanEstimate:
+    database.apply_settings(threads=1)
+    return estimates.estimate_scan(scan, _member)
+
+
+def count_rows(scan: Scan) -> int:
+    database.apply_settings(threads=1)
+    return scans.count_rows(scan, _member)
+
+
+def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput:
+    """Return the first segments of `scan`. `continue_scan` returns the next."""
+    global _segments
+    database.apply_settings(threads=thread_count)
+    _segments = scans.iter_segments(scan, _member, is_compressed)
+    return continue_scan()
+
+
+def continue_scan() -> ScanOutput:
+    spool = Spool(_spill_directory)
+    try:
+        for segment, data in _segments:
+            spool.start_segment(segment)
+            spool.write(data)
+            if spool.byte_count >= _OUTPUT_BYTES_PER_CALL:
+                return ScanOutput(spool.get_contents(), is_last=False)
+    except OSError as error:
+        raise UnavailableError(f"the owner's node cannot spool rows: {error.strerror}") from None
+    return ScanOutput(spool.get_contents(), is_last=True)

@@ -1,0 +1,1 @@
+"""Scheduling primitives on the event loop, without I/O."""
