@@ -66,7 +66,8 @@ def mount_parts(parts: Sequence[PartFile]) -> Iterator[None]:
 def format_relation(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
     """Return the SQL relation that reads `columns` of `parts` while they are mounted.
 
-    A column is NULL in the parts that were written before it was added, or got its type.
+    A column is NULL in the parts that were written before it was added, or got its type. Without
+    `columns` the relation has the first part's own columns, and DuckDB knows their bounds.
     """
     fields = ", ".join(
         f"{(name := quote_literal(column.name))}: "
@@ -76,7 +77,8 @@ def format_relation(parts: Sequence[PartFile], columns: Sequence[Column]) -> str
     urls = ", ".join(quote_literal(URL_PREFIX + part.blob_id) for part in parts)
     # Other writers leave NaN out of a column's bounds, from which DuckDB would decide a filter.
     options = "hive_partitioning = false, can_have_nan = true"
-    return f"read_parquet([{urls}], schema = MAP {{{fields}}}, {options})"
+    schema = f"schema = MAP {{{fields}}}, " if columns else ""
+    return f"read_parquet([{urls}], {schema}{options})"
 
 
 @cache

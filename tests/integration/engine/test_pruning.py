@@ -136,6 +136,13 @@ def test_excluded_parts_are_not_read(daily_paths, predicate):
     assert len(read_ids(scan)) == 4000
 
 
+def test_part_that_lacks_an_added_column_is_excluded_by_a_comparison(daily_paths, tmp_path):
+    duckdb.sql("SELECT 7 AS id").write_parquet(str(old_path := tmp_path / "old"))
+    scan = create_part_scan("", daily_paths[0], old_path)
+    assert create_filtered_scan(scan, "day > '2000-01-01'").estimate.row_counts == (2000, 0)
+    assert read_ids(create_filtered_scan(scan, "day IS NULL OR day < '2000-01-01'")) == [7]
+
+
 def test_estimate_of_the_output_follows_the_selectivity_of_the_filter(tmp_path):
     paths = [str(tmp_path / str(index)) for index in range(3)]
     for path in paths:

@@ -15,11 +15,11 @@ import msgspec
 
 from consentry.engine import database
 from consentry.engine.interface import Scan
-from consentry.engine.part_file_system import mount_parts
-from consentry.engine.worker.sources import format_source
+from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.cache import LruCache
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
+from consentry.model.sql import quote_identifier
 from consentry.planner.database import Json, SqlError, parse_statements
 from consentry.planner.syntax import contains_class, format_expression, iter_nodes
 
@@ -71,7 +71,7 @@ def parse_row_filter(count_sql: str, table_columns: tuple[Column, ...]) -> RowFi
 
 def count_candidate_rows(row_filter: RowFilter, scan: Scan, values: Mapping[str, Any]) -> list[int]:
     """Return each part's row count, or 0 if none of its rows can pass `row_filter`."""
-    bounds = _get_bounds(scan, row_filter.bounded_columns)
+    bounds = _get_bounds(scan.parts, row_filter.bounded_columns)
     row_counts = [int(item[0] or 0) for item in bounds]
     if not row_filter.bounded_columns:
         return row_counts
@@ -143,24 +143,30 @@ class _Rewriter:
         return f"({sql})"
 
 
-def _get_bounds(scan: Scan, columns: tuple[Column, ...]) -> list[list[str | None]]:
-    bounds = {part: item for part in scan.parts if (item := _bounds.get((part.blob_id, columns)))}
-    missing_parts = [part for part in scan.parts if part not in bounds]
+def _get_bounds(parts: Sequence[PartFile], columns: tuple[Column, ...]) -> list[list[str | None]]:
+    bounds = {part: item for part in parts if (item := _bounds.get((part.blob_id, columns)))}
+    missing_parts = [part for part in parts if part not in bounds]
     for offset in range(0, len(missing_parts), _PARTS_PER_STATEMENT):
-        parts = missing_parts[offset : offset + _PARTS_PER_STATEMENT]
-        bounds |= _load_bounds(parts, columns, scan.table_columns[0])
-    return [bounds[part] for part in scan.parts]
+        batch = missing_parts[offset : offset + _PARTS_PER_STATEMENT]
+        try:
+            bounds |= _load_bounds(batch, columns, ())
+        except duckdb.BinderException:  # A part was written before one of `columns` was added
+            bounds |= _load_bounds(batch, columns, columns)
+    return [bounds[part] for part in parts]
 
 
 def _load_bounds(
-    parts: Sequence[PartFile], columns: tuple[Column, ...], any_column: Column
+    parts: Sequence[PartFile], columns: tuple[Column, ...], schema: Sequence[Column]
 ) -> dict[PartFile, list[str | None]]:
-    """DuckDB answers from the footers if they have statistics, and otherwise scans."""
-    aggregates = ["count(*)"]
-    aggregates += (f"{name}(#{i + 1})" for i in range(len(columns)) for name in ("min", "max"))
-    items = ", ".join(f"CAST({aggregate} AS VARCHAR)" for aggregate in aggregates)
+    """DuckDB scans a part only if `schema` is given, or if the footer has no statistics."""
+    extremes = (
+        f"CAST({function}({quote_identifier(column.name)}) AS {column.type})"
+        for column in columns
+        for function in ("min", "max")
+    )
+    items = ", ".join(f"CAST({item} AS VARCHAR)" for item in ("count(*)", *extremes))
     sql = " UNION ALL ".join(
-        f"SELECT {index}, [{items}] FROM ({format_source([part], columns or [any_column])})"
+        f"SELECT {index}, [{items}] FROM {format_relation([part], schema)}"
         for index, part in enumerate(parts)
     )
     with mount_parts(parts), database.open_cursor() as cursor:
