@@ -12,9 +12,9 @@ from typing import TypeVar
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, CheckReceipts, FenceAttempts, StopAttempts
-from consentry.consent.open_permits import OpenPermit
+from consentry.consent.open_permits import OpenPermit, OpenPermitIndex
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.interface import Record
 from consentry.model.consent import Attempt
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
@@ -52,19 +52,16 @@ class _Query:
     action: str  # What the peer has to do
     entries: list[_Entry]
     is_answered: Callable[[Closing], bool]
-    is_useful: Callable[[Closing], bool] = lambda closing: True
+    is_growing: bool = False  # Whether entries are added later
     error: str = ""  # Of the latest call
     open_senders: dict[_Entry, tuple[NodeId, ...]] = field(default_factory=dict)
 
     def is_pending(self, entry: _Entry) -> bool:
         return not (entry.is_closed or self.is_answered(entry.closing))
 
-    def is_due(self, entry: _Entry) -> bool:
-        return self.is_pending(entry) and self.is_useful(entry.closing)
-
     def list_open_senders(self) -> list[str]:
-        due = (nodes for entry, nodes in self.open_senders.items() if self.is_due(entry))
-        return sorted({str(node) for nodes in due for node in nodes})
+        groups = (nodes for entry, nodes in self.open_senders.items() if self.is_pending(entry))
+        return sorted({str(node) for nodes in groups for node in nodes})
 
 
 _Ask = Callable[[_Query, list[_Entry]], Awaitable[None]]
@@ -77,6 +74,7 @@ class PermitCloser:
         self,
         resources: Resources,
         contracts: Contracts,
+        index: OpenPermitIndex,
         permits: Sequence[OpenPermit],
         *,
         purpose: str = "a revocation",
@@ -86,6 +84,7 @@ class PermitCloser:
         """`evidence` holds for all `permits`. `purpose` is the subject of log messages."""
         self._resources = resources
         self._contracts = contracts
+        self._index = index
         self._purpose = purpose
         self._retry_seconds_max = retry_seconds_max
         entries = [_Entry(permit, Closing(permit.attempt, set(evidence))) for permit in permits]
@@ -94,8 +93,10 @@ class PermitCloser:
         node_count = len(environment.roster.get_member(environment.member).nodes)
         start = len(entries) * environment.node.index // node_count
         self._open_entries = dict.fromkeys(entries[start:] + entries[:start])
+        self._entries = entries
         self._queries: list[_Query] = []
-        self._closures: list[Record] = []  # Not recorded yet
+        self._receipt_queries: dict[str, _Query] = {}  # By the gateway's member
+        self._closures: list[tuple[str, ClosureRoute]] = []  # Key and route; not recorded yet
         self._all_closed = asyncio.Event()
         self._tasks = TaskSet()
         self._apply_rules(entries)
@@ -109,7 +110,7 @@ class PermitCloser:
         """The nodes and members whose answer could close a permit."""
         names: set[str] = set()
         for query in self._queries:
-            if any(map(query.is_due, query.entries)):
+            if any(map(query.is_pending, query.entries)):
                 names.update(query.list_open_senders() or [query.peer])
         return tuple(sorted(names))
 
@@ -118,7 +119,7 @@ class PermitCloser:
         """One sentence for each answer that is missing."""
         reasons = []
         for query in self._queries:
-            if count := sum(map(query.is_due, query.entries)):
+            if count := sum(map(query.is_pending, query.entries)):
                 senders = ", ".join(query.list_open_senders())
                 cause = f"{senders} may still be sending" if senders else query.error
                 reason = f"{query.peer} has not {query.action} ({count} open permit(s))"
@@ -127,20 +128,24 @@ class PermitCloser:
 
     async def close_permits(self) -> list[Record]:
         """Return the closures that remain to be recorded, once every permit is closed."""
-        if self._open_entries:
-            try:
-                self._ask_holders()
-                self._fence_deliveries()
-                self._tasks.start(self._bypass_holders())
-                self._tasks.start(self._record_closures())
-                self._tasks.start(self._find_closures())
-                self._tasks.start(self._log_waits())
-                await self._all_closed.wait()
-            finally:
-                await self._tasks.stop()
-        while len(self._closures) > _CLOSURE_BATCH_SIZE:
-            await self._record_batch()
-        return self._closures
+        with self._index.attend_permits([entry.permit for entry in self._entries]):
+            if self._open_entries:
+                await self._collect_evidence()
+            while len(self._closures) > _CLOSURE_BATCH_SIZE:
+                await self._record_batch()
+        return self._create_records(self._closures)
+
+    async def _collect_evidence(self) -> None:
+        try:
+            self._ask_holders()
+            self._fence_deliveries()
+            self._tasks.start(self._bypass_holders())
+            self._tasks.start(self._record_closures())
+            self._tasks.start(self._find_closures())
+            self._tasks.start(self._log_waits())
+            await self._all_closed.wait()
+        finally:
+            await self._tasks.stop()
 
     def _apply_rules(self, entries: Iterable[_Entry]) -> None:
         for entry in entries:
@@ -159,14 +164,13 @@ class PermitCloser:
         entry.is_closed = True
         del self._open_entries[entry]
         if route is not None:
-            closure = self._resources.create_closure(entry.permit.key, PermitClosure(route))
-            self._closures.append(closure)
+            self._closures.append((entry.permit.key, route))
         if not self._open_entries:
             self._all_closed.set()
 
     def _skip_recorded(self, entries: Iterable[_Entry]) -> None:
         for entry in entries:
-            if self._resources.ledger.get_local(CLOSED_PREFIX + entry.permit.key) is not None:
+            if self._index.is_closed(entry.permit.key):
                 self._mark_closed(entry, None)
 
     async def _find_closures(self) -> None:
@@ -187,9 +191,17 @@ class PermitCloser:
     async def _record_batch(self) -> None:
         resources, batch = self._resources, self._closures[:_CLOSURE_BATCH_SIZE]
         await retry_while_unavailable(
-            resources.environment.random, lambda: resources.ledger.append(batch)
+            resources.environment.random,
+            lambda: resources.ledger.append(self._create_records(batch)),
         )
         del self._closures[: len(batch)]
+
+    def _create_records(self, closures: list[tuple[str, ClosureRoute]]) -> list[Record]:
+        return [
+            self._resources.create_closure(key, PermitClosure(route))
+            for key, route in closures
+            if not self._index.is_closed(key)
+        ]
 
     async def _log_waits(self) -> None:
         await asyncio.sleep(_FIRST_LOG_SECONDS)
@@ -204,12 +216,12 @@ class PermitCloser:
     async def _run_query(self, query: _Query, ask: _Ask) -> None:
         """A peer's error is never an answer, and costs one call however many permits wait."""
         backoff = Backoff(self._resources.environment.random, 0.05, self._retry_seconds_max)
-        while query.entries:
+        while query.entries or query.is_growing:
             try:
-                due_entries = filter(query.is_due, query.entries)
-                while batch := list(islice(due_entries, ATTEMPT_COUNT_MAX)):
+                pending = filter(query.is_pending, query.entries)
+                while batch := list(islice(pending, ATTEMPT_COUNT_MAX)):
                     self._skip_recorded(batch)
-                    if batch := list(filter(query.is_due, batch)):
+                    if batch := list(filter(query.is_pending, batch)):
                         await ask(query, batch)
                         query.error = ""
                         self._apply_rules(batch)
@@ -236,14 +248,14 @@ class PermitCloser:
         deliveries = self._list_open("delivery")
         for escrow, entries in _group_entries(deliveries, lambda item: item.escrow).items():
             self._fence_member(escrow, entries)
+        for member in dict.fromkeys(entry.permit.attempt.holder.member for entry in deliveries):
+            action = "received the client's receipt"
+            self._receipt_queries[member] = _Query(member, action, [], _has_client_ended, True)
 
     async def _bypass_holders(self) -> None:
         """Collect the evidence that closes a permit without its holder."""
         await asyncio.sleep(_BYPASS_DELAY_SECONDS)
-        deliveries = self._list_open("delivery")
-        for member, entries in _group_entries(deliveries, lambda item: item.holder.member).items():
-            query = _Query(member, "received the client's receipt", entries, _has_client_ended)
-            query.is_useful = lambda closing: closing.has_stopped(closing.attempt.escrow)
+        for query in self._receipt_queries.values():
             self._start_query(query, self._check_receipts)
         executions = self._list_open("execution")
         while executions := await self._fence_executions(executions):
@@ -269,7 +281,14 @@ class PermitCloser:
         """`member` is the escrow of all `entries`, or of none."""
         action = "fenced the attempts and stopped its senders"
         query = _Query(member, action, entries, lambda closing: closing.has_stopped(member))
-        self._start_query(query, self._request_fences)
+        self._start_query(query, self._obtain_fences)
+
+    async def _obtain_fences(self, query: _Query, entries: list[_Entry]) -> None:
+        await self._request_fences(query, entries)
+        for entry in entries:  # A client's receipt counts only once the escrow has stopped.
+            attempt = entry.permit.attempt
+            if attempt.kind == "delivery" and entry.closing.has_stopped(attempt.escrow):
+                self._receipt_queries[attempt.holder.member].entries.append(entry)
 
     async def _request_fences(self, query: _Query, entries: list[_Entry]) -> None:
         member = query.peer

@@ -1,6 +1,5 @@
 """The issuer's sweep: closes, in the background, the permits whose work has ended or moved."""
 
-import asyncio
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
@@ -10,7 +9,6 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, StopAttempts
 from consentry.consent.open_permits import PERMIT_GROUP, OpenPermit, OpenPermitIndex, decode_permit
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import CLOSED_PREFIX
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.protocol.closing import Evidence
@@ -28,7 +26,6 @@ class IssuedPermits:
         self._resources = resources
         self._contracts = contracts
         self._index = index
-        self._busy_keys: set[str] = set()  # Of the permits that are being probed or closed
 
     def start(self) -> None:
         self._index.start()
@@ -47,48 +44,30 @@ class IssuedPermits:
         )
 
     async def _sweep_permits(self) -> None:
-        ledger = self._resources.ledger
+        environment = self._resources.environment
+        node_count = len(environment.roster.get_member(environment.member).nodes)
+
+        def is_due(key: str, age_seconds: float) -> bool:
+            """Each node has a turn, in an order that depends on the permit."""
+            turn = (zlib.crc32(key.encode()) + environment.node.index) % node_count
+            return age_seconds > (1 + turn) * SWEEP_INTERVAL_SECONDS
+
         by_holder: defaultdict[NodeId, list[OpenPermit]] = defaultdict(list)
-        for index, key in enumerate(self._list_due_keys(), 1):
-            record = ledger.get_local(key)
-            if record is None or ledger.get_local(CLOSED_PREFIX + key) is not None:
-                self._index.remove_permit(key)  # For example, the guard refused its append.
-            else:
-                permit = decode_permit(record)
-                by_holder[permit.attempt.holder].append(permit)
-            if index % ATTEMPT_COUNT_MAX == 0:
-                await asyncio.sleep(0)
+        for permit in self._index.list_unattended(is_due):
+            by_holder[permit.attempt.holder].append(permit)
         for holder, permits in by_holder.items():
             self._resources.tasks.start(self._sweep_holder(holder, permits))
 
-    def _list_due_keys(self) -> list[str]:
-        """Each node has a turn, in an order that depends on the permit."""
-        environment = self._resources.environment
-        node_count = len(environment.roster.get_member(environment.member).nodes)
-        return [
-            key
-            for key, age_seconds in self._index.list_ages()
-            if key not in self._busy_keys
-            and age_seconds / SWEEP_INTERVAL_SECONDS
-            > 1 + (zlib.crc32(key.encode()) + environment.node.index) % node_count
-        ]
-
     async def _sweep_holder(self, holder: NodeId, permits: list[OpenPermit]) -> None:
-        keys = {permit.key for permit in permits}
-        self._busy_keys |= keys
-        try:
+        with self._index.attend_permits(permits):
             live_ids = await self._find_live_attempts(holder, permits)
-            if live_ids is None:
-                # The run or fetch has moved to another node. Silence is no evidence, but it is a
-                # reason to seek some: at worst, a fence makes a live attempt start again.
-                await self._close_permits(permits)
-            else:
-                keys -= (live_keys := {item.key for item in permits if item.attempt_id in live_ids})
-                self._busy_keys -= live_keys
-                ended = [permit for permit in permits if permit.key in keys]
-                await self._close_permits(ended, [Evidence.HOLDER_STOPPED])
-        finally:
-            self._busy_keys -= keys
+        if live_ids is None:
+            # The run or fetch has moved to another node. Silence is no evidence, but it is a
+            # reason to seek some: at worst, a fence makes a live attempt start again.
+            await self._close_permits(permits)
+        else:
+            ended = [permit for permit in permits if permit.attempt_id not in live_ids]
+            await self._close_permits(ended, [Evidence.HOLDER_STOPPED])
 
     async def _find_live_attempts(
         self, holder: NodeId, permits: list[OpenPermit]
@@ -121,6 +100,7 @@ class IssuedPermits:
         closer = PermitCloser(
             self._resources,
             self._contracts,
+            self._index,
             permits,
             purpose="the closing of ended attempts",
             evidence=evidence,

@@ -11,7 +11,7 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
 from consentry.consent.holdings import Holdings
 from consentry.consent.older_attempts import OlderAttempts
-from consentry.consent.open_permits import PERMIT_GROUP, OpenPermit, decode_permit
+from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, select_covered
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation
 from consentry.consent.witnesses import Witnesses
@@ -33,7 +33,6 @@ from consentry.model.records import (
 )
 from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.model.views import RevocationPreview, RevocationStatus
-from consentry.protocol.approving import is_covered
 
 REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
@@ -62,6 +61,7 @@ class Revocations:
         coverage: Coverage,
         older_attempts: OlderAttempts,
         witnesses: Witnesses,
+        index: OpenPermitIndex,
     ) -> None:
         self._older_attempts = older_attempts
         self._witnesses = witnesses
@@ -69,6 +69,7 @@ class Revocations:
         self._contracts = contracts
         self._holdings = holdings
         self._coverage = coverage
+        self._index = index
         self._progress: dict[str, _Progress] = {}
 
     def start(self) -> None:
@@ -148,7 +149,8 @@ class Revocations:
         closer = started[confirmed][1].closer if confirmed in started else None
         waiting_for, reasons = self._describe_wait(closer)
         if not waiting_for:
-            reason = f"{resources.member} has not stored it on a majority of its nodes"
+            record_name = "the revocation" if closer is None else "its acknowledgment"
+            reason = f"{resources.member} has not stored {record_name} on a majority of its nodes"
             raise RevocationPendingError(closer is not None, (resources.member,), (reason,))
         raise RevocationPendingError(True, waiting_for, reasons)
 
@@ -187,7 +189,7 @@ class Revocations:
         user.require_role("officer", "auditor")
         target, _ = await self._read_scope(_normalize_scope(scope))
         permits = await self._resources.ledger.list_open(PERMIT_GROUP)
-        return await self._coverage.describe_coverage(target, len(_select_covered(permits, target)))
+        return await self._coverage.describe_coverage(target, len(select_covered(permits, target)))
 
     async def _pin_target(self, current: ScopeGeneration, idempotency_key: str) -> ScopeGeneration:
         """Keep a delayed copy of a request from undoing a later reinstatement."""
@@ -279,10 +281,14 @@ class Revocations:
             permits = await retry_while_unavailable(
                 random, lambda: ledger.revoke(record, PERMIT_GROUP)
             )
-        covered = _select_covered(permits, value.target)
+        covered = select_covered(permits, value.target)
         progress.permit_count = len(covered)
         progress.closer = PermitCloser(
-            resources, self._contracts, covered, purpose=f"the revocation of {value.target.scope}"
+            resources,
+            self._contracts,
+            self._index,
+            covered,
+            purpose=f"the revocation of {value.target.scope}",
         )
         # A restored ledger has forgotten permits, and a witness reveals a later rollback.
         waits = [self._older_attempts.wait_until_closed(), self._witnesses.publish()]
@@ -295,10 +301,6 @@ class Revocations:
         with ledger.expedite_operations():
             await retry_while_unavailable(random, lambda: ledger.append(records))
         resources.tasks.start(self._holdings.request_deletions(value.target))
-
-
-def _select_covered(records: list[Record], target: ScopeGeneration) -> list[OpenPermit]:
-    return [permit for permit in map(decode_permit, records) if is_covered(permit.scopes, target)]
 
 
 def _normalize_scope(scope: Scope) -> Scope:

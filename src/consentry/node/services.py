@@ -75,7 +75,13 @@ class Services:
         self.witnesses = Witnesses(resources)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
-            resources, contracts, self.holdings, coverage, older_attempts, self.witnesses
+            resources,
+            contracts,
+            self.holdings,
+            coverage,
+            older_attempts,
+            self.witnesses,
+            open_permits,
         )
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)

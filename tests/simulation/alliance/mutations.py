@@ -29,7 +29,7 @@ MUTATIONS = {
         acknowledged_without_closing=[
             Edit(
                 "consent.revocations:Revocations._acknowledge",
-                "_select_covered(permits, value.target)",
+                "select_covered(permits, value.target)",
                 "[]",
             )
         ],

@@ -29,7 +29,7 @@ SEEDS = range(4)
 
 
 async def compute_result(workload):
-    """Return a finished analysis, and the permit records of its first owner by attempt kind."""
+    """Return a finished analysis, and the permits of its first owner by attempt kind."""
     world, records = workload.world, {}
     owner = world.list_machines(OWNERS[0])[0]
 
@@ -50,7 +50,7 @@ async def append_copies(machine, permit, count, **changes):
     records = [
         Record(
             get_permit_key(attempt.attempt_id, "variant"),
-            encode(PermitRecord(attempt, permit.scopes)),
+            encode(PermitRecord(attempt, ())),
             machine.get_time(),
             PERMIT_GROUP,
         )
