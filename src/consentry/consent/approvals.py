@@ -24,7 +24,7 @@ from consentry.consent.messages import (
 from consentry.consent.permits import Permits, PermitWrite
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
-from consentry.consent.schemas import check_catalog_is_current
+from consentry.consent.schemas import check_catalog_is_current, check_columns
 from consentry.ledger.interface import Record
 from consentry.model.consent import Approval, Attempt
 from consentry.model.contract import Contract
@@ -159,7 +159,7 @@ class Approvals:
 
         decision = assessment.decision
         if decision is None and tables:  # Later runs of an approved contract keep its columns.
-            self._check_schemas(entry.contract, tables)
+            check_columns(self._resources.member, entry.contract, tables)
             await check_catalog_is_current(resources, entry.contract, tables)
         if decision is not None:
             check_approved(member, decision)
@@ -170,7 +170,7 @@ class Approvals:
         elif assessment.evaluation.action == "review":
             if start_permit_write is not None:  # Only the driver can withdraw a review again.
                 raise ConflictError(f"an officer of {member} has to decide the contract")
-            self._check_schemas(entry.contract, tables)
+            check_columns(self._resources.member, entry.contract, tables)
             await self._request_review(entry, request.run_id, assessment.evaluation.message)
             return None
         else:
@@ -218,27 +218,10 @@ class Approvals:
             return {}
         return await self._resources.tables.list_tables()
 
-    def _check_schemas(self, contract: Contract, tables: dict[str, TableInfo]) -> None:
-        member = self._resources.member
-        table_names = contract.get_tables(member)
-        for schema in contract.computation.tables:
-            if schema.owner not in (None, member) or schema.table not in table_names:
-                continue
-            columns = tables[schema.table].columns if schema.table in tables else ()
-            types = {column.name.lower(): column.type for column in columns}
-            for column in schema.columns:
-                if types.get(column.name.lower()) != column.type:
-                    raise RefusedError(
-                        RefusalReason.INPUT_UNAVAILABLE,
-                        member,
-                        f"{member}.{schema.table} has no column {column.name!r} of type "
-                        f"{column.type}. Check the catalog and submit a new contract.",
-                    )
-
     def _create_pin(
         self, contract: Contract, run_id: str, tables: dict[str, TableInfo]
     ) -> SlotRecord:
-        self._check_schemas(contract, tables)
+        check_columns(self._resources.member, contract, tables)
         pinned = [tables[name] for name in contract.get_tables(self._resources.member)]
         return SlotRecord(
             run_id,

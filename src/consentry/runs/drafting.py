@@ -8,6 +8,7 @@ from consentry.consent.messages import PrestartTemplate
 from consentry.consent.resources import Resources
 from consentry.consent.reviews import check_conditions
 from consentry.consent.schemas import compute_schema_digest
+from consentry.model.column_types import unite_types
 from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
 from consentry.model.conversion import suggest_name
 from consentry.model.durations import parse_duration
@@ -18,15 +19,18 @@ from consentry.model.identity import User
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
     RESULT_QUERY,
+    Column,
     GroupGuard,
     Parameter,
     PlanRequest,
     TableSchema,
 )
 from consentry.model.storage import Catalog, PublishedTable
+from consentry.model.tables import UNDETERMINED_TYPE
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.routing import ESCROW_AFFINITY, Router
+from consentry.runs.type_conflicts import check_draft
 from consentry.transport.interface import Lane, Peer
 
 _DEFAULT_ESCROW_COUNT = 2
@@ -65,15 +69,18 @@ class Drafter:
         if not all(map(self._catalogs.has_catalog, draft.owners)):
             resources.tasks.start(self._prefetch_plan(draft.owners, create_request))
         catalogs = await self._catalogs.get_catalogs(members)
+
+        async def check_types_and_draft() -> bool:
+            owned = [catalogs[owner] for owner in draft.owners if owner in catalogs]
+            return await check_draft(resources.engine, create_request(catalogs), parameters, owned)
+
         try:
-            is_confirmation_needed = await resources.engine.check_draft(
-                create_request(catalogs), parameters
-            )
+            is_confirmation_needed = await check_types_and_draft()
         except InvalidContractError:  # The cause may be a catalog whose invalidation was lost.
             is_confirmation_needed = True
         if is_confirmation_needed:
             catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
-            await resources.engine.check_draft(create_request(catalogs), parameters)
+            await check_types_and_draft()
         computation = create_request(catalogs)
         plan = await resources.engine.create_plan(computation)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
@@ -248,6 +255,12 @@ def _find_table(catalog: Catalog, name: str) -> PublishedTable:
     raise InvalidContractError(f"{catalog.member} has no table {name!r}; {hint}")
 
 
+def _unite_column(column: Column, other_types: set[str]) -> Column:
+    """Types that cannot be united leave any of them, and `check_draft` refuses to read it."""
+    types = {column.type, *other_types}
+    return Column(column.name, unite_types(types) or min(types - {UNDETERMINED_TYPE}))
+
+
 def _create_schema(
     name: tuple[str | None, str], owners: Sequence[str], catalogs: dict[str, Catalog]
 ) -> TableSchema:
@@ -267,6 +280,7 @@ def _create_schema(
         raise UnavailableError(f"the catalog of {', '.join(holders)} is not available")
     first, *others = (_find_table(catalogs[member], table_name) for member in members)
     columns, subject = first.columns, first.subject
+    types: dict[str, set[str]] = {}  # Of the tables that differ from the first
     for member, table in zip(members[1:], others, strict=True):
         if table.subject is not None and subject not in (None, table.subject):
             raise InvalidContractError(
@@ -276,15 +290,12 @@ def _create_schema(
         subject = subject or table.subject
         if table.columns == first.columns:
             continue
-        types = {column.name.lower(): column.type for column in table.columns}
-        columns = tuple(column for column in columns if column.name.lower() in types)
-        for column in columns:
-            if types[column.name.lower()] != column.type:
-                raise InvalidContractError(
-                    f"column {table_name}.{column.name} is {column.type} at {members[0]} but "
-                    f"{types[column.name.lower()]} at {member}. Reload one table with a schema, "
-                    "or read each owner's table by name and cast the column."
-                )
+        names = {column.name.lower() for column in table.columns}
+        columns = tuple(column for column in columns if column.name.lower() in names)
+        for column in table.columns:
+            types.setdefault(column.name.lower(), set()).add(column.type)
+    if types:
+        columns = tuple(_unite_column(column, types[column.name.lower()]) for column in columns)
     if not columns:
         raise InvalidContractError(f"the owners' {table_name} tables have no column in common")
     return TableSchema(owner, table_name, columns, subject)
