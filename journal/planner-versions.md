@@ -1,5 +1,7 @@
 # Planner versions
 
+[Flows as an upper bound](approved-flows.md) have since replaced versions. The rewrites of version 2 remain.
+
 ## Problem
 
 Every approver derives a contract's plan again and requires equal bytes, and it does so again after

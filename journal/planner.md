@@ -2,8 +2,8 @@
 
 ## The problem
 
-Officers approve exact rows and columns, and every owner derives them again and requires the same
-plan. So the planner must know everything that a statement reads, release no more than that, return
+Officers approve exact rows and columns, and every owner derives them again and [compares](approved-flows.md).
+So the planner must know everything that a statement reads, release no more than that, return
 the pooled result, and depend on neither the owner list nor parameter values.
 
 A preliminary measurement ruled out the obvious approach: collecting columns from sqlglot's syntax

@@ -107,7 +107,8 @@ def _check_steps_exist(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -
     if request.saved_steps and any(isinstance(query.root, Opaque) for query in queries):
         raise InvalidContractError(
             "reuse.save: the plan of this query cannot be divided into steps; replace parameters "
-            "that DuckDB evaluates while binding, as in round(x, $digits), by literals"
+            "that DuckDB evaluates while binding, as in round(x, $digits), by literals, and use "
+            "neither COLLATE in a set operation nor an aggregate in USING KEY"
         )
     labels = {relation.label for relation in relations if isinstance(relation, Saved)}
     for label in request.saved_steps:

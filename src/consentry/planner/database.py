@@ -92,6 +92,8 @@ def format_query(node: Json) -> str:
 def bind_query(sql: str) -> Json:
     """Return the root operator of the bound, unoptimized plan of `sql`."""
     text = fetch_value(f"SELECT json_serialize_plan({quote_literal(sql)}, optimize := false)")
+    if not text:  # The plan has a constant that is not UTF-8
+        raise SqlError("DuckDB cannot serialize a BIT literal; write it as a cast, as in '01'::BIT")
     if len(text) > PLAN_BYTES_MAX:
         raise SqlError(f"the bound plan has {len(text)} bytes; the limit is {PLAN_BYTES_MAX}")
     root: Json = _decode_reply(_NON_FINITE_VALUE.sub(r'"value":"\1"', text))["plans"][0]

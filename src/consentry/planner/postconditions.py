@@ -3,6 +3,7 @@
 from consentry.model.plan import Column
 from consentry.planner.binding import report_sql_errors
 from consentry.planner.database import SqlError, bind_query, declare_tables, describe_query
+from consentry.planner.rewrite_causes import find_right_asof_join
 from consentry.planner.syntax import get_cte_names, iter_nodes
 from consentry.planner.validation import check_bound_plan, get_position, parse_select
 
@@ -25,6 +26,8 @@ def check_postconditions(
 
 def _check_syntax(sql: str) -> None:
     root = parse_select(sql)
+    if join := find_right_asof_join(root):
+        raise SqlError("a postcondition cannot use an ASOF RIGHT or FULL JOIN", get_position(join))
     table_names = [RESULT_TABLE, *get_cte_names(root)]
     for node in iter_nodes(root):
         if node.get("class") == "PARAMETER":

@@ -87,6 +87,12 @@ def test_invalid_schema_is_refused(columns, expected_message):
         create_plan(request)
 
 
+def test_constant_that_duckdb_cannot_serialize_is_refused(alliance):
+    with pytest.raises(InvalidContractError, match="BIT literal"):
+        alliance.plan("SELECT b'01'")
+    assert alliance.plan("SELECT '01'::BIT").queries[0].columns[0].type == "BIT"
+
+
 def test_unused_parameter_is_accepted():
     request = PlanRequest((), (), (("threshold", "DOUBLE"),))
     assert create_plan(request).fragments == ()
@@ -126,6 +132,7 @@ RESULT_COLUMNS = (Column("total", "DECIMAL(38,2)"), Column("Total", "VARCHAR"))
         ("SELECT count(*) > 0 FROM alliance.payments", "reads only the table result"),
         ("SELECT random() < 0.5", "volatile"),
         ("SELECT $limit > 0", "cannot use parameters"),
+        ("SELECT true FROM result l ASOF FULL JOIN result r USING (total)", "ASOF RIGHT or FULL"),
     ],
 )
 def test_invalid_postcondition_is_refused(sql, expected_message):
