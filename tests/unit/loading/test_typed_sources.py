@@ -69,6 +69,7 @@ def test_declared_type_parses_a_string_column():
         (pa.table({"delay": pa.array([1], pa.duration("ns"))}), {}, "'delay': .* would lose"),
         (pa.table({"delay": pa.array([-1], pa.duration("s"))}), {}, "negative intervals"),
         (pa.table({"a": pa.array([[1]], pa.list_(pa.duration("us")))}), {}, "contains duration"),
+        (pa.table({"a": pa.array([(1, 1, 1)], pa.month_day_nano_interval())}), {}, "would lose"),
         (42, {}, "cannot load a int"),
         (pa.table(VALUES), {"schema": {"count": "MONEY"}}, "not a DuckDB type"),
         (pa.table(VALUES), {"schema": {"count": "HUGEINT"}}, "cannot store HUGEINT"),

@@ -84,6 +84,17 @@ def _convert_column(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:
         return column.cast(pyarrow.float32())
     if pyarrow.types.is_duration(data_type):
         return column.cast(pyarrow.duration("us"))
+    if pyarrow.types.is_interval(data_type):
+        for chunk in column.drop_null().chunks:
+            # Each value is months and days in 64 bits, and then nanoseconds. The cast checks those.
+            words = pyarrow.Array.from_buffers(
+                pyarrow.duration("ns"),
+                2 * len(chunk),
+                [None, chunk.buffers()[1]],
+                0,
+                2 * chunk.offset,
+            )
+            words[1::2].cast(pyarrow.duration("us"))
     for leaf_type in iter_leaf_types(data_type):
         if pyarrow.types.is_duration(leaf_type) or pyarrow.types.is_decimal256(leaf_type):
             raise pyarrow.ArrowInvalid(f"it contains {leaf_type}")

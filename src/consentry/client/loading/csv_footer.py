@@ -15,11 +15,13 @@ from consentry.model.errors import InvalidRequestError
 FOOTER_HINT = "Set skip_footer_lines to the number of non-empty lines below the last row, or to 0"
 
 _TAIL_BYTES = 1 << 20
-_TOTAL_LABEL_PATTERN = re.compile(
-    r"((grand|sub)[ -]?)?(total[es]?|totaal|totaux|sum|summe|suma|somme|gesamt(summe|betrag)?)"
-    r"( (amount|général))?( ?\(.*\))? ?:?",
-    re.IGNORECASE,
+_TOTAL_WORDS = (
+    r"((grand|sub)[ -]?)?"
+    r"(total[es]?|totaal|totaux|sum|summe|suma|somme|(ins)?gesamt(summe|betrag)?)"
 )
+_TOTAL_LABEL_PATTERN = re.compile(rf"{_TOTAL_WORDS}( amount)?( ?\(.*\))? ?:?", re.IGNORECASE)
+_TOTAL_WORD_PATTERN = re.compile(rf"\b{_TOTAL_WORDS}\b", re.IGNORECASE)
+_SENTENCE_PATTERN = re.compile(r'([^\s,"]+,? ){4,}[^\s,"]+\s*')
 
 _logger = logging.getLogger(__name__)
 
@@ -51,6 +53,14 @@ def remove_footer(
         def get_cells(index: int) -> list[str]:
             """Return no cells for the last line of a field that has line breaks."""
             text = lines[index].decode(errors="replace")
+            # Below an empty line, the commas of a sentence separate nothing unless the rows' do.
+            is_sentence = delimiter == "," and _SENTENCE_PATTERN.fullmatch(text)
+            if (
+                is_sentence
+                and _is_empty(lines[index - 1], empty_characters)
+                and b", " not in lines[indexes[0]]
+            ):
+                return [text.strip()]
             return [] if text.count('"') % 2 else next(parse_records([text], delimiter)).cells
 
         if line_count is not None:
@@ -100,11 +110,12 @@ def check_total_row(
     value_counts: Sequence[int],
     describe_row: Callable[[int], str],
 ) -> None:
-    """Refuse a last row that has the sum of a column, and lacks a value that all others have."""
+    """Refuse a last row that has a column's sum, and a word for it or an unusual empty cell."""
     row_count = max(value_counts)
     gaps = [i for i, cell in enumerate(cells) if not cell and value_counts[i] == row_count - 1]
     # Among very few rows, such as 1, 2 and 3, a sum is often a coincidence.
-    if not gaps or row_count < (3 if gaps[0] == 0 else 4):
+    has_gap = gaps and row_count >= (3 if gaps[0] == 0 else 4)
+    if not has_gap and not any(map(_TOTAL_WORD_PATTERN.search, cells)):
         return
 
     def parse_number(text: str, separator: str) -> str:
@@ -119,8 +130,8 @@ def check_total_row(
     ]
     if tests and any(connection.sql(f"SELECT {', '.join(tests)} FROM {SOURCE_VIEW}").fetchall()[0]):
         raise InvalidRequestError(
-            f"{describe_row(row_count - 1)} looks like a total row: it has the sum of a column, "
-            f"and column {gaps[0] + 1} is empty. {FOOTER_HINT}"
+            f"{describe_row(row_count - 1)} looks like a total row: it has the sum of a column. "
+            f"{FOOTER_HINT}"
         )
 
 

@@ -95,7 +95,7 @@ def _check_header(header: Record, columns: Sequence[tuple[str, list[str]]]) -> N
         ):
             raise InvalidRequestError(
                 f"line {header.first_line_number}, column {index + 1}: {cell[:80]!r} looks like a "
-                f"value, not a column name. {_HEADER_HINT}"
+                f"value, not a column name. {_HEADER_HINT}. {ONE_COLUMN_HINT}"
             )
     if (
         any(values for _, values in columns)

@@ -37,7 +37,7 @@ NUMBER_FORMS = frozenset(
 CODE_FORMS = frozenset({Form.PLUS_INTEGER, Form.CODE, Form.LONG_INTEGER})
 DATE_FORMS = frozenset(form for form in Form if form >= Form.YEAR_FIRST)
 
-ROUNDED_PATTERN = r"\d([.,]\d{1,5})?E\+(1[1-9]|[23]\d)"
+ROUNDED_PATTERN = r"\d([.,]\d{1,5}[eE]\+?|E\+)0?(1[1-9]|[23]\d)"
 ROUNDED_PROBLEM = (
     "may be a number that a spreadsheet has rounded. Export it again, or declare the column as "
     "DOUBLE or VARCHAR in schema"
