@@ -31,6 +31,7 @@ from consentry.planner.relations import (
     Join,
     Limit,
     Project,
+    Recursion,
     Relation,
     Scan,
     SetOperation,
@@ -146,7 +147,9 @@ def _list_dominators(root: Relation) -> list[Relation]:
     dominators: dict[Relation, list[Relation]] = {}
     for relation in list_relations([root]):
         paths = [dominators[child] for child in relation.inputs if child in dominators]
-        if paths:
+        if isinstance(relation, Recursion) and relation.inputs[1] in dominators:
+            dominators[relation] = [relation]  # A part of the recursive term cannot run alone
+        elif paths:
             common = set(paths[0]).intersection(*paths)
             dominators[relation] = [relation, *(item for item in paths[0] if item in common)]
         elif isinstance(relation, Scan | Stored):

@@ -12,6 +12,7 @@ from consentry.planner.expressions import (
     NOT_DISTINCT,
     Expression,
     UnsupportedError,
+    get_column_indexes,
     is_comparison,
 )
 from consentry.planner.fragments import format_stored_column
@@ -146,6 +147,8 @@ class _Formatter:
             case Sort():
                 suffix = f" ORDER BY {_format_list(relation.keys)}"
             case Limit():
+                if get_column_indexes(*relation.clauses):  # The binder joins a subquery's value
+                    raise UnsupportedError("a LIMIT reads a column")
                 suffix = "".join(f" {_format(clause)}" for clause in relation.clauses)
             case DistinctOn():
                 prefix = f"DISTINCT ON ({_format_list(relation.keys)}) "

@@ -45,7 +45,6 @@ def select_once(*expressions):
         f"[{{'a': '{2**127 - 1}'::HUGEINT}}]",
         "-to_hours(2562048)",
         "TIME '24:00:00'",
-        "'infinity'::TIMESTAMP_NS",
         "1::VARIANT",
         *(container.format("to_hours(3000000)") for container in CONTAINERS),
     ],

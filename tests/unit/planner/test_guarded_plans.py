@@ -1,6 +1,5 @@
 """A `GroupGuard` changes no result, and its checks run for any SQL that an officer can approve."""
 
-import os
 import re
 
 import pytest
@@ -10,16 +9,13 @@ from consentry.model.parameters import create_parameters
 from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.planner.api import create_plan, find_form_defect
 from tests.unit.planner.execution import fetch_table
-from tests.unit.planner.query_generator import EXTRA_TABLES, TABLES, QueryGenerator
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 
-SEED_COUNT = int(os.environ.get("PLANNER_SEED_COUNT", "30"))
 
-
-def assert_guarded_plan_runs(alliance, sql, seed, save=()):
+def assert_guarded_plan_runs(alliance, sql, seed):
     values = {name: VALUES[name] for name in re.findall(r"\$(\w+)", sql)}
     subjects = {"accounts": "account"} if seed % 2 else None
-    request = alliance.create_request(sql, values, save=save, subjects=subjects)
+    request = alliance.create_request(sql, values, subjects=subjects)
     tables = tuple((table.owner, table.table) for table in request.tables)
     guard = GroupGuard(tables, alliance.owners[: seed % 3])
     request = replace(request, group_guard=guard)
@@ -37,9 +33,3 @@ def assert_guarded_plan_runs(alliance, sql, seed, save=()):
 @pytest.mark.parametrize("index", range(len(QUERIES)))
 def test_guarded_plan_of_a_listed_query_runs(alliance, index):
     assert_guarded_plan_runs(alliance, QUERIES[index], index)
-
-
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_guarded_plan_of_a_generated_query_runs(alliance, seed):
-    sql, cte_names = QueryGenerator(seed, TABLES + EXTRA_TABLES * (seed % 2)).generate_query()
-    assert_guarded_plan_runs(alliance, sql, seed, cte_names[: seed % 4 // 3])

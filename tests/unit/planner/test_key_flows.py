@@ -1,13 +1,9 @@
-import os
-
 import pytest
 from msgspec import structs
 
 from consentry.model.errors import InvalidContractError
 from consentry.planner.api import create_partition_plans
-from tests.unit.planner.query_generator import JoinGenerator, QueryGenerator
 
-SEED_COUNT = int(os.environ.get("PLANNER_SEED_COUNT", "40"))
 KEYS = ["accounts.account"]
 LISTED = "(FROM bank_01.accounts WHERE country = 'US')"
 JOIN = f"SELECT id FROM alliance.payments JOIN {LISTED} ON account = dst"
@@ -95,18 +91,3 @@ def test_error_lists_the_columns_that_qualify(alliance):
 def test_reduced_fragment_shares_no_keys(alliance):
     with pytest.raises(InvalidContractError, match=r"'payments\.dst' conflicts"):
         alliance.plan(JOIN, share=[*KEYS, "payments.dst"])
-
-
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-@pytest.mark.parametrize("generator_type", [QueryGenerator, JoinGenerator])
-def test_reduced_generated_query_returns_the_pooled_result(alliance, generator_type, seed):
-    inner_sql, _ = generator_type(seed).generate_query(depth=1 + seed % 3)
-    # The outer join restricts the first column, so that most seeds have a flow.
-    sql = f"SELECT t.* FROM ({inner_sql}) t(k) JOIN (FROM bank_02.accounts) ON account = k"
-    values = {"minimum": 400} if "$minimum" in sql else {}
-    for key_name in ("accounts.account", "payments.src", "payments.dst"):
-        try:
-            plan = alliance.plan(sql, values, share=[key_name])
-        except InvalidContractError:
-            plan = alliance.plan(sql, values)
-        alliance.assert_matches_pooled(alliance.reduce_fragments(plan, values), sql, values)

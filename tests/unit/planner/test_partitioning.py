@@ -1,4 +1,3 @@
-import os
 import re
 
 import pytest
@@ -6,10 +5,8 @@ from msgspec import structs
 
 from consentry.model.plan import choose_partition_plan
 from consentry.planner.api import create_partition_plans, create_plan
-from tests.unit.planner.query_generator import JoinGenerator, QueryGenerator
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 
-SEED_COUNT = int(os.environ.get("PLANNER_SEED_COUNT", "60"))
 PARTITION_COUNT = 3
 
 PAIRS = "FROM alliance.payments a JOIN alliance.payments b ON a.dst = b.src"
@@ -213,19 +210,3 @@ def test_query_that_saves_a_step_has_no_partition_plan(alliance):
 def test_partitioned_query_returns_the_pooled_result(alliance, sql):
     values = {name: VALUES[name] for name in re.findall(r"\$(\w+)", sql)}
     assert_partitions_match_pooled(alliance, sql, values, is_ordered="\nORDER BY" in sql)
-
-
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_partitioned_generated_query_returns_the_pooled_result(alliance, seed):
-    generator = QueryGenerator(seed)
-    sql = generator.generate_summary(generator.generate_query(depth=1 + seed % 3)[0])
-    values = {"minimum": 400} if "$minimum" in sql else {}
-    assert_partitions_match_pooled(
-        alliance, sql, values, measures_groups=seed % 2 == 1, is_ordered=sql.endswith("OFFSET 1")
-    )
-
-
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_partitioned_generated_join_returns_the_pooled_result(alliance, seed):
-    sql, _ = JoinGenerator(seed).generate_query(depth=2 + seed % 2)
-    assert_partitions_match_pooled(alliance, sql, measures_groups=seed % 3 == 0)

@@ -14,23 +14,19 @@ from consentry.model.sql import quote_identifier, quote_literal
 _MARKER = "__consentry_inexact"
 _MESSAGE = (
     "a value has no exact form in Arrow: an integer of more than 38 digits, an INTERVAL of over "
-    "2,562,046 hours, the TIME 24:00:00, an infinite TIMESTAMP_NS, or a VARIANT; cast it to VARCHAR"
+    "2,562,046 hours, the TIME 24:00:00, or a VARIANT; cast it to VARCHAR"
 )
 # By type id: the condition under which every export changes the value `{}`
 _INEXACT_CONDITIONS = {"interval": "abs(datepart('hour', {})) > 2562046"}  # 2^63 nanoseconds
 _RESULT_INEXACT_CONDITIONS = _INEXACT_CONDITIONS | {
     "uhugeint": f"{{}} >= '{10**38}'::UHUGEINT",
-    "timestamp_ns": "isinf({})",
-    "timestamptz_ns": "isinf({}::TIMESTAMP_NS)",
     "variant": "{} IS NOT NULL",
 }
 # The default export drops the offset of the first, and writes DuckDB's encoding of the others.
 _RESULT_TEXT_TYPES = ("time with time zone", "bit", "bignum")
 # These find a type at any depth of a type name, and spare most queries a second bind.
 _GUARDED_TYPE_NAME = re.compile("INTERVAL")
-_RESULT_GUARDED_TYPE_NAME = re.compile(
-    r"\b(INTERVAL|UHUGEINT|TIMESTAMP(TZ)?_NS|VARIANT|TIME WITH|BIT|BIGNUM)\b"
-)
+_RESULT_GUARDED_TYPE_NAME = re.compile(r"\b(INTERVAL|UHUGEINT|VARIANT|TIME WITH|BIT|BIGNUM)\b")
 _VALIDATED_TYPE_NAME = re.compile(r"\b(HUGEINT|TIME|TIME_NS)\b")
 _NESTED_TYPES = ("list", "array", "map", "struct", "tuple", "union")
 

@@ -1,0 +1,230 @@
+"""Generates the case of a seed, and compares a target's results with the reference's."""
+
+import re
+import shutil
+from dataclasses import dataclass, field
+from itertools import count
+from random import Random
+
+from consentry.model.errors import InvalidContractError, RefusedError
+from tests.differential.datasets import describe_tables, write_parts
+from tests.differential.flows import write_changed_parts
+from tests.differential.queries import QueryGenerator, Statement
+from tests.differential.reference import QUERY_ERRORS, Reference, find_difference
+from tests.differential.sources import RejectedQueryError
+
+SEEDS_PER_DATASET = 100
+_ORDER_COUNT = 8
+_VECTOR_SIZE = 2048
+# SQL leaves the order of evaluation open, and owners evaluate arithmetic before a join.
+_OVERFLOW_PATTERN = re.compile(r"Out of Range Error|Timestamp\(NS\)")
+_SQL_LENGTH_LIMITS = [600, 900, 900, 1400, 3000]  # A short query finds as much, for less time
+
+
+@dataclass(frozen=True)
+class Case:
+    seed: int
+    statement: Statement
+    features: frozenset[str] = frozenset()
+    key_name: str | None = None  # For `share_join_keys`
+    label: str | None = None  # For `reuse.save`
+    later: Statement | None = None  # Can reuse the step `label`
+
+
+@dataclass
+class Outcome:
+    """`verdict` is compared, refused, undefined (SQL allows several results) or differing."""
+
+    case: Case
+    verdict: str = "compared"
+    reason: str = ""
+    modes: list[str] = field(default_factory=list)  # One for each compared result
+    has_rows: bool = False
+
+
+class _VerdictError(Exception):
+    pass
+
+
+class Checker:
+    def __init__(self, target, calls, directory):
+        self._target, self._calls = target, calls
+        self._directory = directory / "parts"
+        self._dataset_index = self.reference = None
+
+    def close(self):
+        if self.reference is not None:
+            self.reference.close()
+            for table in self._tables:
+                self._target.drop_table(table.name)
+            shutil.rmtree(self._directory)
+            self._dataset_index = self.reference = None
+
+    def _load_dataset(self, seed):
+        if (index := seed // SEEDS_PER_DATASET) == self._dataset_index:
+            return
+        self.close()
+        self._directory.mkdir()
+        self._dataset_index, self._tables = index, describe_tables(index)
+        self._parts, self._other_parts = (
+            {table.name: write_parts(table, self._directory, variant) for table in self._tables}
+            for variant in (0, 1)
+        )
+        self.reference = Reference(self._parts)
+        for name, paths in self._parts.items():
+            self._target.load_table(name, paths)
+
+    def create_case(self, seed):
+        """Return the seed's first query that DuckDB answers. Most have rows."""
+        self._load_dataset(seed)
+        for attempt in count():
+            random = Random(f"{seed} {attempt}")
+            generator = QueryGenerator(random, self._tables, self._calls)
+            try:
+                statement = generator.create_statement()
+                if len(statement.sql) > random.choice(_SQL_LENGTH_LIMITS):
+                    continue
+                is_empty = self.reference.get_result(statement).num_rows == 0
+            except (RejectedQueryError, *QUERY_ERRORS):
+                continue
+            if "alliance." not in statement.sql and "bank_0" not in statement.sql:
+                continue
+            if not is_empty or random.random() < 0.15:
+                break
+        features = frozenset(generator.expressions.features)
+        key_name = random.choice(generator.sources.key_names or [None])
+        label = random.choice([name for name, *_ in generator.sources.ctes] or [None])
+        later = statement
+        if label and random.random() < 0.7:
+            try:
+                self.reference.get_result(later := generator.create_statement(label))
+            except (RejectedQueryError, *QUERY_ERRORS):
+                later = statement
+        return Case(seed, statement, features, key_name, label, later)
+
+    def check_case(self, case):
+        self._load_dataset(case.seed)
+        outcome = Outcome(case)
+        try:
+            self._check_modes(case, outcome)
+        except _VerdictError as error:
+            outcome.verdict, outcome.reason = error.args
+        return outcome
+
+    def _check_modes(self, case, outcome):
+        target, statement = self._target, case.statement
+        expected = self.reference.get_result(statement)
+        outcome.has_rows = expected.num_rows > 0
+
+        def check_mode(mode, run_mode, *arguments):
+            runs = self._run_target(mode, statement, run_mode, *arguments)
+            for run in runs:
+                self._compare(mode, statement, run.table, expected)
+                outcome.modes.append(mode if run.is_mode_used else "plain")
+
+        check_mode("plain", target.run_plain, statement)
+        self._check_reference(statement, expected, outcome)
+        check_mode("partitioned", target.run_partitioned, statement)
+        if case.key_name:
+            check_mode("shared keys", target.run_with_keys, statement, case.key_name)
+        if "select: aggregate" in case.features and case.seed % 3 == 0:
+            check_mode("group size", target.run_plain, statement, 2)
+        if case.label:
+            runs = self._run_target(
+                "reuse", case.later, target.run_with_reuse, statement, case.label, case.later
+            )
+            for mode, source, run in zip(
+                ("saving", "reuse"), (statement, case.later), runs, strict=False
+            ):
+                self._compare(mode, source, run.table, self.reference.get_result(source))
+                outcome.modes.append(mode if run.is_mode_used else "plain")
+        if case.seed % target.flow_check_period == 0:
+            self._check_flows(statement, expected)
+            outcome.modes.append("changed cells")
+
+    def _run_target(self, mode, statement, run_mode, *arguments):
+        try:
+            return run_mode(*arguments)
+        except InvalidContractError as error:
+            if mode in (
+                "shared keys",
+                "reuse",
+                "group size",
+            ):  # The query cannot save this step, or share this key
+                return []
+            raise _VerdictError("refused", str(error).partition("\n")[0]) from None
+        except RefusedError as error:
+            if mode == "group size" and error.reason == "postcondition_failed":
+                return []
+            if "no exact form" in str(error):
+                raise _VerdictError("refused", str(error)) from None
+            if self._can_fail(statement):
+                raise _VerdictError(
+                    "undefined", "a failure depends on the evaluation order"
+                ) from None
+            cause = error
+            while isinstance(cause, RefusedError) and cause.__context__ is not None:
+                cause = cause.__context__
+            if error.member and _OVERFLOW_PATTERN.search(str(cause)):
+                raise _VerdictError("refused", "an owner's filter overflows on a row") from None
+            raise _VerdictError("differing", f"{mode}: the run failed: {cause!s:.300}") from None
+
+    def _can_fail(self, statement):
+        try:
+            self.reference.run(statement, is_optimized=False)
+        except QUERY_ERRORS:
+            return True
+        return False
+
+    def _compare(self, mode, statement, actual, expected):
+        if difference := find_difference(actual, expected, statement.is_ordered):
+            for order in range(1, _ORDER_COUNT):
+                try:
+                    other = self.reference.run(statement, order=order)
+                except QUERY_ERRORS:
+                    raise _VerdictError(
+                        "undefined", "a failure depends on the evaluation order"
+                    ) from None
+                if find_difference(other, expected, statement.is_ordered):
+                    raise _VerdictError("undefined", "the result depends on the order of the rows")
+            raise _VerdictError("differing", f"{mode}: {difference}")
+
+    def _check_reference(self, statement, expected, outcome):
+        """The product shares DuckDB's defects, which show as a dependence on its settings."""
+        is_large = self._tables[0].count_rows() > _VECTOR_SIZE
+        for mode, settings in (
+            ("optimizer off", {"is_optimized": False}),
+            ("4 threads", {"thread_count": 4}),
+        ):
+            if "thread_count" in settings and not is_large and outcome.case.seed % 4:
+                continue  # Few operators divide one vector of rows between threads
+            try:
+                actual = self.reference.run(statement, **settings)
+            except QUERY_ERRORS:
+                continue  # It evaluated an expression that the other plan could skip
+            self._compare(mode, statement, actual, expected)
+            outcome.modes.append(mode)
+
+    def _check_flows(self, statement, expected):
+        original = self._target.trace_flows(statement)
+        self.reference.use_order(0)
+        tables = [table for table in self._tables if re.search(rf"\.{table.name}\b", statement.sql)]
+        try:
+            for table in tables:
+                paths = write_changed_parts(
+                    self.reference.connection,
+                    table,
+                    self._parts[table.name],
+                    self._other_parts[table.name],
+                    original.flows,
+                    statement.parameters,
+                    self._directory,
+                )
+                self._target.load_table(table.name, paths)
+            run = self._run_target("changed cells", statement, self._target.trace_flows, statement)
+        finally:
+            for table in tables:
+                self._target.load_table(table.name, self._parts[table.name])
+        self._compare("changed cells", statement, run.table, expected)
+        if run.releases != original.releases:
+            raise _VerdictError("differing", "changed cells: other bytes were released")

@@ -1,0 +1,209 @@
+"""Runs contracts through the product's planner and worker code, without nodes or sockets."""
+
+import hashlib
+import os
+import tempfile
+from contextlib import ExitStack
+from functools import lru_cache
+from itertools import count
+
+import pyarrow
+from msgspec.structs import replace
+
+from consentry.engine import database
+from consentry.engine.encryption import ObjectReader
+from consentry.engine.interface import KeyFilter, RowPartition, Scan
+from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
+from consentry.engine.worker import compute
+from consentry.engine.worker.scans import iter_segments
+from consentry.model.contract import Conditions
+from consentry.model.parameters import create_parameters
+from consentry.model.plan import (
+    FormRequest,
+    GroupGuard,
+    PlanRequest,
+    ReuseCandidate,
+    ReuseRequest,
+    TableSchema,
+)
+from consentry.planner import api
+from tests.differential.datasets import OWNERS
+from tests.differential.flows import Flow, Run
+from tests.integration.engine.harness import create_part_files, describe_part
+
+_MEMORY_BYTES = 1 << 30
+_PARTITION_PLAN_COUNT_MAX = 2
+# A node memoizes these too.
+_find_tables, _create_plan = lru_cache(api.find_tables), lru_cache(api.create_plan)
+
+
+class InProcessTarget:
+    """Each `run_*` method returns a list of runs, which is empty if the mode does not apply."""
+
+    flow_check_period = 8
+
+    def __init__(self, directory):
+        compute._spill_directory, compute._thread_count_max = directory / "spill", 2
+        compute._spill_directory.mkdir()
+        self._parts, self._columns = {}, {}
+        self._files = ExitStack()
+
+    def load_table(self, table, paths):
+        self._parts[table] = {owner: create_part_files(*paths[owner]) for owner in OWNERS}
+        self._columns[table] = describe_part(str(paths[OWNERS[0]][0]))
+
+    def drop_table(self, table):
+        del self._parts[table], self._columns[table]
+
+    def run_plain(self, statement, min_group_size=None):
+        request, parameters = self._create_request(statement)
+        if min_group_size and len(statement.sql) % 2:  # As if the owners' policies required it
+            tables = tuple((table.owner, table.table) for table in request.tables)
+            uncounted_members = tuple(OWNERS[: len(statement.sql) % 3])
+            request = replace(request, group_guard=GroupGuard(tables, uncounted_members))
+            api.find_form_defect(FormRequest(request, parameters, tables, uncounted_members))
+        api.run_checks(api.find_draft_checks(request).constants, parameters)
+        plan = _create_plan(request)
+        with self._files:
+            inputs, releases = self._release_fragments(plan.fragments, parameters)
+            conditions = Conditions(min_group_size=min_group_size)
+            table = self._compute_result(
+                _create_job(plan, parameters, inputs, conditions=conditions)
+            )
+        flows = [
+            Flow(owner, fragment.table, fragment.source_columns, fragment.row_filter)
+            for owner in OWNERS
+            for fragment in plan.get_fragments(owner)
+        ]
+        return [Run(table, flows, releases)]
+
+    def trace_flows(self, statement):
+        """Return a plain run that has its flows and releases."""
+        return self.run_plain(statement)[0]
+
+    def run_partitioned(self, statement):
+        request, parameters = self._create_request(statement)
+        plans = api.create_partition_plans(request, False)
+        start = len(statement.sql) % max(1, len(plans))
+        runs = []
+        for plan in (plans[start:] + plans[:start])[:_PARTITION_PLAN_COUNT_MAX]:
+            with self._files:
+                partials = tuple(self._create_object() for _ in range(2 + start % 2))
+                for index, target in enumerate(partials):
+                    inputs = []
+                    for item, fragment in zip(plan.inputs, plan.partial.fragments, strict=True):
+                        inputs += self._release_partition(
+                            item, fragment, parameters, index, len(partials)
+                        )
+                    compute.compute_partial(_create_job(plan.partial, parameters, inputs), target)
+                runs.append(
+                    Run(
+                        self._compute_result(
+                            _create_job(plan.merge, parameters, [], partials=partials)
+                        )
+                    )
+                )
+        return runs
+
+    def run_with_keys(self, statement, key_name):
+        request, parameters = self._create_request(statement, shared_join_keys=(key_name,))
+        plan = api.create_plan(request)
+        flows = {flow.target_fragment: flow for flow in plan.key_flows}
+        with self._files:
+            sources = [fragment for fragment in plan.fragments if fragment.name not in flows]
+            inputs, _ = self._release_fragments(sources, parameters)
+            for name, flow in flows.items():
+                keys = compute.collect_keys(
+                    _create_job(plan.create_key_plan(flow), parameters, inputs)
+                )
+                fragment = replace(plan.get_fragment(name), sql=flow.reduced_sql)
+                key_filter = KeyFilter(flow.source_column.type, keys)
+                inputs += self._release_fragments([fragment], parameters, key_filter=key_filter)[0]
+            return [Run(self._compute_result(_create_job(plan, parameters, inputs)))]
+
+    def run_with_reuse(self, origin, label, statement):
+        """Return the run that saves the step `label`, and the later one if it reuses the step."""
+        request, origin_parameters = self._create_request(origin, saved_steps=(label,))
+        plan = api.create_plan(request)
+        with self._files:
+            inputs, _ = self._release_fragments(plan.fragments, origin_parameters)
+            steps = {step.name: [self._create_object()] for step in plan.steps}
+            runs = [
+                Run(self._compute_result(_create_job(plan, origin_parameters, inputs, steps=steps)))
+            ]
+            request, parameters = self._create_request(statement)
+            candidates = tuple(ReuseCandidate(step, origin_parameters) for step in plan.steps)
+            if later := api.create_reuse_plan(ReuseRequest(request, parameters, candidates)):
+                inputs, _ = self._release_fragments(later.fragments, parameters)
+                stored = {
+                    s.name: steps[plan.steps[s.candidate_index].name] for s in later.reused_steps
+                }
+                runs.append(
+                    Run(
+                        self._compute_result(
+                            _create_job(later, parameters, inputs, intermediates=stored)
+                        )
+                    )
+                )
+        return runs
+
+    def _create_request(self, statement, **fields):
+        queries, parameters = (("sql", statement.sql),), create_parameters(statement.parameters)
+        tables = tuple(TableSchema(*key, self._columns[key[1]]) for key in _find_tables(queries))
+        request = PlanRequest(
+            queries, tables, tuple((p.name, p.type) for p in parameters), **fields
+        )
+        return request, parameters
+
+    def _release_fragments(self, fragments, parameters, select_parts=None, **fields):
+        """Return the staged inputs, and a checksum of each stream."""
+        database.set_lossless_export(True)
+        inputs, checksums = [], []
+        for fragment in fragments:
+            for owner in [fragment.owner] if fragment.owner else OWNERS:
+                parts = self._parts[fragment.table][owner]
+                parts = select_parts(owner, parts) if select_parts else parts
+                scan = Scan(fragment, parameters, self._columns[fragment.table], parts, **fields)
+                file, segments, hasher = self._create_file(), [], hashlib.sha256()
+                for segment, data in iter_segments(scan, owner, is_compressed=owner == OWNERS[0]):
+                    file.write(bytes(data).ljust(segment.padded_byte_count, b"\0"))
+                    segments.append(segment)
+                    hasher.update(data)
+                inputs.append(InputPart(fragment.name, owner, SegmentFile(file, segments)))
+                checksums.append((owner, fragment.table, hasher.hexdigest()))
+        return inputs, checksums
+
+    def _release_partition(self, item, fragment, parameters, index, partition_count):
+        def select_parts(owner, parts):
+            offset = (index + OWNERS.index(owner)) % partition_count
+            return parts[offset::partition_count] if item.distribution == "split" else parts
+
+        partition = item.hash_sql and RowPartition(item.hash_sql, index, partition_count)
+        return self._release_fragments([fragment], parameters, select_parts, partition=partition)[0]
+
+    def _compute_result(self, request):
+        target = self._create_object()
+        compute.compute_result(request, target)
+        reader, chunks = ObjectReader(target), []
+        for index in count():
+            chunk, is_last = reader.read_result_chunk(index)
+            chunks.append(chunk)
+            if is_last:
+                return pyarrow.ipc.open_stream(b"".join(chunks)).read_all()
+
+    def _create_file(self):
+        return self._files.enter_context(tempfile.TemporaryFile(buffering=0))
+
+    def _create_object(self):
+        return ObjectFile(self._create_file(), os.urandom(32))
+
+
+def _create_job(plan, parameters, inputs, **fields):
+    defaults = {"conditions": Conditions(), "intermediates": {}, "steps": {}}
+    return ComputeRequest(
+        plan=plan,
+        parameters=parameters,
+        inputs=inputs,
+        memory_bytes=_MEMORY_BYTES,
+        **defaults | fields,
+    )

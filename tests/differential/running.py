@@ -1,0 +1,130 @@
+"""Runs contracts on a running alliance, through the Python client."""
+
+import uuid
+from contextlib import contextmanager
+from pathlib import Path
+
+from consentry.devtools.alliance import LocalAlliance
+from consentry.devtools.preparation import AllianceOptions, prepare_alliance
+from consentry.model.errors import RefusedError
+from consentry.node.config import CONFIG_FILE_NAME
+from tests.differential.datasets import OWNERS
+from tests.differential.flows import Flow, Run
+from tests.differential.in_process import InProcessTarget
+from tests.integration.consent.helpers import create_policy, list_releases, wait_until
+
+_ESCROW = "bank_04"
+# Escrows that divide most inputs from small and from large tables into a few partitions
+_PARTITION_BYTES = {"bank_02": 800, "bank_03": 60_000}
+_LARGE_PART_BYTES = 50_000
+_RULE = {"name": "all", "when": "true", "action": "approve", "allow_join_keys": True}
+_TIMEOUT_SECONDS = 60
+
+
+@contextmanager
+def run_alliance(directory):
+    options = AllianceOptions(
+        bank_count=4,
+        nodes_per_bank=1,
+        synthetic_row_count=0,
+        policy=create_policy(rules=[_RULE]),
+        node_thread_count=2,
+        node_job_count=4,
+        node_memory_bytes=4 << 30,
+    )
+    prepare_alliance(directory, options)
+    with LocalAlliance(directory) as alliance:
+        for escrow, byte_count in _PARTITION_BYTES.items():
+            path = Path(alliance.get_node(escrow, 0).data_directory, CONFIG_FILE_NAME)
+            limits = options.node_limits | {"partition_bytes": byte_count}
+            lines = "".join(f"{key} = {value}\n" for key, value in limits.items())
+            path.write_text(f"{path.read_text()}\n[limits]\n{lines}")
+        alliance.start()
+        yield alliance
+
+
+class AllianceTarget:
+    """Has the methods of `InProcessTarget`."""
+
+    flow_check_period = 25  # Each check loads the tables twice
+
+    def __init__(self, alliance, directory, partition_period=4):
+        """One query in `partition_period` also runs partitioned, which costs several runs."""
+        self._partition_period = partition_period
+        self._alliance = alliance
+        self._analyst = alliance.connect(OWNERS[0])
+        self._large_tables = set()
+        self._in_process = InProcessTarget(directory)
+
+    def load_table(self, table, paths):
+        self._in_process.load_table(table, paths)
+        for owner in OWNERS:
+            for index, path in enumerate(paths[owner]):
+                if path.stat().st_size > _LARGE_PART_BYTES:
+                    self._large_tables.add(table)
+                mode = "append" if index else "replace"
+                self._alliance.connect(owner, "admin").load_table(table, path, mode)
+
+    def drop_table(self, table):
+        self._in_process.drop_table(table)
+        for owner in OWNERS:
+            self._alliance.connect(owner, "admin").drop_table(table)
+
+    def run_plain(self, statement, min_group_size=None):
+        fields = {"conditions": {"min_group_size": min_group_size}} if min_group_size else {}
+        return [Run(self._run_contract(statement, **fields)[1])]
+
+    def trace_flows(self, statement):
+        """The audit trail has the size of each stream, but no checksum."""
+        run, table = self._run_contract(statement)
+        wait_until(
+            lambda: all(r.byte_count is not None for r in list_releases(self._alliance, run))
+        )
+        releases = sorted(
+            (record.details["sender"], record.table, record.columns, record.byte_count)
+            for record in list_releases(self._alliance, run)
+        )
+        flows = self._analyst.explain(_create_contract(statement)).flows
+        return Run(
+            table, [Flow(f.owner, f.table, f.columns, f.row_filter) for f in flows], releases
+        )
+
+    def run_partitioned(self, statement):
+        if len(statement.sql) % self._partition_period:
+            return []
+        is_large = any(name in statement.sql for name in self._large_tables)
+        run, table = self._run_contract(statement, escrows=[list(_PARTITION_BYTES)[is_large]])
+        is_partitioned = any("partition" in r.details for r in list_releases(self._alliance, run))
+        return [Run(table, is_mode_used=is_partitioned)]
+
+    def run_with_keys(self, statement, key_name):
+        return [Run(self._run_contract(statement, share_join_keys=[key_name])[1])]
+
+    def run_with_reuse(self, origin, label, statement):
+        purpose = f"case_{uuid.uuid4().hex}"  # No other case reuses this one's step
+        _, origin_table = self._run_contract(origin, purpose=purpose, reuse={"save": [label]})
+        run, table = self._run_contract(statement, purpose=purpose)
+        return [
+            Run(origin_table),
+            Run(table, is_mode_used=bool(run.get_status().reused_intermediates)),
+        ]
+
+    def _run_contract(self, statement, **fields):
+        run = self._analyst.submit(_create_contract(statement) | fields)
+        try:
+            return run, run.fetch_result(_TIMEOUT_SECONDS)
+        except RefusedError as error:
+            if error.reason == "execution_failed":
+                self._in_process.run_plain(statement)  # Its error has the engine's message
+            raise
+
+
+def _create_contract(statement):
+    return {
+        "purpose": "comparison",
+        "owners": OWNERS,
+        "escrows": [_ESCROW],
+        "valid_for": "10m",
+        "sql": statement.sql,
+        "parameters": statement.parameters,
+    }

@@ -1,0 +1,94 @@
+"""A slice of `python -m tests.differential`, and cases that need more than a query."""
+
+from collections import Counter
+from contextlib import closing
+
+import pyarrow
+import pytest
+
+from tests.differential.checker import SEEDS_PER_DATASET, Checker
+from tests.differential.datasets import COLUMNS, OWNERS, Table, write_parts
+from tests.differential.functions import list_calls
+from tests.differential.queries import Statement
+from tests.differential.reference import Reference, find_difference
+from tests.differential.running import AllianceTarget, run_alliance
+from tests.differential.workers import Worker
+from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract, wait_for_review
+
+LARGE_DATASET_SEED = 9 * SEEDS_PER_DATASET
+MODES = {"plain", "partitioned", "shared keys", "saving", "reuse", "changed cells", "optimizer off"}
+FUNCTION_SOURCE = """
+import consentry
+
+@consentry.contract_function
+def return_input(context):
+    return context.read()
+"""
+
+
+@pytest.fixture(scope="module")
+def alliance(tmp_path_factory):
+    with run_alliance(tmp_path_factory.mktemp("alliance")) as alliance:
+        yield alliance
+
+
+def assert_no_difference(outcomes):
+    assert [(o.case.seed, o.reason) for o in outcomes if o.verdict == "differing"] == []
+    assert Counter(outcome.verdict for outcome in outcomes)["compared"] > 0.9 * len(outcomes)
+    assert {mode for outcome in outcomes for mode in outcome.modes} >= MODES
+
+
+def test_planner_and_workers_match_the_pooled_database(tmp_path):
+    worker = Worker(list_calls(), tmp_path, None, is_reducing=False)
+    try:
+        seeds = [*range(70), *range(LARGE_DATASET_SEED, LARGE_DATASET_SEED + 15)]
+        assert_no_difference([worker.check(seed) for seed in seeds])
+    finally:
+        worker.close()
+
+
+def test_running_alliance_matches_the_pooled_database(alliance, tmp_path):
+    target = AllianceTarget(alliance, tmp_path, partition_period=1)
+    with closing(Checker(target, list_calls(), tmp_path)) as checker:
+        seeds = range(SEEDS_PER_DATASET, SEEDS_PER_DATASET + 30)
+        assert_no_difference([checker.check_case(checker.create_case(seed)) for seed in seeds])
+
+
+def test_every_stored_type_is_delivered_after_each_change_of_its_table(alliance, tmp_path):
+    target, sql = AllianceTarget(alliance, tmp_path), "FROM alliance.everything WHERE id > 8800"
+    row_counts = dict(zip(OWNERS, [[9000], [20, 30], [0]], strict=True))
+    statement = Statement(sql, sql, {})
+    for variant in range(3):
+        paths = write_parts(Table("everything", list(COLUMNS), row_counts, 30), tmp_path, variant)
+        if variant == 2:
+            target.drop_table("everything")
+        target.load_table("everything", paths)
+        with closing(Reference({"everything": paths})) as reference:
+            expected = reference.run(statement)
+        (run,) = target.run_plain(statement)
+        assert find_difference(run.table, expected, is_ordered=False) is None
+
+
+def test_every_stored_type_passes_through_a_function(alliance, tmp_path):
+    paths = write_parts(Table("inputs", list(COLUMNS), {o: [60] for o in OWNERS}, 30), tmp_path)
+    AllianceTarget(alliance, tmp_path).load_table("inputs", paths)
+    sql = "FROM bank_01.inputs ORDER BY id"
+    function = {"name": "return_input", "source": FUNCTION_SOURCE}
+    contract = create_contract(owners=["bank_01"], sql=sql, parameters={}, function=function)
+
+    run = alliance.connect("bank_01").submit(contract)
+    officer = alliance.connect("bank_01", "officer")
+    wait_for_review(officer, run)
+    officer.approve(run.contract_id)
+
+    with closing(Reference({"inputs": paths})) as reference:
+        expected = reference.run(Statement(sql, sql, {}))
+    assert find_difference(run.fetch_result(TIMEOUT_SECONDS), expected, is_ordered=True) is None
+
+
+def test_large_fragment_of_the_null_type_is_delivered(alliance):
+    table = pyarrow.table({"nothing": pyarrow.nulls(20_000)})
+    alliance.connect("bank_01", "admin").load_table("blanks", table)
+    contract = create_contract(owners=["bank_01"], sql="FROM bank_01.blanks")
+
+    assert alliance.connect("bank_01").submit(contract).fetch_result(TIMEOUT_SECONDS) == table
