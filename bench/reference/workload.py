@@ -71,7 +71,7 @@ JOIN_TEMPLATES = [
     for name, aggregates in _JOIN_AGGREGATES.items()
 ]
 _SELF_JOIN = next(item for item in MIXED_TEMPLATES if item.name == "forwarded_payments")
-JOIN_TEMPLATES.append(replace(_SELF_JOIN, name="join_self", window_hours=None))
+JOIN_TEMPLATES.append(replace(_SELF_JOIN, name="join_self"))
 TEMPLATES = {template.name: template for template in (*MIXED_TEMPLATES, *JOIN_TEMPLATES)}
 
 
@@ -146,7 +146,7 @@ class Workload:
 
     def _draw_window(self, template: Template) -> dict[str, datetime]:
         if template.window_hours is None:
-            return {"since": PERIOD_START, "until": self._now}
+            return {"until": self._now}
         shortest, longest = template.window_hours
         length = timedelta(minutes=self.random.randint(60 * shortest, 60 * longest))
         until = self._now

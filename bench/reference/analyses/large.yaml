@@ -1,13 +1,11 @@
-# Joins of all payments of 90 days, or of 30 to 45 if they read many columns.
-# bench/reference/workload.py describes the fields.
+# Joins that no filter reduces. bench/reference/workload.py describes the fields.
 forwarded_payments:
   title: Payments that the payee follows with a payment within the same hour
-  window_hours: [720, 1080]
   parameters: {min_percent: [0, 20]}
   sql: |
     WITH payments AS (
       SELECT account_id, counterparty_account_id, amount, booked_at, channel
-      FROM alliance.transactions WHERE booked_at >= $since AND booked_at < $until)
+      FROM alliance.transactions WHERE booked_at < $until)
     SELECT i.channel, count(*) AS pair_count, sum(least(i.amount, o.amount)) AS forwarded
     FROM payments i JOIN payments o ON o.account_id = i.counterparty_account_id
       AND date_trunc('hour', o.booked_at) = date_trunc('hour', i.booked_at)
@@ -15,11 +13,11 @@ forwarded_payments:
     GROUP BY 1 ORDER BY 1
 payee_risk:
   title: Payments by channel and the payee's country, weighted by the payee's risk
-  parameters: {opened_since: {days_ago: [90, 365]}}
+  parameters: {new_days: [30, 180]}
   sql: |
     SELECT t.channel, a.country, count(*) AS payment_count,
       sum(t.amount * a.risk_score) AS weighted_amount,
-      count(*) FILTER (WHERE a.opened_on >= $opened_since) AS new_count
+      count(*) FILTER (WHERE t.booked_at < a.opened_on + $new_days * INTERVAL '1' DAY) AS new_count
     FROM alliance.transactions t
     JOIN alliance.accounts a ON a.account_id = t.counterparty_account_id
     WHERE t.booked_at < $until GROUP BY 1, 2 ORDER BY 1, 2
@@ -43,7 +41,6 @@ active_payers:
 unseen_devices:
   title: Payments from devices that never logged in to the account
   is_held_out: true
-  window_hours: [720, 1080]
   parameters: {min_amount: [500, 5000]}
   sql: |
     SELECT t._owner AS bank, count(*) AS payment_count, count(l.account_id) AS known_count,
@@ -51,11 +48,10 @@ unseen_devices:
     FROM alliance.transactions t
     LEFT JOIN (SELECT DISTINCT account_id, device_id FROM alliance.logins) AS l
       ON l.account_id = t.account_id AND l.device_id = t.device_id
-    WHERE t.booked_at >= $since AND t.booked_at < $until GROUP BY 1 ORDER BY 1
+    WHERE t.booked_at < $until GROUP BY 1 ORDER BY 1
 risk_corridors:
   title: Payments by the payer's and the payee's risk
   is_held_out: true
-  window_hours: [720, 1080]
   parameters: {min_risk: [40, 90]}
   sql: |
     SELECT payer.risk_score >= $min_risk AS is_payer_risky, payee.country,
@@ -63,4 +59,4 @@ risk_corridors:
     FROM alliance.transactions t
     JOIN alliance.accounts payer ON payer.account_id = t.account_id
     JOIN alliance.accounts payee ON payee.account_id = t.counterparty_account_id
-    WHERE t.booked_at >= $since AND t.booked_at < $until GROUP BY 1, 2 ORDER BY 1, 2
+    WHERE t.booked_at < $until GROUP BY 1, 2 ORDER BY 1, 2

@@ -1,7 +1,7 @@
 # Tracing, cycles, windows and distinct counts. bench/reference/workload.py describes the fields.
 trace_funds:
   title: Where did an account's money go within three hops?
-  window_hours: [168, 720]
+  window_hours: [720, 1440]
   parameters: {accounts: accounts, min_amount: [50, 200]}
   sql: |
     WITH RECURSIVE transfers AS (
@@ -19,7 +19,7 @@ trace_funds:
     GROUP BY 1 ORDER BY path_count DESC, 1 LIMIT 200
 payment_cycles:
   title: Money that returns to its source over three transfers
-  window_hours: [336, 720]
+  window_hours: [720, 1440]
   parameters: {min_amount: [150, 500]}
   sql: |
     WITH transfers AS (
@@ -34,7 +34,7 @@ payment_cycles:
     GROUP BY 1 ORDER BY largest DESC, 1 LIMIT 200
 inflow_bursts:
   title: Sudden increases in an account's daily inflow
-  window_hours: [120, 336]
+  window_hours: [336, 1008]
   parameters: {min_amount: [10, 50], min_daily_amount: [3000, 9000]}
   sql: |
     WITH daily AS (
@@ -51,7 +51,7 @@ inflow_bursts:
     ORDER BY total DESC, 1, 2 LIMIT 200
 distinct_payers:
   title: Accounts with the most distinct payers, devices and countries
-  window_hours: [120, 336]
+  window_hours: [336, 1008]
   parameters: {min_amount: [5, 40]}
   sql: |
     SELECT counterparty_account_id, count(DISTINCT account_id) AS payer_count,
@@ -62,7 +62,7 @@ distinct_payers:
     GROUP BY 1 ORDER BY payer_count DESC, 1 LIMIT 200
 takeover:
   title: Payments from another country than the preceding login
-  window_hours: [120, 336]
+  window_hours: [336, 720]
   parameters: {min_amount: [100, 500]}
   sql: |
     SELECT t.country, l.country AS login_country, count(*) AS payment_count, sum(t.amount) AS total
@@ -84,7 +84,7 @@ takeover:
     WHERE login_country <> country GROUP BY 1, 2 ORDER BY total DESC, 1, 2 LIMIT 200
 pass_through:
   title: Accounts that pay out nearly all that they receive
-  window_hours: [72, 168]
+  window_hours: [168, 504]
   parameters: {min_total: [2000, 10000]}
   sql: |
     WITH payments AS (
@@ -99,7 +99,7 @@ pass_through:
 impossible_travel:
   title: Card payments in two countries within minutes
   is_held_out: true
-  window_hours: [120, 336]
+  window_hours: [336, 1008]
   parameters: {max_minutes: [10, 60]}
   sql: |
     SELECT account_id, count(*) AS jump_count
@@ -114,7 +114,7 @@ impossible_travel:
 device_rings:
   title: Accounts that share a device with a listed account
   is_held_out: true
-  window_hours: [336, 1440]
+  window_hours: [1080, 2160]
   parameters: {listed_since: {days_ago: [60, 365]}}
   sql: |
     WITH used AS (
@@ -128,7 +128,7 @@ device_rings:
 merchant_outliers:
   title: Card payments far above their merchant's median
   is_held_out: true
-  window_hours: [72, 336]
+  window_hours: [336, 720]
   parameters: {factor: [50, 200]}
   sql: |
     WITH payments AS (

@@ -4,12 +4,12 @@ account_counterparties:
   window_hours: [720, 2160]
   parameters: {account: account}
   sql: |
-    SELECT a.account_id, a.customer_name, a._owner AS bank, count(*) AS payment_count,
+    SELECT a.account_id, a.customer_name, a.phone, a._owner AS bank, count(*) AS payment_count,
       sum(t.amount) AS total
     FROM alliance.transactions t
     JOIN alliance.accounts a ON a.account_id = t.counterparty_account_id
     WHERE t.account_id = $account AND t.booked_at >= $since AND t.booked_at < $until
-    GROUP BY 1, 2, 3 ORDER BY total DESC, 1 LIMIT 200
+    GROUP BY 1, 2, 3, 4 ORDER BY total DESC, 1 LIMIT 200
 account_statement:
   title: All payments from and to an account
   window_hours: [720, 2160]
@@ -47,7 +47,7 @@ device_accounts:
     GROUP BY 1, 2 ORDER BY last_login DESC, 2 LIMIT 200
 watchlist_payments:
   title: Recent payments to listed accounts
-  window_hours: [24, 168]
+  window_hours: [72, 240]
   parameters: {category: {choice: [mule, scam, sanctions, laundering]}}
   sql: |
     SELECT t._owner AS bank, w.account_id, count(*) AS payment_count, sum(t.amount) AS total
@@ -57,7 +57,7 @@ watchlist_payments:
     GROUP BY 1, 2 ORDER BY total DESC, 1, 2 LIMIT 200
 name_screening:
   title: Risky customers whose name is on a watchlist
-  parameters: {min_risk: [50, 90]}
+  parameters: {min_risk: [10, 70]}
   sql: |
     SELECT a._owner AS bank, a.account_id, a.customer_name, a.risk_score
     FROM alliance.accounts a
@@ -66,7 +66,7 @@ name_screening:
     ORDER BY a.risk_score DESC, a.account_id LIMIT 200
 card_testing:
   title: Merchants that receive tiny card payments from many banks
-  window_hours: [6, 48]
+  window_hours: [24, 168]
   parameters: {max_amount: [1, 4]}
   sql: |
     SELECT counterparty_account_id, count(*) AS payment_count,
@@ -100,7 +100,7 @@ structuring:
     GROUP BY 1 HAVING count(*) >= 2 ORDER BY total DESC, 1 LIMIT 200
 velocity:
   title: Accounts that receive many instant payments within an hour
-  window_hours: [12, 72]
+  window_hours: [48, 168]
   parameters: {min_count: [2, 3]}
   sql: |
     SELECT counterparty_account_id, max(recent_count) AS peak_count
@@ -127,14 +127,14 @@ large_foreign_payments:
   window_hours: [24, 168]
   parameters: {country: {choice: [AE, CY, HK, NG, PA, TR]}, min_amount: [500, 3000]}
   sql: |
-    SELECT t.transaction_id, a.customer_name, a.risk_score, t.amount, t.reference
+    SELECT t.transaction_id, a.customer_name, a.postcode, a.risk_score, t.amount, t.reference
     FROM alliance.transactions t JOIN alliance.accounts a ON a.account_id = t.account_id
     WHERE t.country = $country AND t.amount >= $min_amount
       AND t.booked_at >= $since AND t.booked_at < $until
     ORDER BY t.amount DESC, t.transaction_id LIMIT 200
 shared_devices:
   title: Devices that pay from accounts at several banks
-  window_hours: [12, 72]
+  window_hours: [48, 168]
   parameters: {min_bank_count: [2, 3]}
   sql: |
     SELECT device_id, count(DISTINCT _owner) AS bank_count,
@@ -149,7 +149,7 @@ account_payers:
   window_hours: [720, 2160]
   parameters: {account: account}
   sql: |
-    SELECT a.account_id, a.account_type, a.country, a.risk_score, p.total
+    SELECT a.account_id, a.customer_id, a.customer_name, a.country, a.risk_score, p.total
     FROM (
       SELECT account_id, sum(amount) AS total FROM alliance.transactions
       WHERE counterparty_account_id = $account AND booked_at >= $since AND booked_at < $until
@@ -180,7 +180,7 @@ merchant_declines:
 failed_logins_then_payment:
   title: Payments within hours of a failed login
   is_held_out: true
-  window_hours: [24, 168]
+  window_hours: [72, 240]
   parameters: {min_amount: [50, 400]}
   sql: |
     SELECT t.transaction_id, t.account_id, t.amount FROM alliance.transactions t
@@ -204,7 +204,7 @@ shared_phones:
 listed_accounts_active:
   title: Listed accounts that still pay or log in
   is_held_out: true
-  window_hours: [24, 168]
+  window_hours: [72, 240]
   parameters: {listed_since: {days_ago: [60, 365]}}
   sql: |
     (SELECT account_id FROM alliance.transactions
@@ -217,7 +217,7 @@ listed_accounts_active:
 corridors:
   title: Totals between pairs of banks, with subtotals
   is_held_out: true
-  window_hours: [12, 96]
+  window_hours: [48, 168]
   parameters: {min_amount: [10, 100]}
   sql: |
     SELECT _owner AS bank, counterparty_bank, count(*) AS payment_count, sum(amount) AS total
