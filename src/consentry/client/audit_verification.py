@@ -207,7 +207,7 @@ class _ReleaseVerifier:
             raise InvalidExportError(f"{holder} does not hold the permits")
         if release.kind == "join_keys":
             self._verify_join_keys(release, attempt, contract)
-        elif release.kind == "release":
+        elif release.kind in ("release", "estimate"):
             self._verify_fragment(release, attempt, contract, snapshots)
         elif attempt.kind != "delivery" or attempt.escrow != self._member:
             raise InvalidExportError(f"the permits are not for a delivery by {self._member}")

@@ -142,7 +142,7 @@ def _read_event(record: Record) -> _Fields:
 # (key prefix, kinds, reader). The last entry takes `event/` records, which state their own kind.
 _READERS: list[tuple[str, tuple[str, ...], Callable[[Record], _Fields]]] = [
     ("permit/", ("permit",), _read_permit),
-    (RELEASE_PREFIX, ("release", "join_keys", "delivery"), _read_release),
+    (RELEASE_PREFIX, ("release", "estimate", "join_keys", "delivery"), _read_release),
     ("decision/", ("approval", "rejection"), _read_decision),
     ("endorsement/", ("endorsement",), _read_endorsement),
     ("scope/", ("revocation", "reinstatement"), _read_scope),

@@ -16,6 +16,7 @@ from consentry.transport.interface import Lane, Request
 
 CATALOG_LIFETIME_SECONDS = 30.0
 ATTEMPT_COUNT_MAX = 256  # Per request
+_INPUT_COUNT_MAX = 1024
 
 _AttemptId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 _AttemptIds = Annotated[tuple[_AttemptId, ...], Meta(max_length=ATTEMPT_COUNT_MAX)]
@@ -79,7 +80,6 @@ class NotifyChange(Request[None], frozen=True):
 
 class PermitGrant(Struct, frozen=True):
     permit: Signed
-    size_classes: dict[str, int] = {}  # For the escrow's admission control; execution only
     tags: dict[str, bytes] = {}  # A MAC of `permit` for each owner; execution only
     approval: ApprovalReply | None = None  # Only in the reply to `ProposeAttempt`
 
@@ -127,15 +127,27 @@ class AnnounceResult(Request[None], frozen=True):
     result: ResultReference
 
 
+class Stripe(Struct, frozen=True, array_like=True):
+    """A range of the parts of a snapshot."""
+
+    start: Annotated[int, Meta(ge=0)] = 0
+    end: Annotated[int, Meta(ge=0)] | None = None
+
+
+class InputRequest(Struct, frozen=True):
+    fragment_name: str  # Under a partition's permits, the name of a `PartitionInput`
+    stripe: Stripe = Stripe()
+    keys: JoinKeys | None = None  # For the target of a `KeyFlow`
+
+
 class ReleaseRequest(Struct, frozen=True):
-    """Holder to owner, on a data connection."""
+    """Holder to owner, on a data connection. One stream answers it."""
 
     permit_set: bytes  # An encoded `PermitSet`
-    fragment_name: str  # Under a partition's permits, the name of a `PartitionInput`
-    slice_index: int
-    slice_count: int
+    inputs: Annotated[tuple[InputRequest, ...], Meta(min_length=1, max_length=_INPUT_COUNT_MAX)]
+    # If set, the owner may answer with estimates. It does so for more rows than this Arrow size.
+    unannounced_bytes_max: int | None = None
     tags: dict[str, bytes] = {}  # By issuer: its `PermitGrant.tags` entry for this owner
-    keys: JoinKeys | None = None  # For the target of a `KeyFlow`
 
 
 class ReturnPermits(Request[None], frozen=True):

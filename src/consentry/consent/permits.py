@@ -158,7 +158,7 @@ class Permits:
         if attempt.kind == "delivery":
             return PermitGrant(signed)
         tags = resources.signer.create_tags(signed, Permit, contract.owners)
-        return PermitGrant(signed, pin.size_classes, tags)
+        return PermitGrant(signed, tags)
 
     def start_write(
         self,

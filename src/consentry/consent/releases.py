@@ -85,38 +85,46 @@ class ReleaseLog:
     async def open_release(
         self, release: OpenRelease, permit_set: PermitSet, guard: Sequence[str]
     ) -> str:
-        """Durably log the release and return its key. The caller may then send, until stopped.
+        (key,) = await self.open_releases([release], permit_set, guard)
+        return key
+
+    async def open_releases(
+        self, releases: Sequence[OpenRelease], permit_set: PermitSet, guard: Sequence[str]
+    ) -> list[str]:
+        """Durably log `releases` and return their keys. The caller may then send, until stopped.
 
         `guard` is the result of `check_release`.
         """
-        resources, attempt_id = self._resources, release.record.attempt_id
+        resources, attempt_id = self._resources, releases[0].record.attempt_id
         group = _get_release_group(attempt_id)
-        key = f"{group}/{resources.environment.create_id()}"
+        keyed = {f"{group}/{resources.environment.create_id()}": item for item in releases}
         records = [
             resources.create_record(
-                key,
-                release.record,
-                group=group,
-                topic=AUDIT_TOPIC,
-                subject=release.record.contract_id,
-            ),
-            resources.create_record(_get_permit_set_key(attempt_id), permit_set),
+                key, item.record, group=group, topic=AUDIT_TOPIC, subject=item.record.contract_id
+            )
+            for key, item in keyed.items()
         ]
-        terms = release.record.list_index_terms()
+        records.append(resources.create_record(_get_permit_set_key(attempt_id), permit_set))
+        terms = dict.fromkeys(term for item in releases for term in item.record.list_index_terms())
         records += [Record(**get_audit_index_fields(term, records[0].time)) for term in terms]
         await resources.hold.check_release(permit_set)
-        # Registered first, so that a fence that sees the record always finds the stream.
-        self._open_releases[key] = release
-        self._permit_sets[key] = permit_set
+        # Registered first, so that a fence that sees a record always finds the stream.
+        self._open_releases |= keyed
+        self._permit_sets |= dict.fromkeys(keyed, permit_set)
         try:
             await resources.ledger.append(records, guard)
         except (GuardError, UnavailableError) as error:
-            await self.close_release(key)
+            await self.close_releases(keyed)
             # Retryable: the permits of the next attempt give the authoritative refusal.
             raise UnavailableError(f"{resources.member} did not start the release") from error
-        if key not in self._open_releases:
+        if not keyed.keys() <= self._open_releases.keys():
+            await self.close_releases(keyed)
             raise UnavailableError(f"{resources.member} stopped the release")
-        return key
+        return list(keyed)
+
+    async def close_releases(self, keys: Iterable[str]) -> None:
+        for key in keys:
+            await self.close_release(key)
 
     async def close_release(self, key: str, *, is_received: bool = False) -> None:
         """Stop the stream, then record its size. An unknown stream belongs to an earlier boot."""

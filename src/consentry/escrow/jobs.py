@@ -1,7 +1,7 @@
 """Computes and stores a run's result, in one attempt or as partitions and a merging attempt."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 
 from consentry.consent.attempts import notify_driver
@@ -17,10 +17,9 @@ from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import StoredResult
-from consentry.escrow.partitioning import OversizedInputError, SizeMonitor
+from consentry.escrow.partitioning import OversizedInputError, check_input_size
 from consentry.escrow.partitions import Partitions, verify_outputs
 from consentry.escrow.retention import Retention
-from consentry.escrow.slices import estimate_stored_bytes, list_slices
 from consentry.escrow.staging import Stager
 from consentry.model.consent import PartitionScheme
 from consentry.model.errors import ConflictError, RefusedError
@@ -31,8 +30,8 @@ from consentry.model.storage import Blob
 from consentry.model.tasks import gather_or_cancel
 from consentry.protocol.releasing import are_origins_permitted
 
-# Stored inputs of this size saturate a link for seconds.
-_PLACEMENT_BYTES_MIN = 1 << 30
+# Inputs of this Arrow size saturate a link for seconds.
+_PLACEMENT_BYTES_MIN = 512 << 20
 
 _logger = logging.getLogger(__name__)
 
@@ -117,8 +116,8 @@ class Jobs:
     def _preconnect(self, entry: SignedContract, request: ExecuteRun, plan: Plan | Flows) -> None:
         """Open the data connections while the permits are being obtained."""
         for owner in entry.contract.owners:
-            if stream_count := len(plan.get_fragments(owner)):
-                self._resources.engine.preconnect(request.get_first_node(owner), stream_count)
+            if plan.get_fragments(owner):
+                self._resources.engine.preconnect(request.get_first_node(owner), 1)
 
     async def _stage_whole(
         self,
@@ -129,23 +128,26 @@ class Jobs:
         may_partition: bool,
     ) -> list[StagedInput]:
         resources = self._resources
-        slices = list_slices(execution, plan)
-        stored_bytes = estimate_stored_bytes(execution, slices)
-        await reservation.reserve_transfer(stored_bytes)
-        if stored_bytes >= _PLACEMENT_BYTES_MIN:
-            await history.record_placement()
+
+        async def admit_inputs(fragment_bytes: Mapping[str, int]) -> None:
+            if may_partition and not flows:
+                node_count = len(resources.environment.roster.get_member(resources.member).nodes)
+                limit_bytes = self._admission.partition_bytes
+                await check_input_size(
+                    resources.engine, execution, fragment_bytes, node_count, limit_bytes
+                )
+            await reservation.reserve_transfer(sum(fragment_bytes.values()))
+            if sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
+                await history.record_placement()
+
         if flows := list_key_flows(execution, plan):
             # The audit trail needs the contract behind a release, even if no result follows.
             await resources.ledger.append([self._contracts.create_record(execution.entry)])
             memory_bytes = self._admission.job_bytes_min
-            return await self._stager.stage_with_keys(execution, slices, flows, memory_bytes)
-        if not may_partition:
-            return await self._stager.stage_slices(execution, slices)
-        node_count = len(resources.environment.roster.get_member(resources.member).nodes)
-        monitor = SizeMonitor(
-            resources.engine, execution, slices, node_count, self._admission.partition_bytes
-        )
-        return await self._stager.stage_slices(execution, slices, monitor.observe_slice)
+            return await self._stager.stage_with_keys(
+                execution, plan.fragments, flows, admit_inputs, memory_bytes
+            )
+        return await self._stager.stage_fragments(execution, plan.fragments, admit_inputs)
 
     async def _run_partitioned(
         self, entry: SignedContract, request: ExecuteRun, scheme: PartitionScheme

@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
-from consentry.engine.interface import Job, JoinKeys, StagedInput, StagedPart
+from consentry.engine.interface import Job, JoinKeys, StagedInput, StagedStream
 from consentry.escrow.attempts import Execution
 from consentry.model.contract import Conditions
 from consentry.model.identity import NodeId
@@ -52,54 +53,56 @@ class KeySender:
     async def send_keys(
         self,
         execution: Execution,
-        key_set: KeySet,
+        key_sets: Sequence[KeySet],
         node: NodeId,
-        pull: Callable[[], Awaitable[StagedPart]],
-    ) -> StagedPart:
-        """Log the release of `key_set` to `node`, then call `pull`, whose request carries it."""
+        pull: Callable[[], Awaitable[StagedStream]],
+    ) -> StagedStream:
+        """Log the release of `key_sets` to `node`, then call `pull`, whose request has them."""
         # A cancelled pull returns before its connection is reset, too early to close the release.
-        task = self._resources.tasks.start(self._release_keys(execution, key_set, node, pull))
+        task = self._resources.tasks.start(self._release_keys(execution, key_sets, node, pull))
         return await asyncio.shield(task)
 
     async def _release_keys(
         self,
         execution: Execution,
-        key_set: KeySet,
+        key_sets: Sequence[KeySet],
         node: NodeId,
-        pull: Callable[[], Awaitable[StagedPart]],
-    ) -> StagedPart:
-        resources, held = self._resources, execution.held
-        source = execution.plan.plan.get_fragment(key_set.flow.source_fragment)
-        closure, has_ended = ReleaseClosure(0, is_complete=False), False
+        pull: Callable[[], Awaitable[StagedStream]],
+    ) -> StagedStream:
+        held = execution.held
+        is_started = is_complete = has_ended = False
 
-        async def stop_stream(is_received: bool) -> ReleaseClosure:
+        async def stop_stream(key_set: KeySet, is_received: bool) -> ReleaseClosure:
             if not has_ended:
                 await held.stop()
-            return closure
+            return ReleaseClosure(len(key_set.keys.data) if is_started else 0, is_complete)
 
-        record = ReleaseRecord(
+        entry, plan, releases, guard = execution.entry, execution.plan, [], []
+        for key_set in key_sets:
+            content = JoinKeyContent(entry.contract_id, entry.contract, plan, key_set.flow)
+            guard += await self._releases.check_release(content, node, held.attempt, held.permits)
+            record = self._create_record(execution, key_set.flow, node)
+            releases.append(OpenRelease(record, partial(stop_stream, key_set)))
+        keys = await self._releases.open_releases(releases, held.permit_set, guard)
+        is_started = True
+        try:
+            stream = await pull()
+            is_complete = True
+            return stream
+        finally:
+            has_ended = True
+            await self._releases.close_releases(keys)
+
+    def _create_record(self, execution: Execution, flow: KeyFlow, node: NodeId) -> ReleaseRecord:
+        held, source = execution.held, execution.plan.plan.get_fragment(flow.source_fragment)
+        return ReleaseRecord(
             kind="join_keys",
             contract_id=held.attempt.contract_id,
             run_id=held.attempt.run_id,
             attempt_id=held.attempt_id,
-            sender=resources.environment.node,
+            sender=self._resources.environment.node,
             destination=node,
             table=source.table,
-            columns=(key_set.flow.source_column.name,),
+            columns=(flow.source_column.name,),
             row_filter=source.row_filter,
         )
-        content = JoinKeyContent(
-            execution.entry.contract_id, execution.entry.contract, execution.plan, key_set.flow
-        )
-        guard = await self._releases.check_release(content, node, held.attempt, held.permits)
-        key = await self._releases.open_release(
-            OpenRelease(record, stop_stream), held.permit_set, guard
-        )
-        closure = ReleaseClosure(len(key_set.keys.data), is_complete=False)
-        try:
-            part = await pull()
-            closure = ReleaseClosure(closure.byte_count, is_complete=True)
-            return part
-        finally:
-            has_ended = True
-            await self._releases.close_release(key)

@@ -1,11 +1,9 @@
 """Decides whether to partition a run, and into how many partitions."""
 
-import asyncio
 from collections.abc import Mapping, Sequence
 
-from consentry.engine.interface import Engine, StagedPart
+from consentry.engine.interface import Engine
 from consentry.escrow.attempts import Execution
-from consentry.escrow.slices import SizeSample, Slice
 from consentry.model.consent import PARTITION_COUNT_MAX, PartitionScheme
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import UnavailableError
@@ -39,37 +37,19 @@ def choose_partitioning(
     return next((plan, count) for byte_count, plan, count in choices if byte_count <= limit_bytes)
 
 
-class SizeMonitor:
-    """Watches the slices of an unpartitioned attempt as they arrive."""
-
-    def __init__(
-        self,
-        engine: Engine,
-        execution: Execution,
-        slices: Sequence[Slice],
-        node_count: int,
-        partition_bytes: int,
-    ) -> None:
-        self._engine = engine
-        self._execution = execution
-        self._sample = SizeSample(slices)
-        self._node_count = node_count
-        self._partition_bytes = partition_bytes
-        self._planning_lock = asyncio.Lock()
-
-    async def observe_slice(self, item: Slice, part: StagedPart) -> None:
-        """Raise `OversizedInputError` once the inputs exceed `partition_bytes` and can be split."""
-        self._sample.add_slice(item, part.byte_count)
-        fragment_bytes = self._sample.estimate_fragment_bytes()
-        if fragment_bytes is None or sum(fragment_bytes.values()) <= self._partition_bytes:
-            return
-        execution = self._execution
-        measures_groups = not execution.conditions.allows_single_values
-        async with self._planning_lock:  # Later calls find the plans memoized
-            plans = await self._engine.create_partition_plans(
-                execution.entry.contract.computation, measures_groups
-            )
-        choice = choose_partitioning(plans, fragment_bytes, self._node_count, self._partition_bytes)
-        if choice is not None:
-            plan, count = choice
-            raise OversizedInputError(PartitionScheme(compute_digest(plan), measures_groups, count))
+async def check_input_size(
+    engine: Engine,
+    execution: Execution,
+    fragment_bytes: Mapping[str, int],
+    node_count: int,
+    partition_bytes: int,
+) -> None:
+    """Raise `OversizedInputError` if the inputs exceed `partition_bytes` and can be split."""
+    if sum(fragment_bytes.values()) <= partition_bytes:
+        return
+    measures_groups = not execution.conditions.allows_single_values
+    computation = execution.entry.contract.computation
+    plans = await engine.create_partition_plans(computation, measures_groups)
+    if choice := choose_partitioning(plans, fragment_bytes, node_count, partition_bytes):
+        plan, count = choice
+        raise OversizedInputError(PartitionScheme(compute_digest(plan), measures_groups, count))

@@ -21,7 +21,6 @@ from consentry.escrow.messages import (
 from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP, PartialOutput
 from consentry.escrow.retention import Retention
 from consentry.escrow.scheduling import PartitionSchedule
-from consentry.escrow.slices import list_slices
 from consentry.escrow.staging import Stager
 from consentry.escrow.task_index import TaskIndex
 from consentry.model.consent import Partition, PartitionScheme
@@ -151,9 +150,7 @@ class Partitions:
     ) -> PartialOutput:
         resources, attempt = self._resources, execution.held.attempt
         contract = execution.entry.contract
-        split_names = [item.name for item in plan.inputs if item.distribution == "split"]
-        slices = list_slices(execution, plan.partial, split_names)
-        inputs = await self._stager.stage_slices(execution, slices)
+        inputs = await self._stager.stage_fragments(execution, plan.partial.fragments)
         job = Job(
             plan=plan.partial,
             parameters=contract.parameters,

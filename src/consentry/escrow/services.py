@@ -29,7 +29,7 @@ def start_escrow(
     admission = Admission(limits)
     cancellations = Cancellations(resources)
     runner = AttemptRunner(resources, contracts, attempts)
-    stager = Stager(resources, attempts, KeySender(resources, releases))
+    stager = Stager(resources, attempts, KeySender(resources, releases), admission.partition_bytes)
     intermediates = Intermediates(resources, contracts.plans, limits.intermediate_bytes)
     retention = Retention(resources, intermediates)
     partitions = Partitions(

@@ -1,118 +1,213 @@
 """Pulls an attempt's fragments from their owners."""
 
-import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import nullcontext
+from dataclasses import dataclass
+from functools import partial
 
 from consentry.consent.attempts import Attempts, MemberUnavailableError
-from consentry.consent.messages import ReleaseRequest
+from consentry.consent.messages import InputRequest, ReleaseRequest
 from consentry.consent.resources import Resources
-from consentry.engine.interface import StagedInput, StagedPart
+from consentry.engine.interface import InputEstimate, StagedInput, StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
 from consentry.escrow.join_keys import KeySender, KeySet, collect_key_set
-from consentry.escrow.slices import Slice, list_reduced_slices, shuffle_slices
+from consentry.escrow.stripes import check_estimates, divide_requests, get_stream_count_max
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.plan import KeyFlow
+from consentry.model.plan import Fragment, KeyFlow
 from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import hedge, rank_from_node
 
-# More streams overflow the queue of the node's link, which then loses control messages.
-LARGE_PULL_COUNT_MAX = 12
+_LARGE_STREAM_BYTES_MIN = 16 << 20
+_UNANNOUNCED_BYTES_MAX = 64 << 20
 
-SliceObserver = Callable[[Slice, StagedPart], Awaitable[None]]
+# Receives the expected Arrow size of each fragment, over all owners.
+EstimateObserver = Callable[[Mapping[str, int]], Awaitable[None]]
+
+
+@dataclass(frozen=True, slots=True)
+class _OwnerEstimate:
+    owner: str
+    inputs: Sequence[InputRequest]
+    estimates: Sequence[InputEstimate]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(item.size_class for item in self.estimates)
 
 
 class Stager:
-    def __init__(self, resources: Resources, attempts: Attempts, key_sender: KeySender) -> None:
+    def __init__(
+        self, resources: Resources, attempts: Attempts, key_sender: KeySender, large_bytes: int
+    ) -> None:
+        """Inputs that may exceed `large_bytes` together wait until every owner has answered."""
         self._resources = resources
         self._attempts = attempts
         self._key_sender = key_sender
+        self._large_bytes = large_bytes
 
-    async def stage_slices(
+    async def stage_fragments(
         self,
         execution: Execution,
-        slices: Sequence[Slice],
-        observer: SliceObserver | None = None,
+        fragments: Sequence[Fragment],
+        observer: EstimateObserver | None = None,
         key_sets: Mapping[str, KeySet] = {},
     ) -> list[StagedInput]:
-        """Return every one of `slices`, in that order, or raise: there is no partial input.
+        """Return all rows of `fragments`, by owner and in table order, or raise.
 
-        `observer` is called with each complete slice. An error that it raises ends the staging.
-        `key_sets` narrow the fragments by whose names they are indexed.
+        `observer` is called before large inputs are pulled, and an error that it raises ends the
+        staging. `key_sets` narrow the fragments by whose names they are indexed.
         """
-        permit_set = encode(execution.held.permit_set)
-        large_pulls = asyncio.Semaphore(LARGE_PULL_COUNT_MAX)
-        parts: dict[int, StagedPart] = {}  # By the identity of the slice
-
-        async def stage_slice(item: Slice) -> None:
-            key_set = key_sets.get(item.fragment.name)
-            async with large_pulls if item.is_large else nullcontext():
-                parts[id(item)] = await self._pull_slice(execution, item, permit_set, key_set)
-            if observer is not None:
-                await observer(item, parts[id(item)])
-
-        # The first large slices are the sample from which the input size is estimated.
-        is_large = any(item.is_large for item in slices)
-        order = shuffle_slices(slices, self._resources.environment.random) if is_large else slices
-        pulls = gather_or_cancel(map(stage_slice, order))
-        await wait_for_first([pulls, self._attempts.watch_approvers(execution.held)])
-        return [StagedInput(item.fragment.name, item.owner, parts[id(item)]) for item in slices]
+        staging = _Staging(self._resources, self._key_sender, execution, key_sets)
+        pulls = staging.stage_fragments(fragments, self._large_bytes, observer)
+        return await wait_for_first([pulls, self._attempts.watch_approvers(execution.held)])
 
     async def stage_with_keys(
         self,
         execution: Execution,
-        slices: Sequence[Slice],
+        fragments: Sequence[Fragment],
         flows: Sequence[KeyFlow],
+        observer: EstimateObserver,
         memory_bytes: int,
     ) -> list[StagedInput]:
         """Stage the targets of `flows` last, each narrowed by the keys of its complete source."""
         targets = {flow.target_fragment for flow in flows}
-        first = [item for item in slices if item.fragment.name not in targets]
-        inputs = await self.stage_slices(execution, first)
-        last, key_sets = [], {}
-        for flow in flows:
-            whole = [item for item in slices if item.fragment.name == flow.target_fragment]
-            if key_set := await collect_key_set(execution, flow, inputs, memory_bytes):
-                key_sets[flow.target_fragment] = key_set
-            last += list_reduced_slices(whole, len(key_set.keys.data)) if key_set else whole
-        return inputs + await self.stage_slices(execution, last, key_sets=key_sets)
+        first = [item for item in fragments if item.name not in targets]
+        inputs = await self.stage_fragments(execution, first, observer)
+        key_sets = {
+            flow.target_fragment: key_set
+            for flow in flows
+            if (key_set := await collect_key_set(execution, flow, inputs, memory_bytes))
+        }
+        last = [item for item in fragments if item.name in targets]
+        return inputs + await self.stage_fragments(execution, last, observer, key_sets)
 
-    async def _pull_slice(
-        self, execution: Execution, item: Slice, permit_set: bytes, key_set: KeySet | None
-    ) -> StagedPart:
-        transport, held = self._resources.transport, execution.held
-        request = ReleaseRequest(
-            permit_set,
-            item.fragment.name,
-            item.index,
-            item.count,
-            tags=held.get_tags(item.owner),
-            keys=key_set.keys if key_set else None,
+
+class _Staging:
+    """Asks one node of each owner, which sends either the rows or estimates and stripes."""
+
+    def __init__(
+        self,
+        resources: Resources,
+        key_sender: KeySender,
+        execution: Execution,
+        key_sets: Mapping[str, KeySet],
+    ) -> None:
+        self._resources = resources
+        self._key_sender = key_sender
+        self._execution = execution
+        self._key_sets = key_sets
+        self._permit_set = encode(execution.held.permit_set)
+        # By owner, then by fragment name and first part
+        self._parts: dict[str, dict[tuple[str, int], StagedPart]] = {
+            owner: {} for owner in execution.entry.contract.owners
+        }
+
+    async def stage_fragments(
+        self, fragments: Sequence[Fragment], large_bytes: int, observer: EstimateObserver | None
+    ) -> list[StagedInput]:
+        share_bytes = large_bytes // len(self._parts)
+        answers = await gather_or_cancel(
+            self._stage_small_inputs(owner, fragments, share_bytes) for owner in self._parts
         )
-        payload = encode(request)
+        if large := [answer for answer in answers if answer is not None]:
+            fragment_bytes = self._sum_fragment_bytes(large)
+            if observer is not None:
+                await observer(fragment_bytes)
+            total_bytes = fragment_bytes.total()
+            await gather_or_cancel(
+                self._pull_stripes(item, get_stream_count_max(item.byte_count, total_bytes))
+                for item in large
+            )
+        return [
+            StagedInput(name, owner, parts[name, start])
+            for owner, parts in self._parts.items()
+            for name, start in sorted(parts)
+        ]
 
-        async def pull_from_node(node: NodeId) -> StagedPart | DiskWriteError:
-            async def pull() -> StagedPart:
-                stream = await execution.workspace.pull(node, payload, 1, item.needs_own_receiver)
-                return stream.parts[0]
+    async def _stage_small_inputs(
+        self, owner: str, fragments: Sequence[Fragment], byte_count_max: int
+    ) -> _OwnerEstimate | None:
+        """Return the owner's estimate, without its rows, if it exceeds `byte_count_max`."""
+        inputs = [
+            InputRequest(item.name, keys=key_set.keys if key_set else None)
+            for item in fragments
+            if item.owner in (None, owner)
+            for key_set in [self._key_sets.get(item.name)]
+        ]
+        if not inputs:
+            return None
+        unannounced_bytes_max = min(byte_count_max, _UNANNOUNCED_BYTES_MAX)
+        if not (estimates := await self._pull_stream(owner, inputs, unannounced_bytes_max)):
+            return None
+        answer = _OwnerEstimate(owner, inputs, estimates)
+        if answer.byte_count > byte_count_max:
+            return answer
+        await self._pull_stripes(answer, self._count_nodes(owner))
+        return None
 
+    def _sum_fragment_bytes(self, large: Sequence[_OwnerEstimate]) -> Counter[str]:
+        fragment_bytes: Counter[str] = Counter()
+        for parts in self._parts.values():
+            for (name, _), part in parts.items():
+                fragment_bytes[name] += part.byte_count
+        for answer in large:
+            for request, estimate in zip(answer.inputs, answer.estimates, strict=True):
+                fragment_bytes[request.fragment_name] += estimate.size_class
+        return fragment_bytes
+
+    async def _pull_stripes(self, answer: _OwnerEstimate, stream_count_max: int) -> None:
+        streams = divide_requests(answer.inputs, answer.estimates, stream_count_max)
+        is_large = answer.byte_count >= _LARGE_STREAM_BYTES_MIN * len(streams)
+        # Runs with few stripes must not all meet on the same replicas.
+        offset = self._resources.environment.random.randrange(self._count_nodes(answer.owner))
+        await gather_or_cancel(
+            self._pull_stream(answer.owner, inputs, None, offset + index, is_large)
+            for index, inputs in enumerate(streams)
+        )
+
+    async def _pull_stream(
+        self,
+        owner: str,
+        inputs: Sequence[InputRequest],
+        unannounced_bytes_max: int | None,
+        node_offset: int = 0,
+        is_large: bool = False,
+    ) -> Sequence[InputEstimate]:
+        """Stage `inputs` from any replica, or return the estimates that it sends instead."""
+        execution, transport = self._execution, self._resources.transport
+        tags = execution.held.get_tags(owner)
+        payload = encode(
+            ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max, tags)
+        )
+        key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
+
+        async def pull_from_node(node: NodeId) -> StagedStream | DiskWriteError:
+            pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large)
             try:
-                if key_set is None:
-                    return await pull()
-                return await self._key_sender.send_keys(execution, key_set, node, pull)
+                if key_sets:
+                    stream = await self._key_sender.send_keys(execution, key_sets, node, pull)
+                else:
+                    stream = await pull()
             except DiskWriteError as error:  # Returned, so that no other replica is tried
                 return error
+            if stream.estimates and unannounced_bytes_max is None:
+                raise UnavailableError(f"{node} sent an estimate instead of a stripe")
+            check_estimates(stream.estimates, self._count_nodes(owner))
+            return stream
 
-        nodes = rank_from_node(transport, held.approvers[item.owner])
-        # Slices, and partitions, are read from different replicas.
-        partition = held.attempt.partition
-        start = (item.index + (partition.index if partition else 0)) % len(nodes)
+        nodes = rank_from_node(transport, execution.held.approvers[owner])
+        start = node_offset % len(nodes)
         try:
-            part = await hedge(transport, nodes[start:] + nodes[:start], pull_from_node)
+            stream = await hedge(transport, nodes[start:] + nodes[:start], pull_from_node)
         except UnavailableError as error:
-            raise MemberUnavailableError(str(error), item.owner) from None
-        if isinstance(part, DiskWriteError):
-            raise part
-        return part
+            raise MemberUnavailableError(str(error), owner) from None
+        if isinstance(stream, DiskWriteError):
+            raise stream
+        for item, part in zip(inputs, stream.parts, strict=False):
+            self._parts[owner][item.fragment_name, item.stripe.start] = part
+        return stream.estimates
+
+    def _count_nodes(self, owner: str) -> int:
+        return len(self._resources.transport.rank_nodes(owner))

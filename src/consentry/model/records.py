@@ -179,9 +179,9 @@ class PermitSet(Struct, frozen=True):
 
 
 class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """One stream: a fragment from an owner, or join keys or a result from an escrow."""
+    """An owner's rows of a fragment or their size estimate, or an escrow's join keys or result."""
 
-    kind: Literal["release", "join_keys", "delivery"]
+    kind: Literal["release", "estimate", "join_keys", "delivery"]
     contract_id: str
     run_id: str
     attempt_id: str

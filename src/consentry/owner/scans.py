@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from consentry.consent.messages import ReleaseRequest
+from consentry.consent.messages import InputRequest
 from consentry.consent.partitions import resolve_scheme
 from consentry.consent.preconditions import create_scan
 from consentry.consent.resources import Resources
@@ -14,8 +14,6 @@ from consentry.model.contract import Contract
 from consentry.model.errors import InvalidRequestError, PermissionDeniedError
 from consentry.model.plan import Fragment, Plan
 
-SLICE_COUNT_MAX = 256
-
 
 async def create_release_scan(
     resources: Resources,
@@ -23,21 +21,17 @@ async def create_release_scan(
     plan: Plan,
     snapshots: Mapping[str, str],
     partition: Partition | None,
-    request: ReleaseRequest,
+    request: InputRequest,
 ) -> Scan:
     """`snapshots` are this member's, by table. `partition` is the one that the permits name."""
-    if not 0 <= request.slice_index < request.slice_count <= SLICE_COUNT_MAX:
-        raise InvalidRequestError(f"invalid slice {request.slice_index} of {request.slice_count}")
     if partition is not None:
-        return await _create_partition_scan(
-            resources, contract, plan, snapshots, partition, request
-        )
-    fragment = _get_own_fragment(plan, resources.member, request.fragment_name)
-    snapshot_id = snapshots[fragment.table]
-    scan = await create_scan(
-        resources, contract, fragment, snapshot_id, request.slice_index, request.slice_count
-    )
-    return _apply_keys(plan, scan, request.keys) if request.keys else scan
+        name = request.fragment_name
+        scan = await _create_partition_scan(resources, contract, plan, snapshots, partition, name)
+    else:
+        fragment = _get_own_fragment(plan, resources.member, request.fragment_name)
+        scan = await create_scan(resources, contract, fragment, snapshots[fragment.table])
+        scan = _apply_keys(plan, scan, request.keys) if request.keys else scan
+    return replace(scan, parts=scan.parts[request.stripe.start : request.stripe.end])
 
 
 def _apply_keys(plan: Plan, scan: Scan, keys: JoinKeys) -> Scan:
@@ -57,23 +51,19 @@ async def _create_partition_scan(
     plan: Plan,
     snapshots: Mapping[str, str],
     partition: Partition,
-    request: ReleaseRequest,
+    input_name: str,
 ) -> Scan:
     # The escrow names the plan only by its digest, so none of its SQL runs here.
     inputs = (await resolve_scheme(resources.engine, contract, partition.scheme)).inputs
-    source = next((item for item in inputs if item.name == request.fragment_name), None)
+    source = next((item for item in inputs if item.name == input_name), None)
     if source is None:
-        raise InvalidRequestError(f"the partition plan has no input {request.fragment_name!r}")
+        raise InvalidRequestError(f"the partition plan has no input {input_name!r}")
     fragment = _get_own_fragment(plan, resources.member, source.fragment_name)
-    count, slice_index, slice_count = (
-        partition.scheme.count,
-        request.slice_index,
-        request.slice_count,
-    )
+    count, slice_index, slice_count = partition.scheme.count, 0, 1
     if source.distribution == "split":
         # The offset spreads the tables that have fewer parts than there are partitions.
-        share_index = (partition.index + contract.owners.index(resources.member)) % count
-        slice_index, slice_count = share_index * slice_count + slice_index, count * slice_count
+        slice_index = (partition.index + contract.owners.index(resources.member)) % count
+        slice_count = count
     scan = await create_scan(
         resources, contract, fragment, snapshots[fragment.table], slice_index, slice_count
     )

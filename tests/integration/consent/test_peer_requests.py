@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.consent.messages import (
+    InputRequest,
     ReleaseRequest,
     RequestApproval,
     RequestPermit,
@@ -187,7 +188,9 @@ def assert_rejected(alliance, run_coroutine):
 def encode_request(contract, attempt, permits, fragment_name=None):
     permit_set = encode(PermitSet(attempt, tuple(permits.values())))
     return encode(
-        ReleaseRequest(permit_set, fragment_name or contract.plan.fragments[0].name, 0, 1)
+        ReleaseRequest(
+            permit_set, (InputRequest(fragment_name or contract.plan.fragments[0].name),)
+        )
     )
 
 

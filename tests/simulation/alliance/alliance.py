@@ -118,10 +118,8 @@ class Alliance(World):
     def __init__(self, seed, node_counts):
         super().__init__(seed, node_counts, AllianceMachine)
         random = self.random
-        # The larger size makes the escrow request two slices of each fragment.
-        self.storages = {
-            name: MemberStorage(random.choice([1000, 1000, 100 << 20])) for name in node_counts
-        }
+        # An owner stripes a table of several parts over its nodes.
+        self.storages = {name: MemberStorage(random.choice([1, 1, 3])) for name in node_counts}
         self.limits = EscrowLimits(8 << 30, random.choice([1, 4]), 1 << 30, 8 << 30)
         # Arrow sizes of each owner's tables. With two owners, they exceed the low partition limit.
         self.staged_bytes = dict(zip(TABLES, (1200, random.choice([60, 1200])), strict=True))

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from consentry.consent.messages import RequestApproval, RequestPermit
+from consentry.consent.messages import ReleaseRequest, RequestApproval, RequestPermit
 from consentry.escrow.messages import ExecuteRun, ResultChunk
 from consentry.model.consent import Approval, Permit
 from consentry.model.contract import Contract
@@ -76,33 +76,37 @@ class Checker:
             generation.recorded_step = min(generation.recorded_step, self._loop.step_count)
 
     def observe_release(self, stream):
-        """A batch of a fragment leaves its owner on a connection that the peer can decrypt."""
-        owner, peer, table = stream.sender.node.member, stream.peer, stream.slice.table
+        """Rows or estimates leave their owner on a connection that the peer can decrypt."""
+        owner, peer = stream.sender.node.member, stream.peer
         attempt = stream.attempt
         contract_id, attempt_id = attempt.contract_id, attempt.attempt_id
         contract = self.contracts[contract_id]
-        flow = f"{stream.slice.path} to {peer}"
+        flow = f"{[slices for _, slices in stream.inputs] or 'an estimate'} of {owner} to {peer}"
         self._world.counts["released batches"] += 1
         self._check_unrevoked(contract_id, peer.member, flow, {owner: stream.start_step})
         if stream.has_released:
             return
+        releasable = list_releasable_fragments(create_plan(contract.computation))
+        approved = [(item.table, item.source_columns) for item in contract.plan.fragments]
         is_covered = (
             owner in contract.owners
-            and stream.fragment in list_releasable_fragments(create_plan(contract.computation))
-            and any(
-                (item.table, item.source_columns) == (table, stream.fragment.source_columns)
-                for item in contract.plan.fragments
+            and all(
+                fragment in releasable and (fragment.table, fragment.source_columns) in approved
+                for fragment, _ in stream.inputs
             )
             and peer.member in contract.escrows
         )
         self._require(is_covered, "P1", f"{flow} is not a flow of the contract")
-        pinned = self._pins.get((contract_id, attempt.run_id, owner), {}).get(table)
-        self._require(pinned == stream.slice.snapshot_id, "P1", f"{flow}: {pinned} was approved")
+        pins = self._pins.get((contract_id, attempt.run_id, owner), {})
+        for fragment, slices in stream.inputs:
+            is_pinned = all(item.snapshot_id == pins.get(fragment.table) for item in slices)
+            self._require(is_pinned, "P1", f"{flow}: {pins} was approved")
         self._require(attempt.kind == "execution", "P5", f"{flow} under a delivery permit")
         start_step = self._check_permits(attempt, peer, flow)
         self._check_approved(contract_id, peer.member, start_step, flow)
         self._check_unexpired(contract.expires_at, stream.sender, stream.start_time, flow)
-        self._check_logged(owner, attempt_id, flow)
+        for _ in decode(stream.request, ReleaseRequest).inputs:
+            self._check_logged(owner, attempt_id, flow)
         self._check_run_limit(contract_id, attempt.run_id)
 
     def observe_key_release(self, stream, keys):

@@ -11,7 +11,7 @@ FAILING_FUNCTION = Function("fail", "def fail(context): raise ValueError")
 
 @dataclass(frozen=True, order=True)
 class Slice:
-    """One slice of a snapshot. `path` stands for its Parquet parts."""
+    """One of a snapshot's Parquet parts, or a partition's share of it."""
 
     owner: str
     table: str

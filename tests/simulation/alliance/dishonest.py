@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from consentry.consent.messages import (
     EndDelivery,
     FinishedAttempt,
+    InputRequest,
     PermitGrant,
     ReleaseRequest,
     RequestApproval,
@@ -144,7 +145,7 @@ class DishonestRequester:
             signed.member: machine.signer.create_tags(signed, Permit, [node.member])[node.member]
             for signed in permit_set.permits
         }
-        request = ReleaseRequest(encode(permit_set), "_fragment_0", 0, 1, tags=tags)
+        request = ReleaseRequest(encode(permit_set), (InputRequest("_fragment_0"),), tags=tags)
         await machine.engine.create_workspace().pull(node, encode(request))
 
     async def read_result(self, machine, request, callee):

@@ -3,7 +3,9 @@
 import asyncio
 from dataclasses import replace
 
-from consentry.engine.interface import JobOutput, JoinKeys, StagedPart, StagedStream
+from msgspec import structs
+
+from consentry.engine.interface import JobOutput, JoinKeys, ScanEstimate, StagedPart, StagedStream
 from consentry.model.errors import (
     InvalidContractError,
     RefusalReason,
@@ -18,7 +20,11 @@ from tests.simulation.alliance.data import (
     Derived,
     create_chunk,
 )
-from tests.simulation.alliance.streams import Stream
+from tests.simulation.alliance.streams import Stream, list_slices
+
+
+def _get_bytes(world, item):
+    return world.staged_bytes[item.table] / (item.count * item.hash_share[2])
 
 
 class FakeWorkspace:
@@ -37,20 +43,21 @@ class FakeWorkspace:
         stream = Stream(self.machine, self._world.machines[node], request)
         self.streams.append(stream)
         try:
-            received = await stream.received
+            inputs, estimates = await stream.received
         except asyncio.CancelledError:  # A worker owns the socket, so the reset takes a while.
             self._world.loop.call_later(self._world.draw_work_delay(), stream.reset)
             raise
+        return StagedStream(tuple(map(self._stage_part, inputs)), estimates)
+
+    def _stage_part(self, slices):
         part_id = self.machine.environment.create_id()
-        self._slices[part_id] = received
-        share_count = received.count * received.hash_share[2]
-        byte_count = self._world.staged_bytes[received.table] // share_count
-        return StagedStream((StagedPart(part_id, byte_count),))
+        self._slices[part_id] = slices
+        return StagedPart(part_id, int(sum(_get_bytes(self._world, item) for item in slices)))
 
     async def collect_keys(self, job):
         self._verify_open()
         world, attempt = self._world, self.streams[0].attempt
-        slices = tuple(self._slices[item.part.part_id] for item in job.inputs)
+        slices = tuple(self._list_slices(job))
         derived = Derived(attempt.contract_id, attempt.run_id, slices, (), 1)
         world.checker.check_complete(derived, "join keys", [job.plan.fragments[0].table])
         await world.sleep_in_worker()
@@ -70,7 +77,7 @@ class FakeWorkspace:
             raise UnavailableError("an intermediate is gone")
         sources = [world.derived[blob.blob_id] for blob in job.intermediates.values()]
         partials = [world.derived[blob.blob_id] for blob in job.partials]
-        slices = [self._slices[item.part.part_id] for item in job.inputs]
+        slices = self._list_slices(job)
         slices += [item for source in (*sources, *partials) for item in source.slices]
         origin_ids = [key for source in sources for key in (*source.origin_ids, source.contract_id)]
         row_count = planner.get_row_count(job.plan)
@@ -105,6 +112,9 @@ class FakeWorkspace:
         await self._world.sleep_in_worker()
         for stream in self.streams:
             stream.reset()
+
+    def _list_slices(self, job):
+        return [item for staged in job.inputs for item in self._slices[staged.part.part_id]]
 
     def _create_partial(self, derived, plan, partition_index):
         """Every partition needs all rows of a broadcast table. The first accounts for them."""
@@ -157,7 +167,12 @@ class FakeEngine:
             raise InvalidContractError("the simulated planner accepts no postcondition")
 
     async def estimate_scan(self, scan):
-        return scan
+        """Each part takes so long to filter that it merits a stripe."""
+        await self._machine.world.sleep_in_worker()
+        part_bytes = _get_bytes(self._machine.world, list_slices(scan)[0])
+        return structs.replace(
+            scan, estimate=ScanEstimate((1,) * len(scan.parts), 1 << 30, part_bytes)
+        )
 
     def serve_streams(self, handler):
         self.handler = handler

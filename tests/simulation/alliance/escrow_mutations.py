@@ -39,11 +39,11 @@ MUTATIONS = {
             )
         ],
         sender_confirms_without_abort=[
-            Edit("owner.fragments:FragmentSender._handle_stream", "await stream.abort()", "pass")
+            Edit("owner.fragments:FragmentSender._log_releases", "await stream.abort()", "pass")
         ],
         release_before_log=[
             Edit(
-                f"{_RELEASES}.open_release",
+                f"{_RELEASES}.open_releases",
                 "await resources.ledger.append(records,",
                 "resources.ledger.publish(records) and (",
             )
@@ -79,15 +79,16 @@ MUTATIONS = {
         scenarios.duplicate_drivers_and_break_streams,
         broken_stream_skipped=[
             Edit(
-                "escrow.staging:Stager.stage_slices",
-                "gather_or_cancel(map(stage_slice, order))",
-                "asyncio.gather(*map(stage_slice, order), return_exceptions=True)",
-            ),
-            Edit(
-                "escrow.staging:Stager.stage_slices",
-                "]) for item in slices]",
-                "]) for item in slices if id(item) in parts]",
-            ),
+                "escrow.staging:_Staging._pull_stream",
+                "raise MemberUnavailableError(str(error), owner) from None",
+                "return ()",
+            )
+        ],
+        last_stripe_omitted=[
+            Edit("escrow.stripes:divide_requests", "in input_stripes", "in input_stripes[:2]")
+        ],
+        stripes_overlap=[
+            Edit("escrow.stripes:_list_stripes", "Stripe(start, end)", "Stripe(start)")
         ],
     ),
     **group_mutations(
@@ -210,7 +211,7 @@ MUTATIONS = {
     **group_mutations(
         flow_scenarios.share_keys,
         keys_sent_without_log=[
-            Edit("escrow.staging:Stager._pull_slice", "if key_set is None:", "if True:")
+            Edit("escrow.staging:_Staging._pull_stream", "if key_sets:", "if False:")
         ],
         keys_of_one_owner_only=[
             Edit(

@@ -12,8 +12,8 @@ from tests.simulation.alliance.planner import COLUMNS
 class MemberStorage:
     """What the nodes of one member have replicated."""
 
-    def __init__(self, table_bytes):
-        self.table_bytes = table_bytes
+    def __init__(self, part_count):
+        self.part_count = part_count  # Of each table, in each partition's share
         self.snapshot_numbers = dict.fromkeys(TABLES, 1)  # A load increments one
         self.blob_holders = {}
         self.deleted_blob_ids = set()
@@ -48,16 +48,18 @@ class FakeStorage:
         numbers = dict(self._storage.snapshot_numbers)
         await self._reach_majority()
         return {
-            name: TableInfo(
-                name, COLUMNS, f"{name}.{number}", 1, self._storage.table_bytes, 0.0, "admin"
-            )
+            name: TableInfo(name, COLUMNS, f"{name}.{number}", 1, 1, 0.0, "admin")
             for name, number in numbers.items()
         }
 
     async def get_parts(self, snapshot_id, slice_index, slice_count):
         table = snapshot_id.partition(".")[0]
-        path = Slice(self._node.member, table, snapshot_id, slice_index, slice_count).path
-        return (PartFile(path, path, 0, b""),)
+        member, count = self._node.member, self._storage.part_count
+        paths = (
+            Slice(member, table, snapshot_id, slice_index * count + index, slice_count * count).path
+            for index in range(count)
+        )
+        return tuple(PartFile(path, path, 0, b"") for path in paths)
 
     def repair_on_corruption(self, parts):
         return nullcontext()

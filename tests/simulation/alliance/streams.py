@@ -14,8 +14,16 @@ from tests.simulation.network import BROKEN_CONNECTION_SECONDS
 _RETRANSMISSION_SECONDS = 0.5
 
 
+def list_slices(scan):
+    slices = [Slice.parse(part.path) for part in scan.parts]
+    if (partition := scan.partition) is None:
+        return slices
+    share = partition.hash_sql, partition.index, partition.count
+    return [replace(item, hash_share=share) for item in slices]
+
+
 class Stream:
-    """Implements `OutgoingStream` at the sender. `received` yields the slice at the receiver."""
+    """Implements `OutgoingStream` at the sender. `received` yields the outcome at the receiver."""
 
     def __init__(self, receiver, sender, request):
         self.world = world = receiver.world
@@ -24,7 +32,7 @@ class Stream:
         self.peer = receiver.node
         self.byte_count = 0
         self.start_step, self.start_time = world.loop.step_count, world.loop.now
-        self.slice = self.fragment = None
+        self.inputs = []  # The fragment and the slices of each scan
         self.has_released = False
         self.received = world.loop.create_future()
         self._receiver_process, self._sender_process = receiver.process, sender.process
@@ -49,11 +57,13 @@ class Stream:
         return self.byte_count
 
     async def send(self, scans):
-        (scan,) = scans
-        self.slice, self.fragment = Slice.parse(scan.parts[0].path), scan.fragment
-        if (partition := scan.partition) is not None:
-            share = partition.hash_sql, partition.index, partition.count
-            self.slice = replace(self.slice, hash_share=share)
+        self.inputs = [(scan.fragment, list_slices(scan)) for scan in scans]
+        await self._send_outcome(([slices for _, slices in self.inputs], ()))
+
+    async def send_estimates(self, estimates):
+        await self._send_outcome(([], tuple(estimates)))
+
+    async def _send_outcome(self, outcome):
         self.world.report_event("send", self.sender, self.receiver)
         for _ in range(self.world.random.randint(1, 3)):
             await self.world.sleep_in_worker()
@@ -62,9 +72,7 @@ class Stream:
             self._transmit(self.sender, self.receiver, self._release, departed)
             if not await departed:
                 raise UnavailableError("the stream broke")
-        self._receiver_process.call_later(
-            self.world.network.draw_latency(), self._finish, self.slice
-        )
+        self._receiver_process.call_later(self.world.network.draw_latency(), self._finish, outcome)
         await asyncio.sleep(self.world.network.draw_latency())
 
     def _transmit(self, source, destination, callback, argument, waited_seconds=0.0):
@@ -89,8 +97,9 @@ class Stream:
 
     def _accept(self, engine, is_intact):
         if is_intact:
-            if (keys := decode(self.request, ReleaseRequest).keys) is not None:
-                self.world.checker.observe_key_release(self, keys)
+            for item in decode(self.request, ReleaseRequest).inputs:
+                if item.keys is not None:
+                    self.world.checker.observe_key_release(self, item.keys)
             engine.streams[self] = None
             self._sender_process.create_task(self._serve(engine))
 

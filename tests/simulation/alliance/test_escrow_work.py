@@ -95,8 +95,8 @@ def test_false_silence_does_not_repeat_a_large_job(seed, is_partitioned, monkeyp
     async def run_scenario():
         async with start_workload(seed, [ESCROW], is_partitioned) as workload:
             world = workload.world
-            for storage in world.storages.values():
-                storage.table_bytes = 1 << 30
+            if not is_partitioned:
+                world.staged_bytes = dict.fromkeys(world.staged_bytes, 1 << 29)
             requests = record_execution_requests(world)
             run = workload.start(finish_run(workload))
             await asyncio.sleep(5)

@@ -1,0 +1,50 @@
+"""Divides the inputs that an owner has estimated into one request for each of its replicas."""
+
+import itertools
+import math
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from consentry.consent.messages import InputRequest, Stripe
+from consentry.engine.interface import InputEstimate
+from consentry.model.errors import UnavailableError
+
+# Far more streams overflow the queue of the node's link, which then loses control messages.
+_STREAM_COUNT_TARGET = 32
+_SIZE_CLASS_MAX = 1 << 50
+
+
+def check_estimates(estimates: Sequence[InputEstimate], node_count: int) -> None:
+    """Stripes cover a snapshot exactly once only if their starts increase."""
+    for estimate in estimates:
+        starts = (0, *estimate.stripe_starts)
+        is_increasing = all(first < second for first, second in itertools.pairwise(starts))
+        is_bounded = len(starts) <= node_count and 0 < estimate.size_class <= _SIZE_CLASS_MAX
+        if not (is_increasing and is_bounded):
+            raise UnavailableError(f"the owner sent an invalid estimate: {estimate}")
+
+
+def get_stream_count_max(owner_bytes: int, total_bytes: int) -> int:
+    """Return an owner's share of a large run's streams, so that all owners finish together."""
+    return math.ceil(_STREAM_COUNT_TARGET * owner_bytes / total_bytes)
+
+
+def divide_requests(
+    inputs: Sequence[InputRequest], estimates: Sequence[InputEstimate], stream_count_max: int
+) -> list[list[InputRequest]]:
+    """Return the inputs of each stream. Together they have every stripe of `inputs` once."""
+    stripes = [_list_stripes(item.stripe_starts, stream_count_max) for item in estimates]
+    streams: list[list[InputRequest]] = [[] for _ in range(max(map(len, stripes)))]
+    stream_cycle = itertools.cycle(streams)
+    for request, input_stripes in zip(inputs, stripes, strict=True):
+        for stripe in input_stripes:
+            next(stream_cycle).append(replace(request, stripe=stripe))
+    return streams
+
+
+def _list_stripes(starts: Sequence[int], count_max: int) -> list[Stripe]:
+    all_starts = (0, *starts)
+    count = min(len(all_starts), count_max)
+    chosen = [all_starts[index * len(all_starts) // count] for index in range(count)]
+    return [Stripe(start, end) for start, end in zip(chosen, [*chosen[1:], None], strict=True)]
