@@ -87,6 +87,7 @@ def _read_release(record: Record) -> _Fields:
         "receiver": str(release.destination),
         "row_filter": release.row_filter,
         "snapshot_id": release.snapshot_id,
+        "stream_id": release.stream_id,
         "partition": release.partition,
         "recipient": release.recipient,
     }

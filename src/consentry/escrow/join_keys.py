@@ -78,10 +78,11 @@ class KeySender:
             return ReleaseClosure(len(key_set.keys.data) if is_started else 0, is_complete)
 
         entry, plan, releases, guard = execution.entry, execution.plan, [], []
+        stream_id = self._resources.environment.create_id()
         for key_set in key_sets:
             content = JoinKeyContent(entry.contract_id, entry.contract, plan, key_set.flow)
             guard += await self._releases.check_release(content, node, held.attempt, held.permits)
-            record = self._create_record(execution, key_set.flow, node)
+            record = self._create_record(execution, key_set.flow, node, stream_id)
             releases.append(OpenRelease(record, partial(stop_stream, key_set)))
         keys = await self._releases.open_releases(releases, held.permit_set, guard)
         is_started = True
@@ -93,7 +94,9 @@ class KeySender:
             has_ended = True
             await self._releases.close_releases(keys)
 
-    def _create_record(self, execution: Execution, flow: KeyFlow, node: NodeId) -> ReleaseRecord:
+    def _create_record(
+        self, execution: Execution, flow: KeyFlow, node: NodeId, stream_id: str
+    ) -> ReleaseRecord:
         held, source = execution.held, execution.plan.plan.get_fragment(flow.source_fragment)
         return ReleaseRecord(
             kind="join_keys",
@@ -105,4 +108,5 @@ class KeySender:
             table=source.table,
             columns=(flow.source_column.name,),
             row_filter=source.row_filter,
+            stream_id=stream_id,
         )

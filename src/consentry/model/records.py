@@ -191,6 +191,7 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     columns: tuple[str, ...] = ()
     row_filter: str | None = None
     snapshot_id: str | None = None
+    stream_id: str | None = None  # Equal in the records of the fragments that share a stream
     partition: str | None = None  # Such as "2 of 5"
     recipient: str | None = None  # Delivery only: "<member>/<user>"
 

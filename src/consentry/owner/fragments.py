@@ -56,6 +56,7 @@ class FragmentSender:
             if request.unannounced_bytes_max is not None:
                 node_count = len(resources.environment.roster.get_member(resources.member).nodes)
                 estimates = estimate_inputs(scans, node_count, request.unannounced_bytes_max)
+            stream_id = resources.environment.create_id()
             records = [
                 ReleaseRecord(
                     kind="estimate" if estimates else "release",
@@ -68,6 +69,7 @@ class FragmentSender:
                     columns=scan.fragment.source_columns,
                     row_filter=scan.fragment.row_filter,
                     snapshot_id=snapshots[scan.fragment.table],
+                    stream_id=stream_id,
                     partition=str(attempt.partition) if attempt.partition else None,
                 )
                 for scan in scans

@@ -8,7 +8,7 @@ from tests.faults.checker.verdict import Verdict
 
 def check_approval(history):
     verdict = Verdict()
-    for record in history.list_audit_records("release", "join_keys"):
+    for record in history.list_audit_records("release", "estimate", "join_keys"):
         verdict.evidence[f"{record['kind']} records"] += 1
         verdict.violations += _check_release(history, record)
     for record in history.list_audit_records("endorsement", "rejection"):

@@ -39,7 +39,7 @@ def check_revocation(history):
             return None
         return revocation
 
-    for record in history.list_audit_records("release", "join_keys", "delivery"):
+    for record in history.list_audit_records("release", "estimate", "join_keys", "delivery"):
         # A record alone is no release: its guarded write may have failed.
         is_complete = record["details"].get("is_complete")
         if is_complete and (revocation := find_revocation(record, record["start"])):

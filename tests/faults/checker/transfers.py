@@ -1,4 +1,4 @@
-"""Matches the transfers that the relay observed, one to one, with the senders' records."""
+"""Matches the transfers that the relay observed, one to one, with the senders' logged streams."""
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
@@ -14,15 +14,19 @@ _FRAMING_BYTES = {"release": 2048, "join_keys": REQUEST_BYTES_MAX}
 
 def list_unexplained_transfers(history, is_permitted=lambda record, transfer: True):
     """Return the transfers that remain after a maximum matching with permitted records."""
-    records = defaultdict(list)
+    records = defaultdict(list)  # The first record of each stream
+    streams = defaultdict(list)  # Its records, one per fragment
     for record in history.list_audit_records("release", "join_keys"):
-        records[record["details"]["sender"], record["details"]["receiver"]].append(record)
+        if not streams[_get_stream_id(record)]:
+            records[record["details"]["sender"], record["details"]["receiver"]].append(record)
+        streams[_get_stream_id(record)].append(record)
     transfers = history.list_entries("transfer")
     candidates = [
         [
             record["key"]
             for record in _list_earlier(records[transfer["sender"], transfer["receiver"]], transfer)
-            if _can_explain(record, transfer) and is_permitted(record, transfer)
+            if _can_explain(streams[_get_stream_id(record)], transfer)
+            and is_permitted(record, transfer)
         ]
         for transfer in transfers
     ]
@@ -56,14 +60,18 @@ def _get_start(record):
     return record["start"]
 
 
-def _can_explain(record, transfer):
-    details = record["details"]
-    if (
+def _get_stream_id(record):
+    return record["bank"], record["details"].get("stream_id") or record["key"]
+
+
+def _can_explain(records, transfer):
+    if any(
         record["kind"] != transfer["kind"]
-        or details.get("closed_at", transfer["end"]) < transfer["end"]
+        or record["details"].get("closed_at", transfer["end"]) < transfer["end"]
+        for record in records
     ):
         return False
-    if not details.get("is_complete"):
+    if not all(record["details"].get("is_complete") for record in records):
         return True
-    framing_bytes = _FRAMING_BYTES[record["kind"]]
-    return transfer["byte_count"] <= record["byte_count"] * _FRAMING_RATIO + framing_bytes
+    byte_count = sum(record["byte_count"] for record in records)
+    return transfer["byte_count"] <= byte_count * _FRAMING_RATIO + _FRAMING_BYTES[transfer["kind"]]

@@ -197,7 +197,7 @@ def encode_request(contract, attempt, permits, fragment_name=None):
 def test_complete_permit_set_releases_the_fragment(
     alliance, holder, contract, attempt, permits, run_coroutine
 ):
-    part = run_coroutine(holder.pull(encode_request(contract, attempt, permits)))
+    (part,) = run_coroutine(holder.pull(encode_request(contract, attempt, permits))).parts
 
     assert part.byte_count > 0
     auditor = alliance.connect("bank_01", "auditor")

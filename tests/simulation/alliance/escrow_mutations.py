@@ -84,6 +84,9 @@ MUTATIONS = {
                 "return ()",
             )
         ],
+    ),
+    **group_mutations(
+        flow_scenarios.lose_owner_node_during_stripes,
         last_stripe_omitted=[
             Edit("escrow.stripes:divide_requests", "in input_stripes", "in input_stripes[:2]")
         ],

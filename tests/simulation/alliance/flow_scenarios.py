@@ -1,4 +1,4 @@
-"""Scenarios for partitioned runs and for flows of join keys."""
+"""Scenarios for striped and partitioned runs, and for flows of join keys."""
 
 from consentry.consent.messages import StopAttempts
 from consentry.policy.document import parse_policy
@@ -18,6 +18,19 @@ from tests.simulation.loop import NO_PROCESS
 
 def _draw_draft(workload, **fields):
     return workload.create_draft(TABLES[: workload.random.randint(1, 2)], **fields)
+
+
+async def lose_owner_node_during_stripes(seed):
+    """The owner's other nodes send the stripe of the one that crashes."""
+    async with start_workload(seed, OWNERS[:1]) as workload:
+        world = workload.world
+        world.storages[OWNERS[0]].part_count = 3
+
+        def crash_node(machines):
+            world.loop.call_soon(workload.random.choice(world.list_machines(OWNERS[0])).crash)
+
+        workload.add_trigger("batch", workload.random.randint(1, 6), crash_node)
+        await workload.run_analysis(_draw_draft(workload))
 
 
 async def lose_node_during_partitions(seed):

@@ -1,4 +1,3 @@
-
 import pytest
 
 from consentry.escrow.partitioning import choose_partitioning
