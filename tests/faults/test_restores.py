@@ -44,6 +44,8 @@ def test_one_wrong_clock_per_bank_refuses_nothing(testbed, users, offset_seconds
         ):
             assert_delivered(users, submit_analysis(users))
             assert_delivered(users, earlier)
+    logs = [(testbed.get_directory(n) / "node.log").read_text() for n in testbed.list_nodes(BANK)]
+    assert any(f"clock by {-offset_seconds:+d} s" in log for log in logs)
 
 
 # The remaining tests remove audit records, so they do not use the fixture that checks the history.

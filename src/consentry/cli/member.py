@@ -140,8 +140,9 @@ def replace_node(
     next_step = "Start the node with `consentry node run`."
     if endpoint is not None:
         next_step += (
-            " Its address is in the member file: run `consentry roster add` with that file here "
-            "and at every other member, and update the URL in users' profiles."
+            " The member's other nodes then find it, even while they recover. Once it is ready, "
+            "run `consentry roster add` with the member file here and at every other member, and "
+            "update the URL in users' profiles."
         )
     _print_summary(
         {

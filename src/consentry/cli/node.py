@@ -64,17 +64,18 @@ def restore(backup_directory: Path, directory: Path) -> None:
 @node.command("end-recovery")
 @click.option("--reason", required=True, help="Recorded in the audit trail.")
 @click.confirmation_option(
-    prompt="This voids all of the member's approvals, and may lose changes that only the "
-    "unreachable nodes hold. Continue?"
+    prompt="This voids all of the member's contracts, puts it on hold, and may lose changes that "
+    "only the unreachable nodes hold. `consentry member replace-node` loses nothing. Continue?"
 )
 def end_recovery(reason: str) -> None:
-    """Let a majority of nodes serve without waiting for lost ones. Voids all approvals."""
+    """Let a majority of nodes serve without waiting for lost ones. Starts a hold."""
     connect().end_recovery_wait(reason)
     print_result(
         {"state": "recovered"},
         lambda: print_line(
-            "Recovery has ended and earlier approvals are void. Check the policy, the roster, "
-            "revoked scopes and revoked tokens: recent changes to them may be lost."
+            "Recovery has ended and earlier contracts are void. Recent changes to the roster, "
+            "tables and tokens may be lost. The member grants nothing until an officer has checked "
+            "the policy and the revocations, and has run `consentry hold end`."
         ),
     )
 

@@ -24,7 +24,7 @@ class MembershipMethods(ClientBase):
         return await self._change_roster(RosterChange(roster.version, remove=(name,)))
 
     async def end_recovery_wait(self, reason: str) -> None:
-        """Let the reachable nodes recover without the others. This voids all existing approvals."""
+        """Let the reachable nodes recover without the others. This starts a hold."""
         # Not hedged: two nodes would each record an override.
         errors: list[Exception] = []
         for endpoint in self._session.endpoints:

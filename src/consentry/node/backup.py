@@ -22,7 +22,7 @@ def copy_node_directory(source: Path, destination: Path) -> None:
     """Copy everything durable, and mark the copy of the ledger as possibly out of date.
 
     A node that starts from the copy catches up from its peers. If most nodes start from copies,
-    later revocations may be lost, so they wait for an operator to void the member's approvals.
+    later revocations may be lost, so they wait for an operator, and the member is then on hold.
     """
     config = load_config(source)
     if destination.resolve().is_relative_to(config.directory):

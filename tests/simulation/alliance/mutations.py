@@ -3,7 +3,13 @@
 Where two checks enforce the same rule, the entry removes both.
 """
 
-from tests.simulation.alliance import delegation, escrow_mutations, returns, scenarios
+from tests.simulation.alliance import (
+    delegation,
+    escrow_mutations,
+    restore_scenarios,
+    returns,
+    scenarios,
+)
 from tests.simulation.alliance.escrow_mutations import group_mutations
 from tests.simulation.mutation import Edit
 
@@ -24,6 +30,7 @@ def _omit_evidence(name):
 
 MUTATIONS = {
     **escrow_mutations.MUTATIONS,
+    **restore_scenarios.MUTATIONS,
     **group_mutations(
         scenarios.revoke_during_execution,
         acknowledged_without_closing=[

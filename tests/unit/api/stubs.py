@@ -122,7 +122,12 @@ class StubNode:
             ),
             ledger=self.ledger,
             transport=SimpleNamespace(is_suspected=lambda node: False),
-            services=SimpleNamespace(gateway=self, deliveries=self),
+            services=SimpleNamespace(
+                gateway=self,
+                deliveries=self,
+                hold=SimpleNamespace(is_held_locally=False),
+                witnesses=SimpleNamespace(publish=lambda: asyncio.sleep(0)),
+            ),
         )
         self._server = self.run(start_api(context))
 

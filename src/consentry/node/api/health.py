@@ -90,4 +90,6 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "recovering", "copying table parts and results from the member's other nodes"
     if (sandbox_error := context.engine.get_sandbox_error()) is not None:
         return "no_sandbox", sandbox_error
+    if context.services.hold.is_held_locally:  # Still ready, since officers need its API.
+        return "ready", "the member is on hold and grants nothing; see `consentry hold`"
     return "ready", ""

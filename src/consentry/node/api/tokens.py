@@ -41,7 +41,9 @@ async def list_tokens(call: Call, cursor: str | None = None, limit: Limit = 100)
 @router.route("DELETE", "/v1/tokens/{token_id}", roles=("admin",), is_rate_limited=False)
 async def revoke_token(call: Call, token_id: str) -> TokenInfo:
     """Revoke an API token. The response takes two seconds, after which no node accepts it."""
-    return await call.authenticator.tokens.revoke_token(token_id, call.user.name)
+    info = await call.authenticator.tokens.revoke_token(token_id, call.user.name)
+    await call.context.services.witnesses.publish()
+    return info
 
 
 @router.route("POST", "/v1/sign-out")
