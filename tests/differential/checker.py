@@ -87,13 +87,14 @@ class Checker:
                 is_empty = self.reference.get_result(statement).num_rows == 0
             except (RejectedQueryError, *QUERY_ERRORS):
                 continue
-            if "alliance." not in statement.sql and "bank_0" not in statement.sql:
+            if not re.search(r"alliance\.|bank_0", statement.sql, re.IGNORECASE):
                 continue
             if not is_empty or random.random() < 0.15:
                 break
         features = frozenset(generator.expressions.features)
         key_name = random.choice(generator.sources.key_names or [None])
         label = random.choice([name for name, *_ in generator.sources.ctes] or [None])
+        label = label if label and label in statement.sql else None
         later = statement
         if label and random.random() < 0.7:
             try:

@@ -46,6 +46,8 @@ _PARAMETER_VALUES = {
     "boolean": [True, False],
     "date": [datetime.date(1970, 1, 2), datetime.date(1970, 1, 20)],
     "timestamp": [datetime.datetime(1970, 1, 3, 1), datetime.datetime(1970, 1, 7)],
+    "count": [1, 2, 5],
+    "day": ["1970-01-03", "1970-01-12 00:00:00"],
     "list": [[1, 2, 3], [2, None], [0, 5, 8]],
 }
 # Each field names the family of an operand.
@@ -176,6 +178,8 @@ class ExpressionGenerator:
                 return f"{name}({create_operand()}, {create_operand()})"
             case "constant":
                 return self.create_constant(family)
+        if family == "decimal" and self.draw(0.05, "parameter: evaluated while binding"):
+            return f"round({create_operand()}, {self.create_parameter('count')})"
         template = self.random.choice(_TEMPLATES[family])
         if "lambda" in template or " FOR " in template:
             self.features.add("expression: lambda")
@@ -191,10 +195,13 @@ class ExpressionGenerator:
 
     def create_constant(self, family):
         if family in _PARAMETER_VALUES and self.draw(0.25, "parameter"):
-            name = f"{family}_{self.random.randrange(2)}"
-            self.parameters.setdefault(name, self.random.choice(_PARAMETER_VALUES[family]))
-            return f"${name}"
+            return self.create_parameter(family)
         return self.random.choice(_LITERALS[family])
+
+    def create_parameter(self, kind):
+        name = f"{kind}_{self.random.randrange(2)}"
+        self.parameters.setdefault(name, self.random.choice(_PARAMETER_VALUES[kind]))
+        return f"${name}"
 
     def create_predicate(self, scope, depth=1, has_subqueries=False):
         kinds = {"constant comparison": 10, "comparison": 3, "IS NULL": 2, "IN": 2, "BETWEEN": 1}
@@ -204,6 +211,10 @@ class ExpressionGenerator:
         operator, negation = self.random.choice(COMPARISONS), self.random.choice(["", "NOT "])
 
         def create_comparand():
+            if value.family in ("date", "timestamp") and self.draw(
+                0.2, "parameter: text as a date"
+            ):
+                return self.create_parameter("day")
             if value.family in _MIXED_LITERALS and self.draw(0.2, "predicate: mixed types"):
                 return self.random.choice(_MIXED_LITERALS[value.family])
             return self.create_constant(value.family)

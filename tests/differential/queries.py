@@ -12,6 +12,7 @@ from tests.differential.sources import (
     check_pair_count,
     check_row_count,
 )
+from tests.differential.spellings import respell_statement
 from tests.differential.windows import WindowGenerator
 
 _SUBQUERY_COUNT_MAX = 3
@@ -55,6 +56,8 @@ class QueryGenerator:
             sql += f" ORDER BY {', '.join(expressions.format_sort_key(str(n)) for n in numbers)}"
         if definitions := ", ".join(definition for _, definition, _ in self.sources.ctes):
             sql = f"WITH {'RECURSIVE ' * ('(node, hops)' in definitions)}{definitions} {sql}"
+        if cte_name is None:
+            sql = respell_statement(expressions, sql)
         names = set(re.findall(r"\$([a-z]+_\d)", sql))
         parameters = {k: value for k, value in expressions.parameters.items() if k in names}
         variants = (re.sub(ALTERNATIVES_PATTERN, group, sql) for group in (r"\1", r"\2"))
@@ -142,6 +145,7 @@ class QueryGenerator:
                 body += order
             case "LIMIT":
                 limit = random.choice(["0", "1", "5", "20", "7 OFFSET 2", "30%", "(SELECT 3)"])
+                limit = expressions.create_parameter("count") if expressions.draw(0.1) else limit
                 body += f"{random.choice([order, ' ORDER BY ALL'])} LIMIT {limit}"
                 row_count = row_count if "%" in limit else min(row_count, 20)
         return Relation(f"{keyword} {', '.join(items)} {body}", columns, row_count)
@@ -155,9 +159,9 @@ class QueryGenerator:
         ]
         keys = [key for key in keys if re.search(r"t\d+\.", key.sql)]
         aggregates = [expressions.create_aggregate(scope) for _ in range(random.randint(1, 3))]
-        if source.is_join and expressions.draw(0.1, "aggregate: count(alias.*)"):
+        if source.is_join and expressions.draw(0.25, "aggregate: count(alias.*)"):
             alias = scope[-1].sql.partition(".")[0]
-            aggregates.append(Value(f"count({alias}{random.choice(['.*', ''])})", "integer"))
+            aggregates.append(Value(f"count({alias}{random.choice(['.*', '.*', ''])})", "integer"))
         values, suffix, key_list = keys + aggregates, "", ", ".join(key.sql for key in keys)
         if keys:
             forms = {"keys": 8, "ALL": 2, "numbers": 1, "ROLLUP": 1, "CUBE": 1, "GROUPING SETS": 1}

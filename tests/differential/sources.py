@@ -69,6 +69,7 @@ class SourceGenerator:
                 "recursion": 0.4,
                 "ASOF": 0.7,
                 "POSITIONAL": 0.2,
+                "NEAREST": 0.15,
                 "PIVOT": 0.3,
                 "UNPIVOT": 0.3,
             }
@@ -89,6 +90,8 @@ class SourceGenerator:
                 return self._create_recursion(depth - 1)
             case "ASOF":
                 return self._create_asof_join(depth - 1)
+            case "NEAREST":
+                return self._create_nearest_join(depth - 1)
             case "POSITIONAL":
                 sides = [self._create_query(depth - 1) for _ in range(2)]
                 left, right = (self.add_alias(f"(FROM ({s.sql}) ORDER BY ALL)", s) for s in sides)
@@ -107,7 +110,7 @@ class SourceGenerator:
 
     def create_table(self):
         table = self._random.choice(self._tables)
-        owner = self._random.choice([None] * 6 + OWNERS)
+        owner = self._random.choice([None] * 5 + OWNERS)
         row_count = max(1, table.count_rows(owner))
         cardinalities = {"id": row_count, "account": table.cardinality, "booked": 25, "amount": 25}
         columns = [
@@ -221,6 +224,14 @@ class SourceGenerator:
             if len(terms) > 1 and expressions.draw(0.08, "join condition: OR"):
                 connective, row_count = " OR ", pair_count
             sql = f"{left.sql} {kind} JOIN {right_sql} ON {connective.join(terms)}"
+            if kind == "INNER" and expressions.draw(0.25, "join condition: in WHERE"):
+                product = Relation(
+                    f"{left.sql}, {right_sql}", scope, check_row_count(row_count + 1)
+                )
+                values = random.sample(scope, min(len(scope), 4))
+                return self.select_values(
+                    product, values, suffix=f" WHERE {connective.join(terms)}"
+                )
         row_count = check_row_count(max(row_count, left.row_count, right.row_count))
         if kind in ("SEMI", "ANTI"):
             return left._replace(sql=sql, is_join=True)
@@ -310,6 +321,16 @@ class SourceGenerator:
         return self.select_values(
             Relation(joined, scope, left.row_count + source.row_count), values, suffix=where
         )
+
+    def _create_nearest_join(self, depth):
+        left, right = self.create_source(depth), self.create_table()
+        check_pair_count(left.row_count, right.row_count)
+        value = self._expressions.create_value(left.columns, "integer", 0)
+        distance = f"abs({value.sql} % 50 + 0.25 - {right.columns[0].sql})"  # It has no ties
+        kind = self._random.choice(["INNER", "LEFT"])
+        sql = f"{left.sql} {kind} JOIN {right.sql} EXACT NEAREST 2 BY DISTANCE {distance}"
+        row_count = check_row_count(left.row_count * 2)
+        return Relation(sql, left.columns + right.columns, row_count, is_join=True)
 
     def _create_recursion(self, depth):
         expressions = self._expressions

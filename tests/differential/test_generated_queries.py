@@ -32,26 +32,31 @@ def alliance(tmp_path_factory):
         yield alliance
 
 
-def assert_no_difference(outcomes):
-    assert [(o.case.seed, o.reason) for o in outcomes if o.verdict == "differing"] == []
-    assert Counter(outcome.verdict for outcome in outcomes)["compared"] > 0.9 * len(outcomes)
-    assert {mode for outcome in outcomes for mode in outcome.modes} >= MODES
+def assert_no_difference(check_seed, seeds, query_count_min):
+    """Check `seeds` until there are enough, and every mode has been compared."""
+    verdicts, modes = Counter(), set()
+    for seed in seeds:
+        outcome = check_seed(seed)
+        assert outcome.verdict != "differing", outcome
+        verdicts[outcome.verdict] += 1
+        modes.update(outcome.modes)
+        if verdicts["compared"] >= query_count_min and modes >= MODES:
+            break
+    assert modes >= MODES
+    assert verdicts["compared"] > 0.9 * verdicts.total()
 
 
 def test_planner_and_workers_match_the_pooled_database(tmp_path):
-    worker = Worker(list_calls(), tmp_path, None, is_reducing=False)
-    try:
-        seeds = [*range(70), *range(LARGE_DATASET_SEED, LARGE_DATASET_SEED + 15)]
-        assert_no_difference([worker.check(seed) for seed in seeds])
-    finally:
-        worker.close()
+    seeds = [*range(LARGE_DATASET_SEED, LARGE_DATASET_SEED + 15), *range(200)]
+    with closing(Worker(list_calls(), tmp_path, None, is_reducing=False)) as worker:
+        assert_no_difference(worker.check, seeds, 85)
 
 
 def test_running_alliance_matches_the_pooled_database(alliance, tmp_path):
     target = AllianceTarget(alliance, tmp_path, partition_period=1)
     with closing(Checker(target, list_calls(), tmp_path)) as checker:
-        seeds = range(SEEDS_PER_DATASET, SEEDS_PER_DATASET + 30)
-        assert_no_difference([checker.check_case(checker.create_case(seed)) for seed in seeds])
+        seeds = range(SEEDS_PER_DATASET, 3 * SEEDS_PER_DATASET)
+        assert_no_difference(lambda seed: checker.check_case(checker.create_case(seed)), seeds, 25)
 
 
 def test_every_stored_type_is_delivered_after_each_change_of_its_table(alliance, tmp_path):

@@ -6,16 +6,28 @@ import pytest
 
 from tests.differential.checker import Case
 from tests.differential.queries import Statement
+from tests.differential.reference import select_parameters
 from tests.differential.workers import Worker
 
+PARAMETERS = {"text": "K1", "number": 2}
 QUERIES = {
+    "collated_parameter": "SELECT id FROM alliance.facts_0 WHERE name = $text COLLATE NOCASE",
+    "parameter_in_a_struct": "SELECT {'a': $number, 'b': name}.a + id FROM alliance.facts_0",
     "limit_from_a_subquery": "SELECT id FROM alliance.facts_0 ORDER BY id LIMIT (SELECT 3)",
+    "bitstring_count": """
+        SELECT name, bit_count(bitstring_agg(branch) FILTER (id > 90)) FROM alliance.facts_0
+        GROUP BY name""",
     "table_only_in_a_recursive_term": """
         WITH RECURSIVE walk(node, hops) AS (
             SELECT 2::BIGINT, 0 UNION
             SELECT DISTINCT branch, hops + 1 FROM walk JOIN alliance.facts_0 ON node = account
             WHERE hops < 3)
         FROM walk""",
+}
+REFUSED_QUERIES = {
+    "needs its range": "SELECT bitstring_agg(branch % 9)::VARCHAR FROM alliance.facts_0",
+    "TRY cannot enclose": """
+        SELECT id FROM alliance.facts_0 WHERE TRY(list_distance([score, 1], [1, score])) >= 0""",
 }
 
 
@@ -28,5 +40,13 @@ def worker(tmp_path_factory):
 @pytest.mark.parametrize("name", QUERIES)
 def test_query_matches_the_pooled_database(worker, name):
     sql = QUERIES[name]
-    outcome = worker.check(Case(0, Statement(sql, sql, {})))
+    outcome = worker.check(Case(0, Statement(sql, sql, select_parameters(sql, PARAMETERS))))
     assert (outcome.verdict, outcome.reason) == ("compared", "")
+
+
+@pytest.mark.parametrize("expected_reason", REFUSED_QUERIES)
+def test_query_that_duckdb_can_answer_wrongly_is_refused(worker, expected_reason):
+    sql = REFUSED_QUERIES[expected_reason]
+    outcome = worker.check(Case(0, Statement(sql, sql, {})))
+    assert outcome.verdict == "refused"
+    assert expected_reason in outcome.reason

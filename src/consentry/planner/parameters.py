@@ -52,6 +52,17 @@ class ParameterUses:
             yield self._table_function_sites + non_strings
         if len(sites) > len(non_strings):
             yield self._table_function_sites + sites
+        # Lastly the operands of COLLATE, and the first arguments of calls such as `struct_pack`.
+        sampled = {id(node): node for node in self._table_function_sites + sites}
+        other_sites = {
+            id(parameter): parameter
+            for node in iter_nodes(self._root if self.nodes else ())
+            if node.get("class") in ("FUNCTION", "COLLATE")
+            for parameter in _find_parameters(node)
+            if id(parameter) not in self._coercion_contexts
+        }
+        if other_sites.keys() - sampled.keys():
+            yield list((sampled | other_sites).values())
 
     def check_samples_are_visible(self, sites: Sequence[Json], markers: Collection[str]) -> None:
         """Raise `UnsupportedError` if the binder folded a sample into an ordinary constant."""

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from consentry.planner.bitstring_counts import rewrite_bitstring_counts
 from consentry.planner.bound_plans import CONJUNCT_PREFIX, READ_TABLE_PREFIX, SAVED_CTE_PREFIX
 from consentry.planner.database import (
     Json,
@@ -114,6 +115,7 @@ class Statement:
 
 def create_statement(root: Json, parameter_types: Mapping[str, str]) -> Statement:
     """Take ownership of the validated tree `root`. Keys of `parameter_types` are in lower case."""
+    rewrite_bitstring_counts(root)
     reads = find_table_reads(root)
     parameters = ParameterUses(root, parameter_types)
     qualified_columns = _find_qualified_columns(root, reads)

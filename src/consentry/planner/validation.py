@@ -33,6 +33,9 @@ _VOLATILE_FUNCTIONS = _ENVIRONMENT_KEYWORDS | frozenset(
 _OPERATION_CLASSES = ("BETWEEN", "COMPARISON", "FUNCTION", "OPERATOR", "SUBQUERY", "WINDOW")
 _QUERY_NODES = ("SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE")
 _RELATION_NAME = re.compile(r"_(fragment|step|reused)_\d+")
+_LIST_METRIC = re.compile(
+    r"list_\w*(distance|similarity|(dot|inner)_product)|<[-=]>", re.IGNORECASE
+)
 _BRACKETS = re.compile(r"""'[^']*'|"[^"]*"|--[^\n]*|([(\[{])|([)\]}])""")
 
 
@@ -132,6 +135,11 @@ def _find_problem(node: Json) -> str | None:
         # `user` is a common column name. As a keyword it is the same constant on every node.
         if name in _ENVIRONMENT_KEYWORDS and name != "user":
             return _describe_volatile_function(name)
+    if node_type == "OPERATOR_TRY" and any(
+        _LIST_METRIC.fullmatch(part.get("function_name", "")) for part in iter_nodes(node)
+    ):
+        # DuckDB 2.0.1 can return NULL for every row of a vector in which one list has a NULL.
+        return "TRY cannot enclose a list distance or product; use the array_ function instead"
     if node_class == "STAR" and contains_class(node.get("expr"), "PARAMETER"):
         return "a parameter cannot select columns, because flows do not depend on parameter values"
     return None

@@ -116,6 +116,7 @@ export function formatValue(value, type) {
     case Type.Decimal:
       return formatDecimal(value, type.scale);
     case Type.Float:
+      if (Object.is(value, -0)) return "-0";
       return type.precision === Precision.SINGLE ? formatSingleFloat(value) : String(value);
     case Type.Date:
       return formatDate(Math.round(value / MILLISECONDS_PER_DAY));
@@ -140,6 +141,9 @@ export function formatValue(value, type) {
     case Type.LargeListView:
       return `[${Array.from(value, (item) => formatNested(item, type.children[0].type)).join(", ")}]`;
     case Type.Struct:
+      // The decoder assigns the fields to a plain object, which drops one of this name.
+      if (type.children.some((field) => field.name === "__proto__"))
+        throw new Error("The console cannot format a struct field named __proto__. Rename it.");
       return `{${type.children.map((field) => `${JSON.stringify(field.name)}: ${formatNested(value[field.name], field.type)}`).join(", ")}}`;
     case Type.Map: {
       const [keyType, itemType] = type.children[0].type.children.map((field) => field.type);
