@@ -218,13 +218,8 @@ class Attempts:
     async def _handle_majority_check(self, peer: Peer, request: CheckMajority) -> None:
         await self._resources.ledger.read([POLICY_PREFIX])  # No record has this key.
 
-    async def stop_attempts(self, is_selected: Callable[[Iterable[Signed]], bool]) -> None:
-        """Stop each of this node's attempts whose permits so far are selected."""
-        selected = [
-            held
-            for held in self._attempts.values()
-            if is_selected(grant.permit for grant in held.grants.values())
-        ]
+    async def stop_attempts(self, is_selected: Callable[[HeldAttempt], bool]) -> None:
+        selected = list(filter(is_selected, self._attempts.values()))
         await asyncio.gather(*(held.stop() for held in selected))
 
     async def _handle_stop(self, peer: Peer, request: StopAttempts) -> tuple[str, ...]:

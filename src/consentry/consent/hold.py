@@ -42,6 +42,7 @@ class Hold:
         # Set while peers remain to be asked whether this member was rolled back.
         self.check_witnesses: Callable[[str | None], Awaitable[None]] | None = None
         self.peer_epochs: dict[bytes, int] = {}  # By the `verify_key` of a member that was held
+        self.closed_epoch = 0  # Every attempt from before this hold is known to have stopped
         self._ended_epoch = 0
         self._void_number = 1  # `latest` reflects the `void/` records below this number
         self._clock_leads: dict[str, float] = {}  # By requester: how far its time is ahead
@@ -82,10 +83,10 @@ class Hold:
                 raise self._create_void_error()
             await self.check_not_held()
 
-    async def check_unknown_contract(self, caller: str) -> None:
-        """A contract that the ledger lacks, and for which a permit is requested, was forgotten."""
+    async def check_record(self, caller: str, epoch: int = 0) -> None:
+        """Refuse a record from an earlier `epoch`. The default stands for one that is missing."""
         await self.wait_for_witnesses(caller)
-        if self.epoch:
+        if epoch < self.epoch:
             raise self._create_void_error()
 
     async def check_not_held(self) -> None:

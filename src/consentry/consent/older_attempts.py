@@ -11,7 +11,7 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from consentry.consent.attempts import Attempts
+from consentry.consent.attempts import Attempts, HeldAttempt
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.ledger.holds import HOLD_PREFIX, get_hold_key
@@ -67,6 +67,7 @@ class OlderAttempts:
             await retry_while_unavailable(resources.environment.random, hold.refresh)
         while hold.latest is not None and (members := self._list_unconfirmed_members(hold.epoch)):
             await asyncio.wait([self._start_closing(hold.latest, member) for member in members])
+        hold.closed_epoch = hold.epoch
 
     def fix_members(self, epoch: int) -> Record:
         """Return the record that exempts members who join later. It goes with the hold's end."""
@@ -140,8 +141,13 @@ class OlderAttempts:
                 item.member == peer.member and resources.hold.is_void(item) for item in permits
             )
 
+        def is_affected(held: HeldAttempt) -> bool:
+            # As an escrow, the caller has also forgotten which results it has sent.
+            is_delivery = (held.attempt.kind, held.attempt.escrow) == ("delivery", peer.member)
+            return is_delivery or has_void_permit(grant.permit for grant in held.grants.values())
+
         await asyncio.gather(
-            self._attempts.stop_attempts(has_void_permit),
+            self._attempts.stop_attempts(is_affected),
             self._releases.stop_releases(has_void_permit),
         )
 

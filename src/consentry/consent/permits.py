@@ -105,7 +105,7 @@ class Permits:
         try:
             entry = await self._contracts.get_contract(attempt.contract_id)
         except NotFoundError:
-            await resources.hold.check_unknown_contract(peer.member)
+            await resources.hold.check_record(peer.member)
             raise
         contract = entry.contract
         self.check_attempt(peer, attempt, contract)

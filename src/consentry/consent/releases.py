@@ -172,10 +172,13 @@ class ReleaseLog:
         keys = [_get_permit_set_key(item) for item in attempt_ids if item not in open_senders]
         unknown_keys = [key for key in keys if ledger.get_local(key) is None]
         absent_keys = set(unknown_keys).difference(await ledger.read(unknown_keys))
+        hold = self._resources.hold
+        await hold.wait_for_witnesses()
+        may_have_forgotten = hold.closed_epoch != hold.epoch
         return [
             FenceReceipt(
                 attempt_id,
-                released=_get_permit_set_key(attempt_id) not in absent_keys,
+                released=may_have_forgotten or _get_permit_set_key(attempt_id) not in absent_keys,
                 open_senders=tuple(open_senders.get(attempt_id, ())),
             )
             for attempt_id in attempt_ids

@@ -219,6 +219,7 @@ class Jobs:
             run_id=attempt.run_id,
             conditions=job.conditions,
             row_count=output.row_count,
+            epoch=resources.hold.epoch,
         )
         records = [
             *result.create_records(),

@@ -65,6 +65,7 @@ class StoredResult(StoredObject, frozen=True, kw_only=True):
     run_id: str
     conditions: Conditions  # Those that the result was checked against
     row_count: int
+    epoch: int = 0  # Of the escrow's latest hold. Its next hold voids the result
 
     def create_records(self) -> list[Record]:
         """Return the result's record, and a copy for each origin, by which a deletion finds it."""

@@ -145,8 +145,11 @@ class ResultSender:
         key = get_result_key(attempt.result_id or "")
         record = await resources.find_record(key)
         if record is None:
+            await resources.hold.check_record(peer.member)
             raise PermissionDeniedError(f"{resources.member} stores no such result")
         result = decode(record.value, StoredResult)
+        # A restore may have lost the result's deletion, and the fences of its closed permits.
+        await resources.hold.check_record(peer.member, result.epoch)
         deletion = resources.ledger.get_local(CLOSED_PREFIX + key)
         content = ResultContent(
             contract_id=result.contract_id,

@@ -1,16 +1,13 @@
 """Scenarios with restored disks and wrong clocks, and the mutations that they detect."""
 
 import asyncio
-import contextlib
 
-from consentry.consent.messages import DeleteDerivedData, EndDelivery
+from consentry.consent.messages import DeleteDerivedData, EndDelivery, StopAttempts
 from consentry.consent.older_attempts import StopOlderAttempts
 from consentry.consent.witnesses import GetWitness, StoreWitness
 from consentry.escrow.messages import OpenDelivery
 from consentry.escrow.objects import RESULT_GROUP
 from consentry.model.consent import Scope
-from consentry.model.errors import ConsentryError
-from consentry.model.identity import NodeId
 from tests.simulation.alliance.clients import ClientConnection
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
 from tests.simulation.alliance.escrow_mutations import group_mutations
@@ -24,6 +21,7 @@ from tests.simulation.alliance.restores import (
     submit_during_hold,
     take_snapshot,
 )
+from tests.simulation.alliance.returns import call_escrow, record_open_requests
 from tests.simulation.alliance.scenarios import delay_requests, start_workload
 from tests.simulation.alliance.users import ANALYST
 from tests.simulation.alliance.workload import ESCROW, MEMBERS, OWNERS, REQUESTER
@@ -38,6 +36,21 @@ async def _require_delivery(workload, name, **fields):
     is_delivered = analyst.status.state == "ready" and await analyst.fetch_result(REQUESTER)
     workload.world.require(is_delivered, name, f"a new run ended as {analyst.status.reason}")
     return analyst
+
+
+async def _roll_back_witnessed(workload, snapshot):
+    """Lose a change that peers have witnessed, and that covers no contract."""
+    [machine] = snapshot
+    await machine.process.create_task(machine.services.witnesses.publish())
+    roll_back(snapshot)
+
+
+async def _download_during(workload, analyst, operation):
+    """Run `operation` while a slow client's chunks wait in the gateway's socket buffer."""
+    world = workload.world
+    workload.add_trigger("write", RESULT_CHUNK_COUNT, lambda _: workload.start(operation()))
+    connection = ClientConnection(world, ANALYST, REQUESTER, analyst.status.run_id, 3.0)
+    await connection.fetch_result(world.list_machines(REQUESTER)[0])
 
 
 async def roll_back_member(seed):
@@ -106,51 +119,62 @@ async def restore_escrow(seed):
 async def revoke_forgotten_delivery(seed):
     """The owner is rolled back to before the permit of a download that is still running."""
     async with start_workload(seed) as workload:
-        world, officer = workload.world, workload.officers[OWNER]
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
-        snapshot = take_snapshot(world, OWNER)
-        await officer.revoke(Scope("purpose", "audit"))
+        snapshot = take_snapshot(workload.world, OWNER)
         delay_requests(workload, StopOlderAttempts, seconds=1.0)
 
         async def roll_back_and_revoke():
-            roll_back(snapshot)
-            await officer.revoke(SCOPE)
-            await officer.revoke(Scope("purpose", "audit"))
+            await _roll_back_witnessed(workload, snapshot)
+            await workload.officers[OWNER].revoke(SCOPE)
 
-        workload.add_trigger(
-            "write", RESULT_CHUNK_COUNT, lambda _: workload.start(roll_back_and_revoke())
-        )
-        connection = ClientConnection(world, ANALYST, REQUESTER, analyst.status.run_id, 3.0)
-        await connection.fetch_result(world.list_machines(REQUESTER)[0])
+        await _download_during(workload, analyst, roll_back_and_revoke)
 
 
 async def present_forgotten_permit(seed):
     """A gateway keeps its permits, and presents them after the restored owner's revocation."""
     async with start_workload(seed) as workload:
-        world, officer = workload.world, workload.officers[OWNER]
+        world, requests = workload.world, record_open_requests(workload.world)
         world.checker.dishonest_member = REQUESTER
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
-        snapshot, requests = take_snapshot(world, OWNER), []
-        world.network.request_observers.append(
-            lambda _, __, request: isinstance(request, OpenDelivery) and requests.append(request)
-        )
+        snapshot = take_snapshot(world, OWNER)
         delay_requests(workload, EndDelivery, DeleteDerivedData)
         await analyst.fetch_result(REQUESTER)
-        await officer.revoke(Scope("purpose", "audit"))
-        roll_back(snapshot)
-        await officer.revoke(SCOPE)
+        await _roll_back_witnessed(workload, snapshot)
+        await workload.officers[OWNER].revoke(SCOPE)
         if seed % 2:
             world.list_machines(ESCROW)[0].crash()
             await world.boot_all()
-        [gateway] = world.list_machines(REQUESTER)
+        await call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
 
-        async def open_delivery():
-            with contextlib.suppress(ConsentryError):
-                request = OpenDelivery(requests[-1].permit_set, 0)
-                await gateway.transport.call(NodeId(ESCROW, 0), request)
 
-        await gateway.process.create_task(open_delivery())
-        await officer.revoke(Scope("purpose", "audit"))
+async def replay_permits_at_restored_escrow(seed):
+    """The escrow forgets the fence with which it closed an owner's permit, and the deletion."""
+    async with start_workload(seed) as workload:
+        world, requests = workload.world, record_open_requests(workload.world)
+        world.checker.dishonest_member = REQUESTER
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        await asyncio.sleep(1)
+        snapshot = take_snapshot(world, ESCROW)
+        await analyst.fetch_result(REQUESTER)
+        await workload.officers[OWNER].revoke(SCOPE)
+        await _roll_back_witnessed(workload, snapshot)
+        await end_hold(world, ESCROW)
+        await call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
+
+
+async def fence_delivery_at_restored_escrow(seed):
+    """The escrow forgets a release whose chunks wait in a gateway that no stop request reaches."""
+    async with start_workload(seed) as workload:
+        world = workload.world
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        snapshot = take_snapshot(world, ESCROW)
+        delay_requests(workload, StopAttempts, *[StopOlderAttempts][: seed % 2], seconds=2.5)
+
+        async def roll_back_and_revoke():
+            await _roll_back_witnessed(workload, snapshot)
+            await workload.officers[OWNER].revoke(SCOPE)
+
+        await _download_during(workload, analyst, roll_back_and_revoke)
 
 
 async def replay_and_forge_witnesses(seed):
@@ -199,6 +223,8 @@ RESTORE_SCENARIOS = (
     restore_escrow,
     revoke_forgotten_delivery,
     present_forgotten_permit,
+    replay_permits_at_restored_escrow,
+    fence_delivery_at_restored_escrow,
     replay_and_forge_witnesses,
     set_one_clock_wrong,
 )
@@ -254,7 +280,7 @@ MUTATIONS = {
             Edit(_ACKNOWLEDGE, "self._older_attempts.wait_until_closed(),", "")
         ],
         older_attempts_not_stopped=[
-            Edit(f"{_OLDER}._handle_stop", "self._attempts.stop_attempts(has_void_permit),", "")
+            Edit(f"{_OLDER}._handle_stop", "self._attempts.stop_attempts(is_affected),", "")
         ],
     ),
     **group_mutations(
@@ -265,6 +291,17 @@ MUTATIONS = {
         peer_hold_forgotten_at_restart=[
             Edit(f"{_OLDER}.start", "self._observe_peer_hold(record)", "pass")
         ],
+    ),
+    **group_mutations(
+        replay_permits_at_restored_escrow,
+        older_result_delivered=[Edit(f"{_HOLD}.check_record", "epoch < self.epoch", "False")],
+    ),
+    **group_mutations(
+        fence_delivery_at_restored_escrow,
+        forgotten_release_denied=[
+            Edit("consent.releases:ReleaseLog.fence_attempts", "may_have_forgotten or", "")
+        ],
+        forgotten_delivery_not_stopped=[Edit(f"{_OLDER}._handle_stop", "is_delivery or", "")],
     ),
     **group_mutations(
         replay_and_forge_witnesses,

@@ -16,7 +16,7 @@ from tests.simulation.alliance.users import ANALYST
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
 
 
-def _record_open_requests(world):
+def record_open_requests(world):
     requests = []
     world.network.request_observers.append(
         lambda _, __, request: isinstance(request, OpenDelivery) and requests.append(request)
@@ -24,7 +24,7 @@ def _record_open_requests(world):
     return requests
 
 
-async def _call_escrow(world, request):
+async def call_escrow(world, request):
     [machine] = world.list_machines(REQUESTER)
 
     async def call():
@@ -39,7 +39,7 @@ async def _end_and_revoke(workload, permit_set):
         (NodeId(signed.member, 0), decode(signed.payload, Permit).variant)
         for signed in permit_set.permits
     )
-    await _call_escrow(workload.world, EndDelivery(permit_set.attempt, permits))
+    await call_escrow(workload.world, EndDelivery(permit_set.attempt, permits))
     await asyncio.sleep(1.5)
     await workload.officers[OWNERS[0]].revoke(SCOPE)
 
@@ -49,11 +49,11 @@ async def read_after_ending_delivery(seed):
     async with start_workload(seed) as workload:
         world = workload.world
         world.checker.dishonest_member = REQUESTER
-        requests = _record_open_requests(world)
+        requests = record_open_requests(world)
         delay_requests(workload, DeleteDerivedData)
         await workload.run_analysis(workload.create_draft(), fetch_count=1)
         await _end_and_revoke(workload, requests[-1].permit_set)
-        await _call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
+        await call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
 
 
 async def end_delivery_of_another_gateway(seed):
@@ -62,7 +62,7 @@ async def end_delivery_of_another_gateway(seed):
         world, recipient = workload.world, OWNERS[1]
         draft = workload.create_draft(recipients=(REQUESTER, recipient))
         analyst = await workload.run_analysis(draft, fetch_count=0)
-        requests = _record_open_requests(world)
+        requests = record_open_requests(world)
         workload.add_trigger(
             "write",
             RESULT_CHUNK_COUNT,

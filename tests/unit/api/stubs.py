@@ -120,6 +120,7 @@ class StubNode:
             environment=Environment(
                 NodeId("bank_01", index), "boot", roster, member.get_time, random.Random(index)
             ),
+            engine=SimpleNamespace(get_sandbox_error=lambda: None),
             ledger=self.ledger,
             transport=SimpleNamespace(is_suspected=lambda node: False),
             services=SimpleNamespace(
