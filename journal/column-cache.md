@@ -1,5 +1,7 @@
 # A column cache at the owner
 
+Release 0.4.0 removed this cache: see [scheduling.md](scheduling.md).
+
 ## Problem
 
 On the reference workload, senders used 124 ms of CPU per analysis, or about 5 ms per stream, although

@@ -1,5 +1,7 @@
 # Part pruning
 
+This is the design of release 0.3.0. [scheduling.md](scheduling.md#pruning) has its successor.
+
 ## Problem
 
 A filter on one week of a table with 1,000 daily parts should cost what that week's 7 parts cost. DuckDB

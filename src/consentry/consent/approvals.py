@@ -226,7 +226,6 @@ class Approvals:
         return SlotRecord(
             run_id,
             {table.name: table.snapshot_id for table in pinned},
-            {table.name: 1 << table.byte_count.bit_length() for table in pinned},
         )
 
     async def _request_review(self, entry: SignedContract, run_id: str, message: str) -> None:

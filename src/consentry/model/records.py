@@ -161,7 +161,6 @@ class SlotRecord(Struct, frozen=True):
 
     run_id: str
     snapshots: dict[str, str]
-    size_classes: dict[str, int]  # Table -> stored bytes, rounded up to a power of two
 
 
 class PermitRecord(Struct, frozen=True):

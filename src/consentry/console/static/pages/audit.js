@@ -18,6 +18,7 @@ const { a, button, code, details, div, input, span, summary } = tags;
 
 const KINDS = [
   "release",
+  "estimate",
   "join_keys",
   "delivery",
   "approval",
@@ -46,7 +47,7 @@ const KINDS = [
 const SECONDS_PER_DAY = 86400;
 
 function describeRecord({ kind, table, columns = [], destination, user, details = {} }) {
-  if (kind === "release" || kind === "join_keys")
+  if (["release", "estimate", "join_keys"].includes(kind))
     return [`${table} → ${destination}`, createSubtext(code(columns.join(", ")))];
   if (kind === "delivery") return `Result → ${details.recipient}`;
   if (kind === "permit") return `For ${details.attempt_kind} at ${details.holder}`;
