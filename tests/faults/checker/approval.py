@@ -46,7 +46,7 @@ def _check_release(history, record):
         record["table"],
         record["columns"],
     )
-    if record["kind"] == "release":
+    if record["kind"] in ("release", "estimate"):
         senders, receivers = terms["owners"], terms["escrows"]
         is_declared = table in template.columns and set(columns) <= set(template.columns[table])
     else:
