@@ -4,12 +4,13 @@ import asyncio
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import click
 from msgspec.structs import replace
 
-from consentry.consent.open_permits import PERMIT_GROUP, get_permit_key
+from consentry.consent.open_permits import get_permit_key
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import NodeEntry
 from consentry.ledger.database import open_database
@@ -17,7 +18,6 @@ from consentry.ledger.interface import Record
 from consentry.ledger.messages import ListTopic
 from consentry.ledger.store import Store
 from consentry.model.encoding import decode, encode
-from consentry.model.identity import NodeId
 from consentry.model.records import AUDIT_TOPIC, PermitRecord
 from consentry.node.config import LEDGER_FILE_NAME
 
@@ -38,30 +38,39 @@ _CASES = {
 }
 
 
-def _write_permits(node: NodeEntry, node_count: int, kind: str, count: int) -> NodeId:
-    """Store copies of the replica's one permit of `kind`, as attempts that have ended."""
+def _open_store(node: NodeEntry, node_count: int) -> Store:
+    return Store(open_database(Path(node.data_directory) / LEDGER_FILE_NAME, node_count))
 
-    async def write_permits() -> NodeId:
-        store = Store(open_database(Path(node.data_directory) / LEDGER_FILE_NAME, node_count))
+
+async def _read_permit(nodes: list[NodeEntry], kind: str) -> Record:
+    """Return a permit record of `kind`. A minority of the replicas may lack it."""
+    records: list[Record] = []
+    for node in nodes:
+        store = _open_store(node, len(nodes))
         query = ListTopic({}, AUDIT_TOPIC, None, "permit/", None, 10, False)
-        records = map(store.index.load_record, store.index.find_topic_entries(query))
-        template = next(r for r in records if decode(r.value, PermitRecord).attempt.kind == kind)
-        permit = decode(template.value, PermitRecord)
+        records += map(store.index.load_record, store.index.find_topic_entries(query))
+        await store.commits.close()
+    return next(r for r in records if decode(r.value, PermitRecord).attempt.kind == kind)
 
-        def create_copy(index: int) -> Record:
-            attempt = replace(permit.attempt, nonce=f"{index:032x}")
-            key = get_permit_key(attempt.attempt_id, "0" * 16)
-            value = encode(PermitRecord(attempt, permit.scopes))
-            return replace(template, key=key, value=value, group=PERMIT_GROUP)
 
+def _write_permits(node: NodeEntry, node_count: int, template: Record, count: int) -> None:
+    """Store copies of `template`, as the open permits of attempts that have ended."""
+    permit = decode(template.value, PermitRecord)
+
+    def create_copy(index: int) -> Record:
+        attempt = replace(permit.attempt, nonce=f"{index:032x}")
+        key = get_permit_key(attempt.attempt_id, "0" * 16)
+        return replace(template, key=key, value=encode(PermitRecord(attempt, permit.scopes)))
+
+    async def write_permits() -> None:
+        store = _open_store(node, node_count)
         for start in range(0, count, _BATCH_SIZE):
             indexes = range(start, min(start + _BATCH_SIZE, count))
             store.store_records(list(map(create_copy, indexes)))
             await store.commits.resolve_when_synced(None)
         await store.commits.close()
-        return permit.attempt.holder
 
-    return asyncio.run(write_permits())
+    asyncio.run(write_permits())
 
 
 def _time_closing(directory: Path, node_count: int, case: str, count: int, revoke: bool) -> float:
@@ -72,9 +81,13 @@ def _time_closing(directory: Path, node_count: int, case: str, count: int, revok
         nodes = [alliance.get_node(_ISSUER, index) for index in range(node_count)]
         for node in nodes:
             alliance.kill_node(_ISSUER, node.index)
+        template = asyncio.run(_read_permit(nodes, kind))
+        write_permits = partial(
+            _write_permits, node_count=node_count, template=template, count=count
+        )
         with ProcessPoolExecutor(node_count) as executor:
-            futures = [executor.submit(_write_permits, n, node_count, kind, count) for n in nodes]
-            (holder,) = {future.result() for future in futures}
+            list(executor.map(write_permits, nodes))
+        holder = decode(template.value, PermitRecord).attempt.holder
         if not is_holder_running:
             alliance.kill_node(holder.member, holder.index)
         alliance.start_nodes([(_ISSUER, node.index) for node in nodes])

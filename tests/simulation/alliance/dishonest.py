@@ -19,12 +19,14 @@ from consentry.consent.messages import (
     RequestPermit,
     ReturnPermits,
 )
+from consentry.consent.open_permits import get_permit_key
 from consentry.escrow.messages import ExecuteRun, ExecutionReply, OpenDelivery, ReadDelivery
+from consentry.ledger.interface import Record
 from consentry.model.consent import Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConsentryError
-from consentry.model.records import PermitSet
+from consentry.model.records import PermitRecord, PermitSet
 from consentry.transport.hedging import call_member
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
 from tests.simulation.alliance.planner import create_plan
@@ -65,7 +67,11 @@ class DishonestRequester:
                 contract = self._world.checker.contracts[request.attempt.contract_id]
                 if request.attempt.kind == "execution" and REQUESTER in contract.owners:
                     raise  # Its own nodes would not release under that permit, and stall the run.
-            return PermitGrant(_sign_permit(signer, request.attempt, contract))
+            attempt = request.attempt
+            if attempt.escrow == REQUESTER:  # Its own sender reads the permit's scopes.
+                key, value = get_permit_key(attempt.attempt_id, ""), PermitRecord(attempt, ())
+                await machine.ledger.append([Record(key, encode(value), machine.get_time())])
+            return PermitGrant(_sign_permit(signer, attempt, contract))
 
         handlers[RequestPermit] = grant_permit
 
