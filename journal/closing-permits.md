@@ -22,9 +22,10 @@ rules are now in `consentry.protocol`, and their proofs in [docs/protocol.md](..
 | Close a delivery permit on the gateway's word, if it never presented it | Unsafe: a dishonest gateway presents it after the acknowledgment |
 | The escrow obtains the delivery's permits | The same round trip, and the issuers no longer authenticate the gateway |
 | Remember for a second that the escrow answered | Saves the round trip only for repeated fetches, and leaks in that second |
-| **Ask the escrow for a majority read first** | Chosen. It adds one call and one read to a fetch. A waiting fetch overlaps it with the commit |
+| Ask the escrow for a majority read first | Built first. Two of 3,000 schedules then piled up over 64 permits: a member whose syncs had failed still answered reads |
+| **Ask whether a majority can write** | Chosen. It adds one call and one ledger round without a sync to a fetch. A waiting fetch overlaps it with the commit |
 
-A window remains between that read and the return of the permits. Only the escrow's word can close it.
+A window remains between that check and the return of the permits. Only the escrow's word can close it.
 
 **The sweep asked only the holder,** and gave up if it was silent. It now collects fences. Fencing at once on one
 failed probe was rejected: a single broken link would restart a long transfer again and again. The probe goes through each
@@ -44,6 +45,22 @@ response that the client has not read yet.
 
 The early fetch, permit MACs, returns inside permit requests, the release delay and the second approval path
 caused none of these faults, and are unchanged.
+
+## Closing a backlog
+
+`python -m bench.closing` stores open permits at one owner of five nodes, starts it, and times a revocation. These are
+single runs on a shared 32-core machine, at a load average of 13 to 37. With 100,000 permits:
+
+| Change | Execution | Execution, dead holder | Delivery |
+|---|--:|--:|--:|
+| Batches per peer | | | 32.7 and 30.5 s |
+| The sweep skips what a revocation is closing; closures are looked up in memory | 28.8 s | 32.9 s | 22.1 s |
+| A node records no closure that another has recorded | 18.3 and 19.8 s | 31.6 s | 22.7 s |
+
+The guess was that fences would dominate. The escrow's nodes used 4 s each. Most of the rest is the issuer's ledger: every
+replica stores 100,000 closures, and answers five listings of the open permits. The sweep alone closed 100,000 delivery
+permits in 21.7 s, including its first wait of 5 s. With 10,000 permits the three cases took 1.0, 2.6 and 1.5 s.
+Acknowledging before the closures are stored would avoid that wait, and was not built: a crash would reopen them.
 
 ## Final refusals
 

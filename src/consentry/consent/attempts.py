@@ -23,7 +23,7 @@ from consentry.consent.resources import Resources
 from consentry.model.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
 from consentry.model.errors import ConsentryError, PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.records import POLICY_PREFIX, PermitSet
+from consentry.model.records import PermitSet
 from consentry.model.signing import Signed, decode_document
 from consentry.model.tasks import gather_or_cancel
 from consentry.transport.hedging import call_from_node
@@ -216,7 +216,7 @@ class Attempts:
             )
 
     async def _handle_majority_check(self, peer: Peer, request: CheckMajority) -> None:
-        await self._resources.ledger.read([POLICY_PREFIX])  # No record has this key.
+        await self._resources.ledger.check_writable()
 
     async def stop_attempts(self, is_selected: Callable[[HeldAttempt], bool]) -> None:
         selected = list(filter(is_selected, self._attempts.values()))

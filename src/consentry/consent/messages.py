@@ -203,7 +203,7 @@ class CheckReceipts(Request[list[bool]], frozen=True):
 
 
 class CheckMajority(Request[None], frozen=True):
-    """Succeeds if a majority of the member's nodes answers the callee."""
+    """Succeeds if a majority of the member's nodes answers the callee, and can write."""
 
 
 class Ping(Request[None], frozen=True):

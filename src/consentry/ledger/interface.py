@@ -76,6 +76,9 @@ class Ledger(Protocol):
         in order to share a sync with other writes.
         """
 
+    async def check_writable(self) -> None:
+        """Return if a majority of replicas would accept a write. It stores and syncs nothing."""
+
     def publish(self, records: Sequence[Record]) -> None:
         """Store `records` on every replica in the background. A crash may lose them."""
 

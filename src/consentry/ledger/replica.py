@@ -37,6 +37,9 @@ class Replica:
     def execute(self, operation: Operation) -> tuple[Outcome, bool]:
         """Return the outcome, and whether it must not be reported before the next sync."""
         if isinstance(operation, Append):
+            if not operation.records and not operation.guard:  # From `check_writable`
+                self.store.commits.verify_writable()
+                return None, False
             return self._append(operation), True
         if isinstance(operation, Prepare):
             return self._prepare(operation), True

@@ -135,6 +135,10 @@ class ReplicatedLedger:
             await self.append(result.records)
             raise GuardError([record.key for record in result.records])
 
+    async def check_writable(self) -> None:
+        start_round = partial(self._quorum.start_write, Append([]))
+        await self._repeat_round(await start_round().future, start_round)
+
     def publish(self, records: Sequence[Record]) -> None:
         self._replica.verify_active()
         self._quorum.distribute_copies(records)

@@ -75,6 +75,27 @@ def test_clients_that_wait_for_an_escrow_cause_no_permit(seed):
     run_simulation(run_scenario())
 
 
+@pytest.mark.parametrize("member", [ESCROW, OWNERS[1]])
+def test_clients_that_wait_for_a_member_with_full_disks_stop_causing_permits(member):
+    async def run_scenario():
+        async with start_workload(0, [member]) as workload:
+            world = workload.world
+            analyst, _ = await compute_result(workload)
+            for machine in world.list_machines(member):
+                machine.disk.is_full = True
+            fetch = workload.start(analyst.fetch_result(REQUESTER))
+            await asyncio.sleep(5)  # A write has failed.
+            counts = count_requests(world, OWNERS[0])
+            await asyncio.sleep(30)
+            assert (counts["RequestPermit"], fetch.done()) == (0, False)
+            for machine in world.list_machines(member):
+                machine.disk.is_full = False
+            assert await world.wait_for(fetch, 60, "the fetch")
+            await wait_for_closed_permits(world, 60)
+
+    run_simulation(run_scenario())
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("event", ["Permit", "batch", "compute"])
 def test_permits_of_a_holder_that_never_returns_are_closed(seed, event):
