@@ -215,7 +215,7 @@ def _wait_with_progress(pending_run: "Run", timeout_seconds: float | None) -> No
 
 
 def _describe_progress(run_status: "RunStatus") -> str:
-    members = ", ".join(run_status.waiting_for)
+    members = run_status.describe_wait()
     if run_status.state == "pending_approval":
         return f"Waiting for approval{members and ' by '}{members}"
     escrow = f" in escrow {run_status.escrow}" if run_status.escrow else ""

@@ -12,12 +12,17 @@ def describe_status(status: RunStatus) -> dict[str, str]:
         "Contract": status.contract_id,
         "Requester": status.requester,
         "State": status.state,
-        "Waiting for": ", ".join(status.waiting_for),
+        "Waiting for": status.describe_wait(),
         "Reason": status.reason,
         "Refused by": status.member,
         "Message": status.message,
         "Escrow": status.escrow,
         "Reused": ", ".join(status.reused_intermediates),
+        "Timings": ", ".join(
+            f"{phase} {seconds:.2f} s"
+            for phase, seconds in status.timings.items()
+            if seconds >= 0.005
+        ),
     }
     return {label: str(value) for label, value in fields.items() if value}
 

@@ -7,10 +7,17 @@ DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs leave to the ledger
 JOB_TIMEOUT_SECONDS = 3600
 JOB_DISK_BYTES = 512 << 30
 RESULT_BYTES = 4 << 30
+# A measured self-join peaked at 1.5 times its input. The rest is slack, since spilling is slow.
+MEMORY_PER_INPUT_BYTE = 3
 
 _MEMORY_BYTES_PER_SCANNER = 512 << 20  # Of the node's budget. A scanner usually needs a quarter
 _SCANNER_COUNT_MAX = 16
 _SCANNER_MEMORY_BYTES_MIN = 1 << 30
+
+
+def get_small_input_bytes(memory_bytes: int, job_count: int) -> int:
+    """Return the Arrow size up to which `job_count` jobs fit in a quarter of `memory_bytes`."""
+    return memory_bytes // 4 // job_count // MEMORY_PER_INPUT_BYTE
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,7 +29,7 @@ class EngineConfig:
     storage_key: bytes = field(repr=False)  # 32 bytes, equal on all nodes of a member
     thread_count: int  # DuckDB threads of one worker
     memory_bytes: int  # Budget of the node for all jobs
-    job_count: int  # Compute workers
+    job_count: int  # Compute workers of small jobs, and as many of large ones
     idle_timeout_seconds: float = 120.0  # Of a worker or data connection
     job_timeout_seconds: float = JOB_TIMEOUT_SECONDS
     job_disk_bytes: int = JOB_DISK_BYTES  # Staged inputs, spill files, steps and outputs

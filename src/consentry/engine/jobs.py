@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from consentry.engine.config import EngineConfig
+from consentry.engine.config import EngineConfig, get_small_input_bytes
 from consentry.engine.interface import Job, JobOutput, JoinKeys
 from consentry.engine.linux import create_memory_file
 from consentry.engine.messages import (
@@ -32,10 +32,12 @@ from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.storage import Blob
 from consentry.runtime.priority import Priority
+from consentry.runtime.timings import enter_phase
 
 ResultT = TypeVar("ResultT")
 
 _LOAD_ERROR_LENGTH_MAX = 500
+_LARGE_JOB_NICENESS = 15  # A tenth of the CPU share of other workers
 _STRIPE_BYTES = 16 << 20
 _STRIPE_COUNT_MAX = 8
 _WORKER_BASE_BYTES = 256 << 20  # The interpreter, the libraries and the batches in transit
@@ -53,12 +55,14 @@ class JobRunner:
         self._config = config
         self._spawner = spawner
         self._supervisor = supervisor
+        size_max, timeout_seconds = config.job_count, config.idle_timeout_seconds
         self.pool = ExclusivePool(
-            self._create_compute_worker,
-            config.job_count,
-            config.idle_timeout_seconds,
-            config.memory_bytes,
+            self._create_compute_worker, size_max, timeout_seconds, config.memory_bytes // 4
         )
+        self.large_pool = ExclusivePool(
+            self._create_large_worker, size_max, timeout_seconds, config.memory_bytes
+        )
+        self._small_input_bytes = get_small_input_bytes(config.memory_bytes, config.job_count)
         self._oversized_job_lock = asyncio.Lock()
 
     async def run(self, job: Job, inputs: list[InputPart]) -> JobOutput:
@@ -126,8 +130,12 @@ class JobRunner:
         staged_bytes = sum(part.data.byte_count for part in inputs)
         # DuckDB keeps to `job.memory_bytes` only in what it accounts for.
         memory_bytes = min(2 * job.memory_bytes, self._config.memory_bytes * 5 // 4)
-        priority = Priority(job.requester, staged_bytes)
-        async with self.pool.acquire(job.memory_bytes, priority) as worker:
+        input_bytes = sum(staged.part.byte_count for staged in job.inputs)
+        input_bytes += sum(blob.byte_count for blob in (*job.intermediates.values(), *job.partials))
+        pool = self.large_pool if input_bytes > self._small_input_bytes else self.pool
+        enter_phase("worker_queue")
+        async with pool.acquire(job.memory_bytes, Priority(job.requester, input_bytes)) as worker:
+            enter_phase("compute")
             activity = Activity(
                 requester=job.requester,
                 worker=worker,
@@ -250,6 +258,11 @@ class JobRunner:
         directory = str(self._spawner.create_spill_directory(worker))
         arguments = (directory, self._config.thread_count, self._get_private_paths())
         return await self._spawner.prepare_worker(worker, "compute:prepare", arguments)
+
+    async def _create_large_worker(self) -> Worker:
+        worker = await self._create_compute_worker()
+        worker.set_niceness(_LARGE_JOB_NICENESS)
+        return worker
 
     def _get_private_paths(self) -> list[str]:
         config = self._config

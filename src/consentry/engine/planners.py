@@ -6,6 +6,7 @@ from typing import Any
 from consentry.engine.pools import ExclusivePool, WorkerFactory
 from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerFailedError
 from consentry.model.errors import InvalidContractError, OverloadedError
+from consentry.runtime.priority import Priority, PrioritySemaphore
 
 _WORKERS_PER_LANE = 2
 _CALL_COUNT_MAX = 1024
@@ -22,8 +23,8 @@ class _SlowLaneFullError(Exception):
 class Planners:
     def __init__(self, create_worker: WorkerFactory, idle_timeout_seconds: float) -> None:
         self._pool = ExclusivePool(create_worker, 2 * _WORKERS_PER_LANE, idle_timeout_seconds)
-        self._quick_lane = asyncio.Semaphore(_WORKERS_PER_LANE)
-        self._slow_lane = asyncio.Semaphore(_WORKERS_PER_LANE)
+        self.quick_lane = PrioritySemaphore(_WORKERS_PER_LANE)
+        self.slow_lane = PrioritySemaphore(_WORKERS_PER_LANE)
         self._call_count = 0
 
     async def call(self, function: str, arguments: tuple[object, ...], result_type: Any) -> Any:
@@ -31,13 +32,13 @@ class Planners:
         if self._call_count >= _CALL_COUNT_MAX:
             raise OverloadedError(f"{_CALL_COUNT_MAX} calls are waiting for a planner")
         self._call_count += 1
-        lane, failure_count = self._quick_lane, 0
+        lane, failure_count = self.quick_lane, 0
         try:
             while failure_count < WORKER_FAILURE_COUNT_MAX:
                 try:
                     return await self._call_in_lane(lane, function, arguments, result_type)
                 except _SlowLaneFullError:
-                    lane = self._slow_lane
+                    lane = self.slow_lane
                 except WorkerFailedError:
                     failure_count += 1
         finally:
@@ -46,12 +47,13 @@ class Planners:
 
     async def _call_in_lane(
         self,
-        lane: asyncio.Semaphore,
+        lane: PrioritySemaphore,
         function: str,
         arguments: tuple[object, ...],
         result_type: Any,
     ) -> Any:
-        await lane.acquire()
+        priority = Priority()
+        await lane.acquire(priority)
         try:
             async with self._pool.acquire() as worker:
                 initial_cpu_seconds = worker.get_cpu_seconds()
@@ -63,14 +65,14 @@ class Planners:
                             raise InvalidContractError(
                                 f"planning the SQL takes more than {_CPU_SECONDS_MAX} s"
                             )
-                        if lane is self._quick_lane and cpu_seconds > _QUICK_CPU_SECONDS_MAX:
-                            if self._slow_lane.locked():
+                        if lane is self.quick_lane and cpu_seconds > _QUICK_CPU_SECONDS_MAX:
+                            if self.slow_lane.used_weight >= _WORKERS_PER_LANE:
                                 raise _SlowLaneFullError
-                            await self._slow_lane.acquire()  # Does not block
-                            lane.release()
-                            lane = self._slow_lane
+                            await self.slow_lane.acquire(priority)  # Does not block
+                            lane.release(priority)
+                            lane = self.slow_lane
                     return reply.result()
                 finally:
                     reply.cancel()
         finally:
-            lane.release()
+            lane.release(priority)

@@ -16,7 +16,7 @@ WorkerFactory = Callable[[], Awaitable[Worker]]
 
 
 class ExclusivePool:
-    """Workers that run one call at a time. One requester's calls cannot make all others wait.
+    """Workers that run one call at a time. Two requesters' calls cannot make all others wait.
 
     A worker's allocator keeps freed memory, which the node counts as available. So a large worker
     is idle only briefly, and only while it fits in `memory_bytes` beside the running calls. It
@@ -34,7 +34,7 @@ class ExclusivePool:
         self._create_worker = create_worker
         self._size_max = size_max
         self._idle_timeout_seconds = idle_timeout_seconds
-        self.slots = PrioritySemaphore(size_max, is_elastic=True)
+        self.slots = PrioritySemaphore(size_max, exempt_count=2)
         self._user_count = 0
         self._available_bytes = memory_bytes
         self._idle: dict[Worker, asyncio.TimerHandle] = {}

@@ -38,6 +38,7 @@ from consentry.model.plan import (
     ReuseRequest,
 )
 from consentry.model.storage import Blob
+from consentry.runtime.priority import PrioritySemaphore
 
 ResultT = TypeVar("ResultT")
 
@@ -83,6 +84,17 @@ class WorkerEngine:
         """Return why this node can run no plan, scan or job, if that is so."""
         error = self._spawner.sandbox_error
         return None if error is None else str(error)
+
+    def get_queues(self) -> dict[str, PrioritySemaphore]:
+        return {
+            "planners": self._planners.quick_lane,
+            "slow_planners": self._planners.slow_lane,
+            "scanners": self._scanners.pool.slots,
+            "bulk_scans": self._scanners.bulk_slots,
+            "link": self._server.link,
+            "workers": self._runner.pool.slots,
+            "large_workers": self._runner.large_pool.slots,
+        }
 
     def reload_certificate(self) -> None:
         """Make the stream workers use the current certificate and roster for new connections."""

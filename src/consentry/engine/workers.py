@@ -73,10 +73,14 @@ class Worker:
         """Give all threads the lowest CPU priority. Only a privileged process could undo this."""
         if self.is_alive and not self.is_demoted:
             self.is_demoted = True
-            with contextlib.suppress(FileNotFoundError):
-                for thread_id in os.listdir(f"/proc/{self._process_id}/task"):
-                    with contextlib.suppress(ProcessLookupError):
-                        os.setpriority(os.PRIO_PROCESS, int(thread_id), _DEMOTED_NICENESS)
+            self.set_niceness(_DEMOTED_NICENESS)
+
+    def set_niceness(self, niceness: int) -> None:
+        """Does nothing to a thread whose niceness is higher, unless the node is privileged."""
+        with contextlib.suppress(FileNotFoundError):
+            for thread_id in os.listdir(f"/proc/{self._process_id}/task"):
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    os.setpriority(os.PRIO_PROCESS, int(thread_id), niceness)
 
     def get_cpu_seconds(self) -> float:
         return sum(self._read_statistics()[13:15]) / os.sysconf("SC_CLK_TCK")

@@ -1,19 +1,22 @@
-"""Admission of jobs by memory, fair between requesters and sizes."""
+"""Bounds the attempts, staged inputs and memory of an escrow node. See journal/placement.md.
+
+A job holds no worker or memory while it waits for its inputs. The engine grants the workers.
+"""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
+from consentry.engine.config import MEMORY_PER_INPUT_BYTE, get_small_input_bytes
 from consentry.model.contract import Contract
-from consentry.model.errors import OverloadedError
+from consentry.model.views import Phase
 from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.runtime.timings import enter_phase
 
 _JOB_MEMORY_BYTES_MIN = 1 << 30
-_LARGE_TRANSFER_COUNT = 2
-# A job mostly waits for permits and inputs. The engine computes only `job_count` at a time.
-_SLOTS_PER_WORKER = 4
-# A measured self-join peaked at 1.5 times its input. The rest is slack, since spilling is slow.
-_MEMORY_PER_STAGED_BYTE_MIN = 3
+_SMALL_ATTEMPT_COUNT = 64  # Each has a connection and a file per owner
+_STAGED_BYTES_PER_MEMORY_BYTE = 4
+_LARGE_JOB_LOAD = 4  # In small jobs
 
 
 @dataclass(frozen=True)
@@ -29,90 +32,87 @@ def format_requester(contract: Contract) -> str:
 
 
 class Reservation:
-    """One job's share of the node. A job holds a job slot until it turns out to be large."""
+    """One job's share of the node. Each method replaces the share that it last granted."""
 
-    def __init__(self, admission: "Admission", requester: str, may_queue: bool) -> None:
+    def __init__(self, admission: "Admission", requester: str) -> None:
+        self.is_large = False
         self._admission = admission
         self._priority = Priority(requester)
-        self._may_queue = may_queue
-        self._held: tuple[PrioritySemaphore, int] | None = None
+        self._weights: dict[PrioritySemaphore, int] = {}
 
-    async def acquire_slot(self) -> None:
+    async def admit_attempt(self) -> None:
+        """Call this before the permits are requested."""
+        await self._acquire(self._admission.attempts, 1, "admission_queue")
+        enter_phase("permits")
+
+    async def reserve_disk(self, input_bytes: int) -> None:
+        """Wait until inputs of this expected Arrow size may be staged. Small ones never wait."""
         admission = self._admission
-        # A large transfer fills the node's link, so a job with a choice goes elsewhere.
-        if not self._may_queue and admission.large_transfers.used_weight:
-            raise OverloadedError("the escrow node is receiving a large job")
-        if not self._may_queue and len(admission.long_jobs) >= admission.worker_count:
-            raise OverloadedError("long jobs occupy all workers of the escrow node")
-        # A short wait costs less than starting workers and connections on another node.
-        waiter_count = admission.slots.count_waiters(self._priority.requester)
-        if not self._may_queue and waiter_count >= admission.worker_count:
-            raise OverloadedError("the escrow node is at capacity")
-        await self._exchange(admission.slots, 1)
-
-    async def reserve_transfer(self, input_bytes: int) -> None:
-        """If the inputs may be large, give the slot to small jobs and queue with the large."""
-        admission, self._priority.size = self._admission, input_bytes
-        if _MEMORY_PER_STAGED_BYTE_MIN * input_bytes > admission.slot_bytes:
-            # Little is released yet, so moving to another node costs mainly a round of permits.
-            if admission.long_jobs and not self._may_queue:
-                raise OverloadedError("the escrow node is already running a long job")
-            admission.long_jobs.add(self)
-        if input_bytes > admission.slot_bytes:
-            self._release_share()
-            await self._exchange(admission.large_transfers, 1)
-
-    async def reserve_link(self) -> None:
-        """Wait until no other large job is being staged. A partition needs this, not a slot."""
-        await self._exchange(self._admission.large_transfers, _LARGE_TRANSFER_COUNT)
+        if input_bytes > admission.small_input_bytes:
+            self.is_large, self._priority.size = True, input_bytes
+            self._release(admission.attempts)
+            # No single job fills the queue's capacity, so a smaller one can always overtake it.
+            weight = min(input_bytes, admission.disk.capacity // 2)
+            await self._acquire(admission.disk, weight, "disk_queue")
+            enter_phase("transfer")
 
     async def reserve_memory(self, staged_bytes: int) -> int:
-        """Return the memory limit of a job whose inputs have this Arrow size."""
+        """Return the memory limit of a job whose complete inputs have this Arrow size."""
         admission, self._priority.size = self._admission, staged_bytes
         # A power of two, because a change of its limit makes a warm worker return its memory.
-        memory_bytes = 1 << (_MEMORY_PER_STAGED_BYTE_MIN * staged_bytes).bit_length()
+        memory_bytes = 1 << (MEMORY_PER_INPUT_BYTE * staged_bytes).bit_length()
         memory_bytes = min(memory_bytes, admission.large_bytes)
-        if memory_bytes > admission.slot_bytes:
-            # The earlier share is kept meanwhile, which bounds the staged data that waits here.
-            await self._exchange(admission.large_jobs, memory_bytes)
+        if staged_bytes > admission.small_input_bytes:
+            self.is_large = True
+            await self._acquire(admission.memory, memory_bytes, "memory_queue")
         # The input size says nothing of join fan-out, so small jobs get room to exceed it.
         return max(memory_bytes, admission.job_bytes_min)
 
     def release(self) -> None:
-        self._admission.long_jobs.discard(self)
-        self._release_share()
+        """Return every share. The reservation can be used again."""
+        for queue in list(self._weights):
+            self._release(queue)
 
-    def _release_share(self) -> None:
-        if self._held is not None:
-            queue, weight = self._held
-            self._held = None
-            queue.release(self._priority, weight)
+    async def _acquire(self, queue: PrioritySemaphore, weight: int, phase: Phase) -> None:
+        enter_phase(phase)
+        await queue.acquire(self._priority, weight, self._weights.pop(queue, 0))
+        self._weights[queue] = weight
 
-    async def _exchange(self, queue: PrioritySemaphore, weight: int) -> None:
-        await queue.acquire(self._priority, weight)
-        self._release_share()
-        self._held = queue, weight
+    def _release(self, queue: PrioritySemaphore) -> None:
+        if queue in self._weights:
+            queue.release(self._priority, self._weights.pop(queue))
 
 
 class Admission:
-    """Gives a quarter of the memory to the job slots, and the rest to large jobs."""
+    """Leaves a quarter of the memory to small jobs, which share no queue with large ones."""
 
     def __init__(self, limits: EscrowLimits) -> None:
-        self.slot_bytes = limits.memory_bytes // 4 // limits.job_count
+        self.small_input_bytes = get_small_input_bytes(limits.memory_bytes, limits.job_count)
         self.large_bytes = limits.memory_bytes * 3 // 4
         self.job_bytes_min = min(_JOB_MEMORY_BYTES_MIN, self.large_bytes)
         # A larger input would spill.
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.worker_count = limits.job_count
-        self.long_jobs: set[Reservation] = set()  # Each will probably use all cores for seconds
-        self.slots = PrioritySemaphore(_SLOTS_PER_WORKER * limits.job_count, is_elastic=True)
-        self.large_transfers = PrioritySemaphore(_LARGE_TRANSFER_COUNT)
-        self.large_jobs = PrioritySemaphore(self.large_bytes)
+        self.attempts = PrioritySemaphore(_SMALL_ATTEMPT_COUNT, exempt_count=2)
+        self.disk = PrioritySemaphore(
+            _STAGED_BYTES_PER_MEMORY_BYTE * limits.memory_bytes, exempt_count=1
+        )
+        self.memory = PrioritySemaphore(self.large_bytes)
+        self._reservations: set[Reservation] = set()
+
+    def get_load(self) -> int:
+        """Return the number of small jobs that would occupy the node as much as its jobs do."""
+        return sum(_LARGE_JOB_LOAD if item.is_large else 1 for item in self._reservations)
+
+    def get_queues(self) -> dict[str, PrioritySemaphore]:
+        return {"admission": self.attempts, "disk": self.disk, "memory": self.memory}
 
     @contextmanager
-    def create_reservation(self, requester: str, may_queue: bool) -> Iterator[Reservation]:
-        reservation = Reservation(self, requester, may_queue)
+    def create_reservation(self, requester: str) -> Iterator[Reservation]:
+        reservation = Reservation(self, requester)
+        self._reservations.add(reservation)
         try:
             yield reservation
         finally:
+            self._reservations.remove(reservation)
             reservation.release()

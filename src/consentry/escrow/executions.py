@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
@@ -24,16 +26,20 @@ from consentry.escrow.messages import (
     ExecuteRun,
     ExecutionReply,
     PreviewReuse,
+    ReportWait,
 )
 from consentry.escrow.task_index import TaskIndex
+from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.tasks import wait_for_first
 from consentry.policy.document import matches_member
+from consentry.runtime.timings import Stopwatch
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Peer
 
 _DATA_DEPENDENT_REASONS = (RefusalReason.EXECUTION_FAILED, RefusalReason.POSTCONDITION_FAILED)
+_REPORT_INTERVAL_SECONDS = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -57,6 +63,11 @@ class Executions:
         self._requests = TaskIndex[ExecutionReply](resources.tasks)
         # These wait for no other request of the run, so any node may wait for them.
         self._local_jobs = TaskIndex[ExecutionReply](resources.tasks)
+        self._run_counts: Counter[str] = Counter()  # Of `_local_jobs`, by run id
+        self.on_request: Callable[[str], None] = lambda run_id: None
+
+    def is_running(self, run_id: str) -> bool:
+        return run_id in self._run_counts
 
     def start(self) -> None:
         self._resources.transport.register(ExecuteRun, self._handle_request)
@@ -166,17 +177,35 @@ class Executions:
     async def _compute_reply(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
     ) -> ExecutionReply:
+        stopwatch, requester = Stopwatch("admission_queue"), entry.contract.requester
+        driver = NodeId(requester, request.driver_index)
+        reports = self._resources.tasks.start(self._report_waits(driver, request.run_id, stopwatch))
+        self._run_counts[request.run_id] += 1
+        self.on_request(request.run_id)
         try:
-            async with self._cancellations.watch_run(entry.contract.requester, request.run_id):
-                result = await self._jobs.compute_result(entry, request, reuse, history)
+            async with self._cancellations.watch_run(requester, request.run_id):
+                with stopwatch.activate():
+                    result = await self._jobs.compute_result(entry, request, reuse, history)
         except AttemptStoppedError:
             return ExecutionReply()
         except MemberUnavailableError as error:
             _logger.info("attempt stalled: %s", error, extra={"run_id": request.run_id})
-            return ExecutionReply(waiting_for=(error.member,))
+            return ExecutionReply(None, (error.member,), get_wait_reason(error))
         except RefusedError as error:
             if error.reason in _DATA_DEPENDENT_REASONS:
                 await history.record_failure(error)
             raise
+        finally:
+            reports.cancel()
+            self._run_counts -= Counter([request.run_id])
         history.record_result(result)
-        return ExecutionReply(result)
+        # Every phase is listed, since only large jobs enter some of them.
+        timings = dict.fromkeys(PHASE_REASONS, 0.0) | stopwatch.get_timings()
+        return ExecutionReply(result, timings={name: round(timings[name], 3) for name in timings})
+
+    async def _report_waits(self, driver: NodeId, run_id: str, stopwatch: Stopwatch) -> None:
+        reason = None
+        while True:
+            await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
+            if reason != (reason := PHASE_REASONS[stopwatch.phase]):
+                self._resources.send_hint(driver, ReportWait(run_id, reason))

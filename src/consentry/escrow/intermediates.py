@@ -105,6 +105,22 @@ class Intermediates:
         ]
         return any(source.is_usable(contract, source.snapshots) for source in sources)
 
+    def has_steps(self, requester: str, approvers: Sequence[str]) -> bool:
+        """Return whether a saved or announced step could serve a contract with these approvers.
+
+        Ignores a step unless each of its origins names `requester`, who may so learn of it.
+        """
+        lineages = [item.origins for item in self.list_intermediates()]
+        lineages += [(_create_origin(item.entry),) for item in self._computations]
+        return any(
+            all(
+                set(origin.approvers) <= set(approvers)
+                and requester in (name.partition("/")[0] for name in origin.terms.recipients)
+                for origin in origins
+            )
+            for origins in lineages
+        )
+
     async def find_reuse(
         self, contract: Contract, snapshots: Snapshots, *, is_local: bool
     ) -> Reuse | None:

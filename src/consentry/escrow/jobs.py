@@ -29,6 +29,7 @@ from consentry.model.runs import ResultReference
 from consentry.model.storage import Blob
 from consentry.model.tasks import gather_or_cancel
 from consentry.protocol.releasing import are_origins_permitted
+from consentry.runtime.timings import enter_phase
 
 # Inputs of this Arrow size saturate a link for seconds.
 _PLACEMENT_BYTES_MIN = 512 << 20
@@ -103,13 +104,9 @@ class Jobs:
             )
             return await self._finish_job(execution, reservation, plan, inputs=inputs, reuse=reuse)
 
-        # Queueing here costs less than recomputing the intermediate on an idle node.
-        may_queue = request.may_queue or candidate is not None
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
-        with self._admission.create_reservation(
-            format_requester(entry.contract), may_queue
-        ) as reservation:
-            await reservation.acquire_slot()
+        with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
+            await reservation.admit_attempt()
             self._preconnect(entry, request, candidate.plan if candidate else entry.contract.plan)
             return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
 
@@ -128,6 +125,7 @@ class Jobs:
         may_partition: bool,
     ) -> list[StagedInput]:
         resources = self._resources
+        enter_phase("transfer")
 
         async def admit_inputs(fragment_bytes: Mapping[str, int]) -> None:
             if may_partition and not flows:
@@ -136,7 +134,7 @@ class Jobs:
                 await check_input_size(
                     resources.engine, execution, fragment_bytes, node_count, limit_bytes
                 )
-            await reservation.reserve_transfer(sum(fragment_bytes.values()))
+            await reservation.reserve_disk(sum(fragment_bytes.values()))
             if sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
                 await history.record_placement()
 
@@ -153,6 +151,7 @@ class Jobs:
         self, entry: SignedContract, request: ExecuteRun, scheme: PartitionScheme
     ) -> ResultReference:
         plan = await resolve_scheme(self._resources.engine, entry.contract, scheme)
+        enter_phase("compute")
         outputs = await self._partitions.compute_partitions(request, scheme)
 
         async def merge_outputs(execution: Execution) -> ResultReference:
@@ -160,10 +159,8 @@ class Jobs:
             partials = [output.blob for output in outputs]
             return await self._finish_job(execution, reservation, plan.merge, partials=partials)
 
-        with self._admission.create_reservation(
-            format_requester(entry.contract), True
-        ) as reservation:
-            await reservation.acquire_slot()
+        with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
+            await reservation.admit_attempt()
             return await self._runner.run_attempt(entry, request, merge_outputs)
 
     async def _finish_job(
@@ -196,6 +193,7 @@ class Jobs:
         )
         output = await execution.workspace.compute(job)
         reservation.release()
+        enter_phase("store")
         try:
             return await self._store_output(execution, reuse, job, output)
         except BaseException:

@@ -1,5 +1,6 @@
 """Peer requests that an escrow serves."""
 
+from enum import IntEnum
 from typing import ClassVar
 
 from msgspec import Struct
@@ -11,6 +12,7 @@ from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
+from consentry.model.views import Timings, WaitReason
 from consentry.transport.interface import Lane, Request
 
 # Silence detection, not this timeout, moves a run away from a failed node.
@@ -22,6 +24,50 @@ class ExecutionReply(Struct, frozen=True):
 
     result: ResultReference | None = None
     waiting_for: tuple[str, ...] = ()
+    wait_reason: WaitReason = "outage"
+    timings: Timings = {}  # Only with a result
+
+
+class Level(IntEnum):
+    """How well an escrow suits a run, best first. Data that it holds for the run lowers it."""
+
+    HAS_RUN = 0
+    IDLE = 1
+    LIGHT = 2
+    BUSY = 3
+    FULL = 4
+
+
+class Offer(Struct, frozen=True):
+    level: Level
+    node_index: int
+
+
+class ProbeEscrow(Request[Offer], frozen=True):
+    """Requester to escrow. Names no table, filter or parameter."""
+
+    contract_id: str
+    run_id: str
+    approvers: tuple[str, ...]
+    saves_steps: bool
+    may_have_started: bool  # Another driver may have placed the run
+
+
+class NodeLoad(Struct, frozen=True):
+    load: int
+    has_run: bool
+
+
+class GetNodeLoad(Request[NodeLoad], frozen=True):
+    is_internal: ClassVar[bool] = True
+    run_id: str
+
+
+class ReportWait(Request[None], frozen=True):
+    """Escrow to driver: a hint about a job that takes long enough for a user to ask."""
+
+    run_id: str
+    reason: WaitReason
 
 
 class ExecuteRun(Request[ExecutionReply], frozen=True):
@@ -32,7 +78,7 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     slot: int
     snapshots: Snapshots
     node_indexes: dict[str, int]  # For each approver, the node that approved
-    may_queue: bool  # Otherwise a busy node answers `OverloadedError` at once
+    driver_index: int  # The requester's node that receives `ReportWait`
     is_forwarded: bool = False
     # Set if only the requester has approved so far. `snapshots` is then empty.
     delegation: Delegation | None = None

@@ -116,10 +116,8 @@ class Partitions:
         self, entry: SignedContract, run: ExecuteRun, partition: Partition
     ) -> PartitionReply:
         plan = await resolve_scheme(self._resources.engine, entry.contract, partition.scheme)
-        with self._admission.create_reservation(
-            format_requester(entry.contract), True
-        ) as reservation:
-            await reservation.reserve_link()
+        with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
+            await reservation.reserve_disk(self._admission.large_bytes)
             if output := await self._find_output(entry, run.run_id, partition):
                 return PartitionReply(output)
             compute = partial(self._compute_output, plan, partition, reservation)

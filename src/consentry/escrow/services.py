@@ -12,6 +12,7 @@ from consentry.escrow.executions import Executions
 from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.jobs import Jobs
 from consentry.escrow.join_keys import KeySender
+from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.partitions import Partitions
 from consentry.escrow.results import ResultSender
 from consentry.escrow.retention import Retention
@@ -25,8 +26,8 @@ def start_escrow(
     attempts: Attempts,
     releases: ReleaseLog,
     limits: EscrowLimits,
+    admission: Admission,
 ) -> None:
-    admission = Admission(limits)
     cancellations = Cancellations(resources)
     runner = AttemptRunner(resources, contracts, attempts)
     stager = Stager(resources, attempts, KeySender(resources, releases), admission.partition_bytes)
@@ -38,7 +39,9 @@ def start_escrow(
     jobs = Jobs(
         resources, contracts, admission, runner, stager, partitions, intermediates, retention
     )
-    Executions(resources, contracts, policies, cancellations, jobs, intermediates).start()
+    executions = Executions(resources, contracts, policies, cancellations, jobs, intermediates)
+    executions.start()
+    LoadReports(resources, admission, executions, intermediates).start()
     cancellations.start()
     partitions.start()
     ResultSender(resources, attempts, releases).start()

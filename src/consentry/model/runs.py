@@ -5,7 +5,7 @@ from msgspec import Struct
 from consentry.model.errors import ErrorInfo
 from consentry.model.identity import NodeId
 from consentry.model.signing import Signed
-from consentry.model.views import RunEvent
+from consentry.model.views import RunEvent, Timings
 
 
 def get_run_key(run_id: str) -> str:
@@ -36,6 +36,7 @@ class RunRecord(Struct, frozen=True):
     request_digest: str  # Detects the reuse of an idempotency key for another request
     gateway_index: int  # The first node in the order of driver takeover
     submitted_at: float
+    planning_seconds: float = 0.0
 
 
 class RefusedSubmission(Struct, frozen=True):
@@ -62,3 +63,4 @@ class Outcome(Struct, frozen=True, omit_defaults=True):
     refusal: ErrorInfo | None = None
     events: tuple[RunEvent, ...] = ()
     approvals: tuple[Signed, ...] = ()  # Kept as the requester's evidence of each `Approval`
+    timings: Timings = {}

@@ -1,8 +1,8 @@
 """What the HTTPS API returns to users. Times are Unix seconds."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract
@@ -13,6 +13,48 @@ RunState = Literal["pending_approval", "running", "ready", "refused"]
 # `hosted`: the member is the contract's escrow and not one of its approvers.
 ContractState = Literal["pending", "approved", "rejected", "revoked", "expired", "hosted"]
 DecisionAction = Literal["approve", "review", "reject"]
+# In the order in which a run passes them. `dispatch` is the time between the driver and the escrow,
+# including the attempts that gave no result.
+Phase = Literal[
+    "planning",
+    "approval",
+    "placement",
+    "dispatch",
+    "admission_queue",
+    "permits",
+    "disk_queue",
+    "transfer",
+    "memory_queue",
+    "worker_queue",
+    "compute",
+    "store",
+]
+Timings = dict[Phase, Annotated[float, Meta(ge=0, le=1e9)]]  # Seconds
+WaitReason = Literal[
+    "approval",
+    "review",
+    "outage",
+    "overload",
+    "roster",
+    "version",
+    "queue",
+    "permits",
+    "inputs",
+    "computation",
+]
+
+_WAIT_DESCRIPTIONS: dict[WaitReason, str] = {
+    "approval": "approval",
+    "review": "an officer's review",
+    "outage": "not answering",
+    "overload": "overloaded",
+    "roster": "a roster entry is missing or outdated",
+    "version": "runs another protocol version",
+    "queue": "queued behind other jobs",
+    "permits": "collecting permits",
+    "inputs": "receiving inputs",
+    "computation": "computing",
+}
 
 
 class RunEvent(Struct, frozen=True):
@@ -29,19 +71,31 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     submitted_at: float
     state: RunState
     waiting_for: tuple[str, ...] = ()  # Members
+    wait_reasons: dict[str, WaitReason] = {}  # For each of `waiting_for`
     reason: RefusalReason | None = None
     member: str | None = None  # The member that refused
     message: str | None = None
     escrow: str | None = None
     reused_intermediates: tuple[str, ...] = ()  # Labels of the saved steps
     events: tuple[RunEvent, ...] = ()
+    timings: Timings = {}  # The escrow's phases appear with the result
 
     @property
     def is_finished(self) -> bool:
         return self.state in ("ready", "refused")
 
+    def describe_wait(self) -> str:
+        """Return the members that the run waits for, with the reasons."""
+        members: dict[WaitReason | None, list[str]] = {}
+        for member in self.waiting_for:
+            members.setdefault(self.wait_reasons.get(member), []).append(member)
+        return "; ".join(
+            ", ".join(names) + (f" ({_WAIT_DESCRIPTIONS[reason]})" if reason else "")
+            for reason, names in members.items()
+        )
+
     def create_pending_error(self) -> RunPendingError:
-        members = f", waiting for {', '.join(self.waiting_for)}" if self.waiting_for else ""
+        members = f", waiting for {self.describe_wait()}" if self.waiting_for else ""
         return RunPendingError(f"run {self.run_id} continues: state {self.state}{members}")
 
 

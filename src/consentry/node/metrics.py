@@ -1,9 +1,11 @@
 """Prometheus metrics of one node. Gauges are computed on a scrape, so an idle node does no work."""
 
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import prometheus_client
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
 
 from consentry.consent.approvals import REVIEW_GROUP
 from consentry.consent.open_permits import PERMIT_GROUP
@@ -16,10 +18,40 @@ METRICS_MEDIA_TYPE = prometheus_client.CONTENT_TYPE_PLAIN_0_0_4
 _DURATION_BUCKETS = (0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 1, 2.5, 10, 60)
 
 
+class _WorkCollector(Collector):
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+
+    def collect(self) -> Iterator[Metric]:
+        services = self._context.services
+        lengths = GaugeMetricFamily(
+            "consentry_queue_length", "Tasks that wait in each queue.", labels=["queue"]
+        )
+        waits = CounterMetricFamily(
+            "consentry_queue_wait_seconds", "Time that admitted tasks waited.", labels=["queue"]
+        )
+        queues = self._context.engine.get_queues() | services.admission.get_queues()
+        for name, queue in queues.items():
+            lengths.add_metric([name], queue.waiter_count)
+            waits.add_metric([name], queue.wait_seconds)
+        outcomes = CounterMetricFamily(
+            "consentry_runs", "Runs driven to `ready` or to a refusal reason.", labels=["outcome"]
+        )
+        for outcome, count in services.run_statistics.outcome_counts.items():
+            outcomes.add_metric([outcome], count)
+        phases = CounterMetricFamily(
+            "consentry_run_phase_seconds", "Time of those runs, by phase.", labels=["phase"]
+        )
+        for phase, seconds in services.run_statistics.phase_seconds.items():
+            phases.add_metric([phase], seconds)
+        yield from (lengths, waits, outcomes, phases)
+
+
 class Metrics:
     def __init__(self, context: NodeContext) -> None:
         self._registry = registry = prometheus_client.CollectorRegistry()
         prometheus_client.ProcessCollector(registry=registry)
+        registry.register(_WorkCollector(context))
         self._requests = prometheus_client.Counter(
             "consentry_api_requests",
             "API requests, by operation and HTTP status.",

@@ -23,7 +23,7 @@ from consentry.consent.reviews import Reviews
 from consentry.consent.revocations import Revocations
 from consentry.consent.witnesses import Witnesses
 from consentry.engine.interface import Engine
-from consentry.escrow.admission import EscrowLimits
+from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.services import start_escrow
 from consentry.ledger.interface import Ledger
 from consentry.model.environment import Environment
@@ -66,6 +66,8 @@ class Services:
         drafter = Drafter(resources, contracts, catalogs, router)
         coordinator = Coordinator(resources, contracts, router, issued_permits)
 
+        self.admission = Admission(limits)
+        self.run_statistics = coordinator.statistics
         self.catalog = CatalogPublisher(resources, self.policies)
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
@@ -95,7 +97,16 @@ class Services:
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
             FragmentSender(resources, contracts, releases).start,
-            partial(start_escrow, resources, contracts, self.policies, attempts, releases, limits),
+            partial(
+                start_escrow,
+                resources,
+                contracts,
+                self.policies,
+                attempts,
+                releases,
+                limits,
+                self.admission,
+            ),
             attempts.start,
             releases.start,
             issued_permits.start,

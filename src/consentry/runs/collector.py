@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from consentry.consent.contracts import SignedContract
 from consentry.consent.messages import ApprovalReply, RequestApproval, WithdrawReview
 from consentry.consent.resources import Resources
+from consentry.escrow.waits import get_wait_reason
 from consentry.model.consent import Approval
 from consentry.model.errors import (
     ConsentryError,
@@ -17,6 +18,7 @@ from consentry.model.errors import (
 from consentry.model.runs import RunRecord
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
+from consentry.model.views import WaitReason
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
 from consentry.runs.routing import Router
@@ -62,12 +64,13 @@ class ApprovalCollector:
     async def collect_own_approval(self, entry: SignedContract) -> None:
         """The requester's own member goes first, since parameters can name suspects."""
         member = self._resources.member
-        self._progress.waiting_for = {member: None}
+        self._progress.wait_for_approvals([member])
         await self._wait_for_approval(entry, member, None)
 
     async def collect_approvals(self, entry: SignedContract, approvers: Sequence[str]) -> None:
         """Return once each of `approvers` has approved. Follows `collect_own_approval`."""
-        slot, self._progress.waiting_for = self.slot, dict.fromkeys(approvers)
+        slot = self.slot
+        self._progress.wait_for_approvals(approvers)
         await wait_for_first(
             [
                 gather_or_cancel(self._wait_for_approval(entry, name, slot) for name in approvers),
@@ -111,8 +114,10 @@ class ApprovalCollector:
                 if reply.approval is not None:
                     return
                 self._reviewers[approver] = None
+                self._show_wait(approver, "review")
                 delay_seconds = poll_backoff.get_next_delay()
-            except UnavailableError:
+            except UnavailableError as error:
+                self._show_wait(approver, get_wait_reason(error))
                 self._router.report_answer(approver, is_rule_approval=False)
                 self._progress.unreachable_members[approver] = None
                 delay_seconds = retry_backoff.get_next_delay()
@@ -127,6 +132,10 @@ class ApprovalCollector:
             await self._poller.wait_for_turn(
                 self._run, (approver,), changed, delay_seconds, asked_at=asked_at, is_retry=is_retry
             )
+
+    def _show_wait(self, approver: str, reason: WaitReason) -> None:
+        if approver in self._progress.waiting_for:
+            self._progress.waiting_for[approver] = reason
 
     def accept_reply(self, approver: str, reply: ApprovalReply, slot: int | None) -> None:
         if reply.is_busy:

@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import AbstractAsyncContextManager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import ClassVar
 
 from msgspec import Struct
@@ -14,6 +14,7 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.issued import IssuedPermits
 from consentry.consent.messages import AnnounceResult, NotifyChange, Ping, ReportApprovals
 from consentry.consent.resources import Resources
+from consentry.escrow.messages import ReportWait
 from consentry.ledger.interface import Record
 from consentry.model.api import WAIT_SECONDS_MAX
 from consentry.model.cache import LruCache
@@ -98,10 +99,24 @@ class _ActiveRun:
     task: asyncio.Task[None]
 
 
+@dataclass(frozen=True, slots=True)
+class RunStatistics:
+    """Totals over the runs that this node has driven to an outcome."""
+
+    outcome_counts: Counter[str] = field(default_factory=Counter)  # By "ready" or refusal reason
+    phase_seconds: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+
+    def add_run(self, status: RunStatus) -> None:
+        self.outcome_counts[str(status.reason or status.state)] += 1
+        for phase, seconds in status.timings.items():
+            self.phase_seconds[phase] += seconds
+
+
 class Coordinator:
     def __init__(
         self, resources: Resources, contracts: Contracts, router: Router, permits: IssuedPermits
     ) -> None:
+        self.statistics = RunStatistics()
         self._router = router
         self._window = RunWindow(resources)
         self._resources = resources
@@ -123,6 +138,7 @@ class Coordinator:
         resources.transport.register(NotifyChange, self._handle_change)
         resources.transport.register(ReportApprovals, self._handle_report)
         resources.transport.register(AnnounceResult, self._handle_result)
+        resources.transport.register(ReportWait, self._handle_wait_report)
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
 
@@ -172,6 +188,7 @@ class Coordinator:
                     self._resources.tasks.start(active.driver.collector.withdraw_reviews())
                 active.task.cancel()
                 status = report.status
+                self.statistics.add_run(status)
                 _logger.info("run %s", status.reason or status.state, extra={"run_id": run.run_id})
         return report
 
@@ -280,6 +297,10 @@ class Coordinator:
     def _handle_report(self, peer: Peer, report: ReportApprovals) -> None:
         if (driver := self.get_driver(report.run_id)) is not None:
             driver.accept_report(peer.member, report)
+
+    def _handle_wait_report(self, peer: Peer, report: ReportWait) -> None:
+        if (driver := self.get_driver(report.run_id)) is not None:
+            driver.accept_wait(peer.member, report)
 
     def _handle_result(self, peer: Peer, hint: AnnounceResult) -> None:
         driver = self.get_driver(hint.run_id)

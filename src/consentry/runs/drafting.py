@@ -33,9 +33,7 @@ from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.type_conflicts import check_draft
 from consentry.transport.interface import Lane, Peer
 
-_DEFAULT_ESCROW_COUNT = 2
-# Default escrows come from this many members first, whose workers and connections then stay warm.
-_ESCROW_POOL_SIZE = 8
+_DEFAULT_ESCROW_COUNT = 4
 
 _RequestFactory = Callable[[dict[str, Catalog]], PlanRequest]
 
@@ -171,12 +169,8 @@ class Drafter:
         """
         interested = {self._resources.member, *(name.partition("/")[0] for name in recipients)}
         owners = compute_digest(sorted(draft.owners))
-        names = sorted(
-            (member.name for member in self._resources.environment.roster), key=compute_digest
-        )
-        pool, others = names[:_ESCROW_POOL_SIZE], names[_ESCROW_POOL_SIZE:]
-        pool.sort(key=lambda name: compute_digest((owners, name)))
-        return sorted(pool + others, key=interested.__contains__)
+        names = (member.name for member in self._resources.environment.roster)
+        return sorted(names, key=lambda name: (name in interested, compute_digest((owners, name))))
 
     async def _choose_escrows(
         self, draft: ContractDraft, candidates: list[str], catalogs: dict[str, Catalog]

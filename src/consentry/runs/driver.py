@@ -17,12 +17,13 @@ from consentry.escrow.messages import (
     CancelRun,
     ExecuteRun,
     ExecutionReply,
+    ReportWait,
 )
+from consentry.escrow.waits import get_wait_reason
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
     DiskWriteError,
-    OverloadedError,
     RefusalReason,
     RefusedError,
     UnavailableError,
@@ -38,9 +39,10 @@ from consentry.model.runs import (
 from consentry.model.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.collector import ApprovalCollector
+from consentry.runs.placement import Placement, place_run
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
-from consentry.runs.routing import ESCROW_AFFINITY, Router
+from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
 from consentry.transport.hedging import hedge
@@ -85,7 +87,9 @@ class Driver:
         self.run = run
         self._resources = resources
         self._contracts = contracts
-        self.progress = Progress(resources.environment, {resources.member: None}, window.add_run())
+        self.progress = Progress(
+            resources.environment, {resources.member: "approval"}, window.add_run()
+        )
         self.collector = ApprovalCollector(resources, router, poller, run, self.progress)
         # The result that will probably be committed. It is set only once.
         self.expected_result: ResultReference | None = None
@@ -94,6 +98,7 @@ class Driver:
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
         self._full_nodes: set[NodeId] = set()  # Those whose disk could not hold this job
+        self._placement: Placement | None = None
 
     @property
     def has_called_escrow(self) -> bool:
@@ -106,7 +111,9 @@ class Driver:
     def get_status(self) -> RunStatus:
         progress = self.progress
         events = list(progress.events.values())
-        return create_status(self.run, None, progress.state, list(progress.waiting_for), events)
+        return create_status(
+            self.run, None, progress.state, progress.waiting_for, events, progress.get_timings()
+        )
 
     def accept_report(self, escrow: str, report: ReportApprovals) -> None:
         """Take the approvals that `escrow` has obtained with the permits of its attempt."""
@@ -116,6 +123,10 @@ class Driver:
                 self.collector.accept_reply(approver, report.replies[approver], self.collector.slot)
             self._show_execution(escrow)
             self.progress.window_entry.report_approval()
+
+    def accept_wait(self, escrow: str, report: ReportWait) -> None:
+        if escrow in self._called_escrows and self.progress.state == "running":
+            self.progress.waiting_for = {escrow: report.reason}
 
     def expect_result(self, result: ResultReference) -> None:
         if result.escrow in self._called_escrows and not self.has_expected_result.is_set():
@@ -156,13 +167,14 @@ class Driver:
             refusal.to_info() if refusal else None,
             tuple(self.progress.events.values()),
             tuple(signed for signed, _ in self.collector.approvals.values()),
+            self.progress.get_timings(),
         )
         return await retry_while_unavailable(
             random, lambda: commit_outcome(resources, self.run.run_id, proposal)
         )
 
     def _show_execution(self, escrow: str) -> None:
-        self.progress.state, self.progress.waiting_for = "running", {escrow: None}
+        self.progress.state, self.progress.waiting_for = "running", {escrow: "inputs"}
         self.progress.add_event("executing")
 
     async def _watch_expiry(self, entry: SignedContract) -> ResultReference:
@@ -180,18 +192,20 @@ class Driver:
         backoff = Backoff(self._resources.environment.random)
         stall_count = 0
         while True:
+            self.progress.stopwatch.enter_phase("approval")
             await collector.collect_approvals(entry, others)
             if not self.has_called_escrow:
                 self.progress.window_entry.report_approval()
             reply = await self._execute(entry, stall_count)
             if reply.result is not None:
                 return reply.result
-            self.progress.waiting_for = dict.fromkeys(reply.waiting_for)
+            self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
             self.progress.window_entry.remove()
             stall_count += 1
             await backoff.sleep()
             # Approvals are asked for again after a stall, since a revocation may be its cause.
             await collector.collect_own_approval(entry)
+            self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
 
     def _may_delegate(self, entry: SignedContract, others: Sequence[str]) -> bool:
         """Return whether rules will probably approve a new run that saves no step."""
@@ -212,7 +226,7 @@ class Driver:
         async def collect_unreported() -> None:
             if unreported := [name for name in others if name not in collector.approvals]:
                 await collector.collect_approvals(entry, unreported)
-                self._show_execution(self._rank_escrow_nodes(entry)[0].member)
+                self._show_execution([*self._list_escrows(entry), *self._called_escrows][-1])
 
         async def collect_after_delay() -> ExecutionReply:
             # Neither a rejection nor an officer waits for an escrow that is silent or full.
@@ -222,7 +236,8 @@ class Driver:
             await collect_unreported()
             return await asyncio.Future[ExecutionReply]()
 
-        self._delegated_approvers, self.progress.waiting_for = others, dict.fromkeys(others)
+        self._delegated_approvers = others
+        self.progress.wait_for_approvals(others)
         delegation = Delegation(collector.approvals[environment.member][0], environment.node.index)
         reply = await wait_for_first([self._execute(entry, 0, delegation), collect_after_delay()])
         self._delegated_approvers = ()
@@ -232,7 +247,8 @@ class Driver:
             self._router.report_answer(member, is_rule_approval=False)
         return reply.result
 
-    def _rank_escrow_nodes(self, entry: SignedContract) -> list[NodeId]:
+    def _list_escrows(self, entry: SignedContract) -> list[str]:
+        """Return the escrows that no known approval excludes, and that have not declined."""
         resources, contract = self._resources, entry.contract
         escrows = [escrow for escrow in contract.escrows if escrow in resources.environment.roster]
         for approver, (_, approval) in self.collector.approvals.items():
@@ -247,16 +263,29 @@ class Driver:
         hosts = [escrow for escrow in escrows if escrow not in self._declined_escrows]
         if not hosts:
             raise self._declined_escrows[escrows[0]]
-        # Runs meet on one node until it is full: its workers and saved steps serve them all.
-        return [
-            node for host in hosts for node in resources.transport.rank_nodes(host, ESCROW_AFFINITY)
-        ]
+        return hosts
+
+    async def _rank_escrow_nodes(self, entry: SignedContract) -> list[NodeId]:
+        resources, run = self._resources, self.run
+        if self._placement is None:  # A retry starts where the job may still be running.
+            self.progress.stopwatch.enter_phase("placement")
+            may_have_started = (
+                run.gateway_index != resources.environment.node.index
+                or resources.environment.get_time() - run.submitted_at > _DELEGATION_SECONDS
+            )
+            self._placement = await place_run(
+                resources, entry, self._list_escrows(entry), run.run_id, may_have_started
+            )
+            if self._placement.is_loaded:
+                self._router.report_load()
+        self.progress.stopwatch.enter_phase("dispatch")
+        return self._placement.rank_nodes(resources.transport, self._list_escrows(entry))
 
     async def _execute(
         self, entry: SignedContract, stall_count: int, delegation: Delegation | None = None
     ) -> ExecutionReply:
         transport, collector, contract = self._resources.transport, self.collector, entry.contract
-        nodes = self._rank_escrow_nodes(entry)
+        nodes = await self._rank_escrow_nodes(entry)
         if self._full_nodes.issuperset(nodes):
             message = "no escrow node has enough free disk space for the job; read fewer rows"
             raise RefusedError(RefusalReason.EXECUTION_FAILED, nodes[0].member, message)
@@ -266,9 +295,10 @@ class Driver:
         owners = () if delegation else contract.owners
         snapshots = {owner: collector.approvals[owner][1].snapshots for owner in owners}
         unasked = [name for name in contract.approvers if name not in collector.node_indexes]
-        node_indexes = {name: self._router.rank_approver_nodes(name)[0].index for name in unasked}
+        # By the escrow node, which so keeps one connection to each approver.
+        rank_nodes = partial(self._router.rank_approver_nodes, affinity=str(nodes[0]))
+        node_indexes = {name: rank_nodes(name)[0].index for name in unasked}
         node_indexes |= collector.node_indexes
-        busy_nodes: list[NodeId] = []
 
         async def execute_on_node(node: NodeId) -> ExecutionReply:
             escrow = node.member
@@ -285,14 +315,11 @@ class Driver:
                 collector.slot,
                 snapshots,
                 node_indexes,
-                node in busy_nodes,
+                self._resources.environment.node.index,
                 delegation=delegation,
             )
             try:
                 return await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
-            except OverloadedError:
-                busy_nodes.append(node)
-                raise
             except DiskWriteError:
                 self._full_nodes.add(node)
                 raise
@@ -308,19 +335,11 @@ class Driver:
                 raise RefusedError(RefusalReason.EXECUTION_FAILED, escrow, message) from None
 
         try:
-            reply = await hedge(transport, self._add_queueing_pass(nodes), execute_on_node)
+            reply = await hedge(transport, nodes, execute_on_node)
         except UnavailableError as error:
             _logger.info("no escrow node ran the job: %s", error, extra={"run_id": self.run.run_id})
             self.progress.unreachable_members[nodes[0].member] = None
-            return ExecutionReply(waiting_for=(nodes[0].member,))
+            return ExecutionReply(None, (nodes[0].member,), get_wait_reason(error))
         self.progress.unreachable_members.clear()
+        self.progress.escrow_timings = reply.timings
         return reply
-
-    def _add_queueing_pass(self, nodes: list[NodeId]) -> list[NodeId]:
-        """Repeat one node of the first escrow, where the run queues if all its nodes are busy.
-
-        A later escrow is a fallback for failure and for full queues, not for ordinary load.
-        """
-        first_escrow = [node for node in nodes if node.member == nodes[0].member]
-        others = [node for node in nodes if node not in first_escrow]
-        return [*first_escrow, self._resources.environment.random.choice(first_escrow), *others]

@@ -1,22 +1,41 @@
 """What a driver knows of its unfinished run."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
 from consentry.model.environment import Environment
-from consentry.model.views import RunEvent, RunState
+from consentry.model.views import RunEvent, RunState, Timings, WaitReason
 from consentry.runs.window import WindowEntry
+from consentry.runtime.timings import Stopwatch
+
+_STALLS: tuple[WaitReason, ...] = ("outage", "overload", "roster", "version")
 
 
 @dataclass(slots=True)
 class Progress:
     environment: Environment
-    waiting_for: dict[str, None]
+    waiting_for: dict[str, WaitReason]
     window_entry: WindowEntry
     state: RunState = "pending_approval"
     # The members whose latest call failed
     unreachable_members: dict[str, None] = field(default_factory=dict)
     events: dict[tuple[str, str | None], RunEvent] = field(default_factory=dict)
+    stopwatch: Stopwatch = field(default_factory=lambda: Stopwatch("approval"))
+    escrow_timings: Timings = field(default_factory=dict)  # Of the attempt that gave the result
+
+    def wait_for_approvals(self, members: Iterable[str]) -> None:
+        """Keeps the reason that is known for a member, since it is asked again meanwhile."""
+        self.waiting_for = {
+            name: reason if (reason := self.waiting_for.get(name)) in _STALLS else "approval"
+            for name in members
+        }
+
+    def get_timings(self) -> Timings:
+        timings = self.stopwatch.get_timings()
+        if "dispatch" in timings:
+            timings["dispatch"] = max(timings["dispatch"] - sum(self.escrow_timings.values()), 0.0)
+        return self.escrow_timings | timings
 
     def add_event(
         self, name: Literal["approved", "executing", "ready", "refused"], member: str | None = None

@@ -15,7 +15,7 @@ ESCROW_AFFINITY = "attempt"
 
 
 class Router:
-    """Sends every caller to one node of a member, until that node reports that it is busy.
+    """Sends every caller to one node of a member, until that node or an escrow reports load.
 
     Requests that meet on one node share its ledger batches, connections, workers and caches.
     """
@@ -23,6 +23,7 @@ class Router:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._busy_until: dict[str, float] = {}
+        self._loaded_until = 0.0
         self._is_rule_approval: dict[str, bool] = {}  # By approver
 
     def report_answer(self, member: str, *, is_rule_approval: bool) -> None:
@@ -31,6 +32,10 @@ class Router:
     def expects_rule_approvals(self, members: Iterable[str]) -> bool:
         """Return False if one of `members` last refused, was unreachable or asked an officer."""
         return all(self._is_rule_approval.get(member, True) for member in members)
+
+    def report_load(self) -> None:
+        """Spread over the nodes of every member for a while, since many runs are in progress."""
+        self._loaded_until = asyncio.get_running_loop().time() + _SPREAD_SECONDS
 
     def report_busy(self, member: str) -> None:
         self._busy_until[member] = asyncio.get_running_loop().time() + _SPREAD_SECONDS
@@ -48,11 +53,11 @@ class Router:
             lambda node: transport.call(node, request, timeout_seconds),
         )
 
-    def rank_approver_nodes(self, member: str) -> list[NodeId]:
-        is_spread = (
-            member == self._resources.member
-            or self._busy_until.get(member, 0.0) > asyncio.get_running_loop().time()
-        )
-        return self._resources.transport.rank_nodes(
-            member, None if is_spread else _APPROVER_AFFINITY
-        )
+    def rank_approver_nodes(self, member: str, affinity: str | None = None) -> list[NodeId]:
+        """Under load, the order depends on `affinity`, or else on this node."""
+        transport = self._resources.transport
+        if member == self._resources.member:
+            return transport.rank_nodes(member)
+        spread_until = max(self._busy_until.get(member, 0.0), self._loaded_until)
+        is_spread = spread_until > asyncio.get_running_loop().time()
+        return transport.rank_nodes(member, affinity if is_spread else _APPROVER_AFFINITY)

@@ -5,6 +5,7 @@ refusal is decided under the same ledger key as a run, and a later request with 
 key moves on to the next run id. See journal/late-decisions.md.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack
 
@@ -62,6 +63,8 @@ class Submissions:
     ) -> tuple[Record, bool]:
         """Return the run's record, and whether this call has created it."""
         proposal: SignedContract | RefusedSubmission | None = None
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
         async with AsyncExitStack() as stack:
             for run_id in self._iter_run_ids(submission):
                 record, is_new = self._resources.ledger.get_local(get_run_key(run_id)), False
@@ -71,7 +74,9 @@ class Submissions:
                             self._coordinator.admit_run(submission.user.name)
                         )
                         proposal = await _create_proposal(submission, get_contract)
-                    record, is_new = await self._decide_run(submission, run_id, proposal)
+                    record, is_new = await self._decide_run(
+                        submission, run_id, proposal, get_time() - started_at
+                    )
                 if record.group == RUN_GROUP:
                     return record, is_new
                 refusal = decode(record.value, RefusedSubmission)
@@ -88,7 +93,11 @@ class Submissions:
             yield f"{member}.{compute_digest((*identity, index) if index else identity)[:24]}"
 
     async def _decide_run(
-        self, submission: Submission, run_id: str, proposal: SignedContract | RefusedSubmission
+        self,
+        submission: Submission,
+        run_id: str,
+        proposal: SignedContract | RefusedSubmission,
+        planning_seconds: float,
     ) -> tuple[Record, bool]:
         """Return the record that is chosen for `run_id`, and whether it is that of `proposal`."""
         resources, key, user_name = self._resources, get_run_key(run_id), submission.user.name
@@ -105,6 +114,7 @@ class Submissions:
             submission.request_digest,
             resources.environment.node.index,
             resources.environment.get_time(),
+            planning_seconds,
         )
         record = Record(key, encode(run), run.submitted_at, RUN_GROUP, RUN_TOPIC, user_name)
         contract_record = self._contracts.create_record(proposal)

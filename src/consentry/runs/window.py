@@ -18,6 +18,9 @@ from consentry.transport.interface import Peer, Request
 # Approvals that take longer, although no officer or failure delays them, indicate congestion.
 _CONGESTED_DELAY_SECONDS = 1.0
 _CONGESTED_RUN_COUNT_MIN = 3  # With fewer, the cause is more likely a cold start.
+# A burst may delay approvals for this long without a limit. Its runs are better queued by size at
+# the owners and escrows than by arrival here.
+_BURST_SECONDS = 3.0
 _RECOVERY_SECONDS = 5.0  # The limit ends this long after the last sign of congestion.
 _UNAPPROVED_SECONDS_MAX = 30.0
 _APPROVED_SECONDS_MAX = 5.0  # A longer computation is limited by its escrow's admission.
@@ -63,7 +66,7 @@ class RunWindow:
         self._size = math.inf
         self._run_count = 0
         self._waiters: deque[asyncio.Future[None]] = deque()
-        self._congested_at = -math.inf
+        self._congested_at = self._congested_since = -math.inf
         self._idle_at = -math.inf  # The start of the last run whose approvals met no queue
         self._hint_sent_at = self._hint_received_at = -math.inf
 
@@ -104,11 +107,14 @@ class RunWindow:
         elif self.is_congested or self._run_count >= _CONGESTED_RUN_COUNT_MIN:
             # By Little's law, this many runs would have been delayed just to the threshold.
             size = max(self._run_count * _CONGESTED_DELAY_SECONDS / delay_seconds, 1)
-            self._size = min(size, self._size) if self.is_congested else size
+            if not self.is_congested:
+                self._size, self._congested_since = size, _get_time()
+            self._size = min(size, self._size)
             self._congested_at = _get_time()
 
     def _has_capacity(self) -> bool:
-        return not self.is_congested or self._run_count + 1 <= self._size
+        is_limited = self.is_congested and _get_time() >= self._congested_since + _BURST_SECONDS
+        return not is_limited or self._run_count + 1 <= self._size
 
     async def _wait_for_capacity(self) -> None:
         waiter = asyncio.get_running_loop().create_future()

@@ -1,6 +1,7 @@
 """The order in which a node's scarce resources serve runs. See journal/scheduling.md."""
 
 import asyncio
+import heapq
 import itertools
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
@@ -42,14 +43,15 @@ class PrioritySemaphore:
     the smallest run of the member and analyst that were admitted least recently, so that a flood of
     small runs crowds out nobody.
 
-    If `is_elastic`, the largest share of another requester does not count against a request. So no
-    one requester's long jobs can make the others wait, and at most twice `capacity` is in use.
+    The `exempt_count` largest shares of other requesters do not count against a request. So the
+    long jobs of that many requesters cannot make the others wait, and at most `exempt_count + 1`
+    times `capacity` is in use.
     """
 
-    def __init__(self, capacity: int, *, is_elastic: bool = False) -> None:
+    def __init__(self, capacity: int, *, exempt_count: int = 0) -> None:
         self.capacity = capacity
         self.wait_seconds = 0.0  # The sum over all admitted waiters
-        self._is_elastic = is_elastic
+        self._exempt_count = exempt_count
         self._shares: Counter[str] = Counter()  # By requester
         self._waiters: list[_Waiter] = []
         self._turn = 0
@@ -62,11 +64,6 @@ class PrioritySemaphore:
     @property
     def waiter_count(self) -> int:
         return len(self._waiters)
-
-    def count_waiters(self, requester: str) -> int:
-        """Return the number of waiters that compete with `requester` for capacity."""
-        counts = Counter(item.priority.requester for item in self._waiters)
-        return counts.total() - self._get_exempt_amount(counts, requester)
 
     @asynccontextmanager
     async def hold(self, priority: Priority, weight: int = 1) -> AsyncIterator[None]:
@@ -121,7 +118,7 @@ class PrioritySemaphore:
             requester = waiter.priority.requester
             if self._has_capacity(waiter.priority, waiter.weight):
                 return waiter
-            if not self._is_elastic or self._shares[requester] < max(self._shares.values()):
+            if not self._exempt_count or self._shares[requester] < max(self._shares.values()):
                 return None  # Lighter waiters would otherwise starve this one
             candidates = [item for item in candidates if item.priority.requester != requester]
         return None
@@ -140,12 +137,9 @@ class PrioritySemaphore:
 
     def _has_capacity(self, priority: Priority, weight: int) -> bool:
         shares = self._shares
-        used_weight = shares.total() - self._get_exempt_amount(shares, priority.requester)
+        others = (share for name, share in shares.items() if name != priority.requester)
+        used_weight = shares.total() - sum(heapq.nlargest(self._exempt_count, others))
         return not used_weight or used_weight + weight <= self.capacity
-
-    def _get_exempt_amount(self, amounts: Counter[str], requester: str) -> int:
-        others = (amount for name, amount in amounts.items() if name != requester)
-        return max(others, default=0) if self._is_elastic else 0
 
     def _check_queue_size(self, priority: Priority) -> None:
         if len(self._waiters) < _QUEUE_SIZE_PER_REQUESTER:

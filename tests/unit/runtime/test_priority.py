@@ -68,7 +68,7 @@ def test_run_keeps_its_share_until_a_smaller_one_waits():
 
 def test_analyst_who_fills_an_elastic_semaphore_leaves_its_whole_capacity_to_the_others():
     async def run():
-        semaphore = PrioritySemaphore(2, is_elastic=True)
+        semaphore = PrioritySemaphore(2, exempt_count=1)
         priorities = list(map(Priority, ["a/x"] * 5 + ["a/y", "b/x", "c/x"]))
         waiters = [asyncio.create_task(semaphore.acquire(item)) for item in priorities]
         await asyncio.sleep(0)

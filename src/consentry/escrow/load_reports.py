@@ -1,0 +1,113 @@
+"""Answers a driver's probe with one coarse level and a node. See journal/placement.md."""
+
+import asyncio
+from collections import deque
+from contextlib import suppress
+
+from consentry.consent.resources import Resources
+from consentry.escrow.admission import Admission
+from consentry.escrow.executions import Executions
+from consentry.escrow.history import RunHistory
+from consentry.escrow.intermediates import Intermediates
+from consentry.escrow.messages import GetNodeLoad, Level, NodeLoad, Offer, ProbeEscrow
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.runs import get_requester
+from consentry.transport.interface import Peer
+
+_PEER_TIMEOUT_SECONDS = 0.5
+# An offer counts as a job for this long, so that drivers who probe at once see each other.
+_OFFER_SECONDS = 1.0
+_OFFER_COUNT_MAX = 1024
+# A node keeps the runs that can share its saved steps up to this many jobs per worker.
+_SHARING_JOBS_PER_WORKER = 4
+
+
+class LoadReports:
+    def __init__(
+        self,
+        resources: Resources,
+        admission: Admission,
+        executions: Executions,
+        intermediates: Intermediates,
+    ) -> None:
+        self._resources = resources
+        self._admission = admission
+        self._executions = executions
+        self._intermediates = intermediates
+        # The time, the run id and the offered node
+        self._offers: deque[tuple[float, str, NodeId]] = deque(maxlen=_OFFER_COUNT_MAX)
+
+    def start(self) -> None:
+        self._resources.transport.register(ProbeEscrow, self._handle_probe)
+        self._resources.transport.register(GetNodeLoad, self._handle_load_request)
+        self._executions.on_request = self._remove_offer
+
+    def _remove_offer(self, run_id: str) -> None:
+        for offer in [item for item in self._offers if item[1] == run_id]:
+            self._offers.remove(offer)
+
+    def _handle_load_request(self, peer: Peer, request: GetNodeLoad) -> NodeLoad:
+        return NodeLoad(self._admission.get_load(), self._executions.is_running(request.run_id))
+
+    async def _handle_probe(self, peer: Peer, probe: ProbeEscrow) -> Offer:
+        # Only its requester may learn where a run is.
+        run_id = probe.run_id if get_requester(probe.run_id) == peer.member else ""
+        level, node = await self._choose_node(peer.member, run_id, probe)
+        if level is not Level.HAS_RUN:
+            self._offers.append((asyncio.get_running_loop().time(), run_id, node))
+        return Offer(level, node.index)
+
+    async def _choose_node(
+        self, requester: str, run_id: str, probe: ProbeEscrow
+    ) -> tuple[Level, NodeId]:
+        """Prefer this node, whose workers and connections are warm, while it has a free worker."""
+        local_node, worker_count = self._resources.environment.node, self._admission.worker_count
+        loads: dict[NodeId, NodeLoad] = {}
+        if probe.may_have_started:
+            history = RunHistory(self._resources, probe.contract_id, run_id)
+            if history.get_result() or history.get_failure():
+                return Level.HAS_RUN, local_node
+            loads = await self._collect_loads(run_id)
+            for node, item in loads.items():
+                if item.has_run:
+                    return Level.HAS_RUN, node
+        load = self._admission.get_load() + self._count_offers(local_node)
+        if load == 0:
+            return Level.IDLE, local_node
+        if load < _SHARING_JOBS_PER_WORKER * worker_count and self._has_inputs(requester, probe):
+            return Level.IDLE, local_node
+        if load < worker_count:
+            return Level.LIGHT, local_node
+        totals = {
+            node: item.load + self._count_offers(node)
+            for node, item in (loads or await self._collect_loads(run_id)).items()
+        }
+        node = min(totals, key=totals.__getitem__, default=local_node)
+        load = totals.get(node, load)
+        if load < worker_count or self._has_inputs(requester, probe):
+            return Level.LIGHT, node
+        return Level.BUSY if load < 2 * worker_count else Level.FULL, node
+
+    def _has_inputs(self, requester: str, probe: ProbeEscrow) -> bool:
+        """Return whether the run may share data with earlier or concurrent runs at this escrow."""
+        return probe.saves_steps or self._intermediates.has_steps(requester, probe.approvers)
+
+    def _count_offers(self, node: NodeId) -> int:
+        oldest_time = asyncio.get_running_loop().time() - _OFFER_SECONDS
+        while self._offers and self._offers[0][0] < oldest_time:
+            self._offers.popleft()
+        return sum(offered == node for _, _, offered in self._offers)
+
+    async def _collect_loads(self, run_id: str) -> dict[NodeId, NodeLoad]:
+        """Omits the nodes that do not answer in time."""
+        transport = self._resources.transport
+
+        async def request_load(node: NodeId) -> NodeLoad | None:
+            with suppress(UnavailableError):
+                return await transport.call(node, GetNodeLoad(run_id), _PEER_TIMEOUT_SECONDS)
+            return None
+
+        nodes = transport.rank_nodes(self._resources.member)
+        loads = await asyncio.gather(*map(request_load, nodes))
+        return {node: load for node, load in zip(nodes, loads, strict=True) if load is not None}

@@ -1,0 +1,31 @@
+"""Names what a run waits for, without a size or an estimate of any member's data."""
+
+from consentry.model.errors import OverloadedError
+from consentry.model.views import Phase, WaitReason
+
+# The queues have one name, since the one in which a job waits would disclose its size class.
+PHASE_REASONS: dict[Phase, WaitReason] = {
+    "admission_queue": "queue",
+    "permits": "permits",
+    "disk_queue": "queue",
+    "transfer": "inputs",
+    "memory_queue": "queue",
+    "worker_queue": "queue",
+    "compute": "computation",
+    "store": "computation",
+}
+# A failed connection has only a text, which is partly OpenSSL's.
+_TEXT_REASONS: dict[str, WaitReason] = {
+    "protocol version": "version",
+    "not in the roster": "roster",
+    "unknown ca": "roster",
+    "unrecognized name": "roster",
+    "certificate verify failed": "roster",
+}
+
+
+def get_wait_reason(error: Exception) -> WaitReason:
+    """Classify the retryable failure of a call to another member."""
+    if isinstance(error, OverloadedError):
+        return "overload"
+    return next((reason for text, reason in _TEXT_REASONS.items() if text in str(error)), "outage")

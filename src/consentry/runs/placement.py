@@ -1,0 +1,65 @@
+"""Chooses the escrow and node of a run from up to two probes. See journal/placement.md."""
+
+import asyncio
+import zlib
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from consentry.consent.contracts import SignedContract
+from consentry.consent.resources import Resources
+from consentry.escrow.messages import Level, Offer, ProbeEscrow
+from consentry.model.errors import ConsentryError
+from consentry.model.identity import NodeId
+from consentry.runs.routing import ESCROW_AFFINITY
+from consentry.transport.hedging import call_member
+from consentry.transport.interface import Transport
+
+_PROBE_TIMEOUT_SECONDS = 1.5
+
+
+@dataclass(frozen=True, slots=True)
+class Placement:
+    node: NodeId
+    is_loaded: bool  # Other runs are in progress, so this one should spread its requests
+
+    def rank_nodes(self, transport: Transport, escrows: Sequence[str]) -> list[NodeId]:
+        """Return the nodes of `escrows`: the chosen one, then its peers, then the others."""
+        nodes = [node for name in escrows for node in transport.rank_nodes(name, ESCROW_AFFINITY)]
+        return sorted(nodes, key=lambda node: (node.member != self.node.member, node != self.node))
+
+
+async def place_run(
+    resources: Resources,
+    entry: SignedContract,
+    escrows: Sequence[str],
+    run_id: str,
+    may_have_started: bool,
+) -> Placement:
+    """Probe the first of `escrows` and, unless it is idle, one of the others.
+
+    The first is where contracts of the same owners meet, so it wins a tie. The other depends only
+    on `run_id`, so that a second driver finds the job of the first.
+    """
+    approvers, saves_steps = entry.contract.approvers, entry.contract.reuse is not None
+    probe = ProbeEscrow(entry.contract_id, run_id, approvers, saves_steps, may_have_started)
+    first, *others = escrows
+    offers = {first: await _probe_escrow(resources, first, probe)}
+    if others and (may_have_started or _get_level(offers[first]) > Level.IDLE):
+        second = others[zlib.crc32(run_id.encode()) % len(others)]
+        offers[second] = await _probe_escrow(resources, second, probe)
+    escrow = min(offers, key=lambda name: _get_level(offers[name]))
+    if (offer := offers[escrow]) is None:
+        return Placement(resources.transport.rank_nodes(escrow, run_id)[0], True)
+    return Placement(NodeId(escrow, offer.node_index), _get_level(offers[first]) > Level.IDLE)
+
+
+def _get_level(offer: Offer | None) -> int:
+    return Level.FULL + 1 if offer is None else offer.level
+
+
+async def _probe_escrow(resources: Resources, escrow: str, probe: ProbeEscrow) -> Offer | None:
+    with suppress(ConsentryError, TimeoutError):
+        async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
+            return await call_member(resources.transport, escrow, probe, affinity=ESCROW_AFFINITY)
+    return None
