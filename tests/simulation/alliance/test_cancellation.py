@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from consentry.escrow import admission
 from consentry.escrow.attempts import AttemptRunner
 from consentry.model.contract import Conditions
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
@@ -24,6 +25,7 @@ def test_queued_work_of_a_cancelled_run_never_starts(is_partitioned, monkeypatch
         return run_attempt(runner, entry, request, *arguments, **options)
 
     monkeypatch.setattr(AttemptRunner, "run_attempt", record_attempt)
+    monkeypatch.setattr(admission, "_SMALL_ATTEMPT_COUNT", 4)
 
     async def run_scenario():
         async with start_workload(0, is_partitioned=is_partitioned) as workload:

@@ -58,6 +58,8 @@ def test_gateway_refuses_runs_while_approvals_are_slow_and_then_recovers():
             )
             assert await submit_burst(workload, first, 4) == 4
             await asyncio.sleep(4)
+            assert await submit_burst(workload, first, 4) == 4  # It may still be one burst
+            await asyncio.sleep(4)
             assert 0 < await submit_burst(workload, first, 10) < 4
             await asyncio.sleep(0.1)
             assert await submit_burst(workload, second, 1) == 0  # The client's retry
