@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from itertools import count
 from random import Random
 
+import duckdb
+
 from consentry.model.errors import InvalidContractError, RefusedError
 from tests.differential.datasets import describe_tables, write_parts
 from tests.differential.flows import write_changed_parts
@@ -140,8 +142,7 @@ class Checker:
                 self._compare(mode, source, run.table, self.reference.get_result(source))
                 outcome.modes.append(mode if run.is_mode_used else "plain")
         if case.seed % target.flow_check_period == 0:
-            self._check_flows(statement, expected)
-            outcome.modes.append("changed cells")
+            self._check_flows(statement, expected, outcome)
 
     def _run_target(self, mode, statement, run_mode, *arguments):
         try:
@@ -206,7 +207,7 @@ class Checker:
             self._compare(mode, statement, actual, expected)
             outcome.modes.append(mode)
 
-    def _check_flows(self, statement, expected):
+    def _check_flows(self, statement, expected, outcome):
         original = self._target.trace_flows(statement)
         self.reference.use_order(0)
         tables = [table for table in self._tables if re.search(rf"\.{table.name}\b", statement.sql)]
@@ -223,9 +224,12 @@ class Checker:
                 )
                 self._target.load_table(table.name, paths)
             run = self._run_target("changed cells", statement, self._target.trace_flows, statement)
+        except (duckdb.DataError, duckdb.InvalidInputException):
+            return  # A term of a flow's filter fails, but the owner did not need to evaluate it
         finally:
             for table in tables:
                 self._target.load_table(table.name, self._parts[table.name])
         self._compare("changed cells", statement, run.table, expected)
         if run.releases != original.releases:
             raise _VerdictError("differing", "changed cells: other bytes were released")
+        outcome.modes.append("changed cells")

@@ -50,7 +50,7 @@ _ARGUMENTS = {
     "JSON": ("list", "to_json({})"),
     "VARIANT": ("integer", "{}::VARIANT"),
     "VARCHAR[]": ("text", "[{}, 'k1']"),
-    "DOUBLE[]": ("float", "[{}, 0.5]::DOUBLE[]"),
+    "DOUBLE[]": ("float", "[coalesce({}, 0), 0.5]::DOUBLE[]"),
     "DOUBLE[ANY]": ("float", "[{}, 0.5, 1]::DOUBLE[3]"),
     "BOOLEAN[]": ("boolean", "[{}, true]"),
     "T[][]": ("list", "[{}, [1]]"),

@@ -2,6 +2,8 @@
 
 import math
 import re
+import tempfile
+from pathlib import Path
 
 import duckdb
 import pyarrow
@@ -26,10 +28,12 @@ class Reference:
             }
         )
         self.connection.execute("SET GLOBAL TimeZone = 'UTC'; SET enable_progress_bar = false")
+        self._directory = tempfile.TemporaryDirectory()
         self._catalogs, self._results = set(), {}
 
     def close(self):
         self.connection.close()
+        self._directory.cleanup()
 
     def get_result(self, statement):
         """Like `run`, but keep the latest results."""
@@ -56,7 +60,12 @@ class Reference:
         catalog = f"order_{order}"
         if catalog not in self._catalogs:
             self._catalogs.add(catalog)
-            self.connection.execute(f"ATTACH ':memory:' AS {catalog}; USE {catalog}")
+            path = Path(self._directory.name, f"{catalog}.duckdb")
+            # Small row groups let several threads scan a table. Only a file can have them.
+            self.connection.execute(
+                f"ATTACH '{path}' AS {catalog} (ROW_GROUP_SIZE 2048, RECOVERY_MODE no_wal_writes); "
+                f"USE {catalog}"
+            )
             for schema in (*OWNERS, "alliance"):
                 self.connection.execute(f"CREATE SCHEMA {schema}")
             sort_key = ["id", "id DESC"][order] if order < 2 else f"hash(id, {order})"

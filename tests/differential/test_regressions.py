@@ -13,10 +13,16 @@ PARAMETERS = {"text": "K1", "number": 2}
 QUERIES = {
     "collated_parameter": "SELECT id FROM alliance.facts_0 WHERE name = $text COLLATE NOCASE",
     "parameter_in_a_struct": "SELECT {'a': $number, 'b': name}.a + id FROM alliance.facts_0",
-    "limit_from_a_subquery": "SELECT id FROM alliance.facts_0 ORDER BY id LIMIT (SELECT 3)",
+    "limit_from_a_subquery": """
+        SELECT booked FROM alliance.facts_0 GROUP BY booked ORDER BY booked LIMIT (SELECT 3)""",
     "bitstring_count": """
         SELECT name, bit_count(bitstring_agg(branch) FILTER (id > 90)) FROM alliance.facts_0
         GROUP BY name""",
+    "invalid_plan_from_the_optimizer": """
+        SELECT a.score FROM alliance.lookups_0 a,
+            (SELECT a.score AS copy FROM alliance.lookups_0 b WHERE b.id = a.id) c
+        GROUP BY CUBE (a.score, copy)""",
+    "unnamed_count_with_a_parameter": "SELECT count(t.*) + $number FROM alliance.facts_0 t",
     "table_only_in_a_recursive_term": """
         WITH RECURSIVE walk(node, hops) AS (
             SELECT 2::BIGINT, 0 UNION

@@ -64,7 +64,8 @@ class Worker:
 
 
 def _serve(connection, calls, directory, alliance_directory, is_reducing):
-    directory = Path(tempfile.mkdtemp(dir=directory))
+    tempfile.tempdir = tempfile.mkdtemp(dir=directory)  # Deleted even if this process is killed
+    directory = Path(tempfile.tempdir)
     if alliance_directory is None:
         target = InProcessTarget(directory)
     else:

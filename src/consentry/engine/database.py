@@ -1,8 +1,8 @@
 """The DuckDB instance of a worker. It is created in the template, so a fork starts warm."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache, lru_cache
-from typing import Any
+from typing import Any, TypeVar
 
 import duckdb
 import pyarrow
@@ -13,8 +13,17 @@ from consentry.model.sql import quote_identifier
 from consentry.planner.api import SESSION_SQL
 
 Cursor = duckdb.DuckDBPyConnection
+ResultT = TypeVar("ResultT")
 
 BATCH_ROW_COUNT = 122_880  # DuckDB's row group size
+
+# Without these, DuckDB still pushes filters down, orders joins and decorrelates subqueries.
+_OPTIONAL_REWRITES = (
+    "projection_pullup,projection_placement,common_subplan,grouping_sets,cte_inlining,"
+    "cte_filter_pusher,deliminator,join_elimination,window_self_join,top_n_window_elimination,"
+    "partial_aggregate_pushdown,distinct_aggregate_rewrite,aggregate_reuse,self_join_aggregate,"
+    "unnest_rewriter,late_materialization,compressed_materialization,statistics_propagation"
+)
 
 _applied_settings: dict[str, object] = {}
 
@@ -62,6 +71,7 @@ def restrict_database(spill_directory: str, readable_directories: list[str]) -> 
             "allocator_bulk_deallocation_flush_threshold",
             "arrow_lossless_conversion",
             "arrow_output_version",
+            "disabled_optimizers",
         ],
         enable_external_access=False,
         lock_configuration=True,
@@ -104,8 +114,22 @@ def select_parameters(sql: str, values: Mapping[str, Any]) -> dict[str, Any]:
 
 def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.RecordBatchReader:
     # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
-    result = cursor._submit(sql, select_parameters(sql, values) or None, "stream", BATCH_ROW_COUNT)
-    return result.arrow_reader()
+    parameters = select_parameters(sql, values) or None
+    return retry_internal_error(
+        lambda: cursor._submit(sql, parameters, "stream", BATCH_ROW_COUNT).arrow_reader()
+    )
+
+
+def retry_internal_error(execute: Callable[[], ResultT]) -> ResultT:
+    """Call `execute`, and again with fewer rewrites if DuckDB's optimizer makes an invalid plan."""
+    try:
+        return execute()
+    except duckdb.InternalException:
+        apply_settings(disabled_optimizers=_OPTIONAL_REWRITES)
+        try:
+            return execute()
+        finally:
+            apply_settings(disabled_optimizers="")
 
 
 @lru_cache(maxsize=256)

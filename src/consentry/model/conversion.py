@@ -24,6 +24,7 @@ _DIGITS = r"(?:0|[1-9][0-9]{0,63}(?:_[0-9]{3}){0,21})"
 _INTEGER = re.compile(rf"-?{_DIGITS}")
 _FLOAT = re.compile(rf"-?(?:{_DIGITS}(?:\.[0-9]*)?|\.[0-9]+)(?:[eE][-+]?[0-9]{{1,3}})?")
 _DATE = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
+SUBMICROSECOND_PATTERN = re.compile(r"[.,][0-9]{6}0*[1-9]")  # `datetime` would drop these digits
 _TIMESTAMP = re.compile(rf"{_DATE.pattern}[T ][0-9]{{2}}:[0-9:.]+(?:Z|[-+][0-9:]+)?")
 
 _get_type_info = cache(inspect.type_info)
@@ -181,6 +182,6 @@ def _parse_scalar(text: str) -> object:
         return float(text) if is_float_exact else Decimal(text)
     if _DATE.fullmatch(text):
         return datetime.date.fromisoformat(text)
-    if _TIMESTAMP.fullmatch(text):
+    if _TIMESTAMP.fullmatch(text) and not SUBMICROSECOND_PATTERN.search(text):
         return datetime.datetime.fromisoformat(text)
     return text

@@ -15,7 +15,7 @@ from typing import Any
 
 import msgspec
 
-from consentry.model.conversion import describe_value
+from consentry.model.conversion import SUBMICROSECOND_PATTERN, describe_value
 from consentry.model.documents import VALUE_COUNT_MAX, reraise_as
 from consentry.model.errors import InvalidContractError
 from consentry.model.plan import Parameter
@@ -24,6 +24,7 @@ PARAMETER_COUNT_MAX = 256
 
 _NULL_TYPE = '"NULL"'
 _DECIMAL_WIDTH_MAX = 38
+_NANOSECOND_HINT = "pass it as text, and write $name::TIMESTAMP_NS"
 _NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,62}")
 # JSON has no such types, so a document writes their values as `{"date": "2027-01-31"}`.
 _TAG_PARSERS: dict[str, Callable[[str], Any]] = {
@@ -108,6 +109,10 @@ def resolve_type_tags(value: Any) -> Any:
         raise InvalidContractError(
             f"a mapping must have exactly one of the keys {', '.join(_TAG_PARSERS)}"
         )
+    if tag == "timestamp" and SUBMICROSECOND_PATTERN.search(str(value[tag])):
+        raise InvalidContractError(
+            f"{describe_value(value[tag])} has nanoseconds; {_NANOSECOND_HINT}"
+        )
     try:
         return _TAG_PARSERS[tag](str(value[tag]))
     except (ValueError, InvalidOperation):
@@ -161,6 +166,8 @@ def _normalize_scalar(value: Any) -> Any:
         case float() | Decimal():
             raise InvalidContractError(f"expected a finite number, got {value}")
         case datetime.datetime():
+            if getattr(value, "nanosecond", 0):  # A pandas.Timestamp
+                raise InvalidContractError(f"{value} has nanoseconds; {_NANOSECOND_HINT}")
             timestamp = datetime.datetime.combine(value.date(), value.time())
             if (offset := value.utcoffset()) is None:
                 return timestamp

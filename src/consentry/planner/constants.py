@@ -5,7 +5,7 @@ data were at fault, and an ambiguous one would select other rows than the author
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
@@ -13,13 +13,22 @@ from consentry.model.conversion import describe_value
 from consentry.model.draft_checks import ConstantCheck, Conversion
 from consentry.model.errors import InvalidContractError
 from consentry.model.parameters import get_python_value
-from consentry.model.plan import Parameter
+from consentry.model.plan import Column, Parameter
 from consentry.model.sql import quote_literal
 from consentry.planner import syntax
 from consentry.planner.analysis import AnalyzedQuery
+from consentry.planner.binding import report_sql_errors
 from consentry.planner.bound_expressions import convert_expression, convert_type
 from consentry.planner.constant_columns import iter_constant_column_casts
-from consentry.planner.database import RESERVED_PREFIX, Json, SqlError, evaluate_expression
+from consentry.planner.database import (
+    RESERVED_PREFIX,
+    Json,
+    SqlError,
+    bind_query,
+    declare_tables,
+    evaluate_expression,
+    parse_statements,
+)
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
     UNKNOWN_TYPE_PREFIX,
@@ -52,9 +61,19 @@ _GUARD_COUNT_MAX = 8  # Per operator; keeps the cost of a long one linear
 
 def check_literals(query: AnalyzedQuery, parameter_types: Mapping[str, str]) -> list[ConstantCheck]:
     """Run the checks of `query` that need no parameter, and return the others."""
-    checks = _Collector(query, parameter_types).collect()
+    collector = _Collector(query.name, parameter_types)
+    for text, cast in iter_constant_column_casts(query.bound.root):
+        collector.add_conversion(text, cast.type, True, _Context(may_fail=cast.name != "CAST"))
+    checks = collector.collect(query.statement.root, query.bound.plan)
     run_checks([check for check in checks if not check.parameter_names], ())
     return [check for check in checks if check.parameter_names]
+
+
+def check_table_query(name: str, sql: str, table: str, columns: Iterable[Column]) -> None:
+    """Check the literals of a valid query over one `table`, which has no parameters."""
+    with report_sql_errors(name, sql), declare_tables({("main", table): columns}):
+        statement, plan = parse_statements(sql)[0], bind_query(sql)
+    run_checks(_Collector(name, {}).collect(statement, plan), ())
 
 
 def run_checks(checks: Sequence[ConstantCheck], parameters: Sequence[Parameter]) -> None:
@@ -94,8 +113,8 @@ class _Context:
 
 
 class _Collector:
-    def __init__(self, query: AnalyzedQuery, parameter_types: Mapping[str, str]) -> None:
-        self._query = query
+    def __init__(self, query_name: str, parameter_types: Mapping[str, str]) -> None:
+        self._query_name = query_name
         self._parameter_types = parameter_types
         self._is_constant_by_id: dict[int, bool] = {}
         self._type_names: dict[str, str] = {}
@@ -103,14 +122,11 @@ class _Collector:
         self._conversions: dict[ConstantCheck, None] = {}
         self._evaluations: dict[ConstantCheck, None] = {}
 
-    def collect(self) -> list[ConstantCheck]:
-        query = self._query
-        for node in syntax.iter_nodes(query.bound.plan, _is_expression):
+    def collect(self, statement: Json, plan: Json) -> list[ConstantCheck]:
+        for node in syntax.iter_nodes(plan, _is_expression):
             if _is_expression(node):
                 self._visit(node, _Context())
-        for text, cast in iter_constant_column_casts(query.bound.root):
-            self._add_conversion(text, cast.type, True, _Context(may_fail=cast.name != "CAST"))
-        for node in syntax.iter_nodes(query.statement.root):
+        for node in syntax.iter_nodes(statement):
             if node.get("class") == "CAST":  # The binder folds some casts, and reports their errors
                 self._visit_written_cast(node, may_fail=True)
             elif node.get("type") == "TABLE_FUNCTION" or node.get("class") == "LAMBDA":
@@ -121,7 +137,7 @@ class _Collector:
             elif node.get("type") == "LIMIT_MODIFIER":
                 self._visit_limit(node)
         batches = [
-            ConstantCheck(query.name, f"[{', '.join(literals)}]", (), conversion)
+            ConstantCheck(self._query_name, f"[{', '.join(literals)}]", (), conversion)
             for conversion, literals in self._literals.items()
         ]
         return [*batches, *self._conversions, *self._evaluations]
@@ -143,12 +159,12 @@ class _Collector:
             parameter = convert_expression(node, ())
             if self._parameter_types[parameter.name] == "VARCHAR":  # It takes the operand's type
                 text = Expression("parameter", "VARCHAR", parameter.name)
-                self._add_conversion(text, parameter.type, False, context)
+                self.add_conversion(text, parameter.type, False, context)
         elif _get_function_name(node) == "__cast" and _is_text(node["children"][0]):
             cast = convert_expression(node, ())
             context = replace(context, may_fail=context.may_fail or cast.name == "TRY_CAST")
             text = convert_expression(node["children"][0], ())
-            self._add_conversion(text, cast.type, _is_explicit_cast(node), context)
+            self.add_conversion(text, cast.type, _is_explicit_cast(node), context)
             if "(" not in cast.type and "[" not in cast.type:  # The conversion is the whole check
                 return
         is_needed = not (context.is_evaluated or context.may_fail or _is_plain_value(node))
@@ -194,16 +210,16 @@ class _Collector:
             self._type_names[key] = evaluate_expression(
                 f"typeof({syntax.format_expression(null)})", {}
             )
-        self._add_conversion(text, self._type_names[key], True, _Context(may_fail=may_fail))
+        self.add_conversion(text, self._type_names[key], True, _Context(may_fail=may_fail))
 
     def _visit_limit(self, modifier: Json) -> None:
         for bound in (modifier["limit"], modifier["offset"]):
             if bound and bound["class"] == "PARAMETER":
                 name = bound["identifier"].lower()
-                check = ConstantCheck(self._query.name, f"(SELECT 1 LIMIT ${name})", (name,))
+                check = ConstantCheck(self._query_name, f"(SELECT 1 LIMIT ${name})", (name,))
                 self._evaluations[check] = None
 
-    def _add_conversion(
+    def add_conversion(
         self, text: Expression, type_name: str, is_explicit: bool, context: _Context
     ) -> None:
         item_type = type_name.partition("[")[0]
@@ -231,7 +247,7 @@ class _Collector:
             sql = f"CASE WHEN {template.format(_format(guard))} THEN {sql} END"
         parts = iter_subexpressions(*operands, *(guard for _, guard in guards))
         names = sorted({part.name for part in parts if part.kind == "parameter"})
-        return ConstantCheck(self._query.name, sql, tuple(names), conversion)
+        return ConstantCheck(self._query_name, sql, tuple(names), conversion)
 
     def _is_constant(self, node: Json) -> bool:
         if id(node) not in self._is_constant_by_id:

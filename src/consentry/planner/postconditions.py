@@ -2,6 +2,7 @@
 
 from consentry.model.plan import Column
 from consentry.planner.binding import report_sql_errors
+from consentry.planner.constants import check_table_query
 from consentry.planner.database import SqlError, bind_query, declare_tables, describe_query
 from consentry.planner.rewrite_causes import find_right_asof_join
 from consentry.planner.syntax import get_cte_names, iter_nodes
@@ -18,10 +19,10 @@ def check_postconditions(
     If `result_columns` is None, names and types are not checked.
     """
     for index, sql in enumerate(statements):
-        with report_sql_errors(f"conditions.post[{index}]", sql):
+        with report_sql_errors(name := f"conditions.post[{index}]", sql):
             _check_syntax(sql)
             if result_columns is not None:
-                _check_binding(sql, result_columns)
+                _check_binding(name, sql, result_columns)
 
 
 def _check_syntax(sql: str) -> None:
@@ -41,7 +42,7 @@ def _check_syntax(sql: str) -> None:
                 )
 
 
-def _check_binding(sql: str, result_columns: tuple[Column, ...]) -> None:
+def _check_binding(name: str, sql: str, result_columns: tuple[Column, ...]) -> None:
     # A result can repeat a column name, which then refers to the first of those columns.
     columns = {column.name.lower(): column for column in reversed(result_columns)}
     with declare_tables({("main", RESULT_TABLE): reversed(columns.values())}):
@@ -49,3 +50,4 @@ def _check_binding(sql: str, result_columns: tuple[Column, ...]) -> None:
         types = [column.type for column in describe_query(sql)]
     if types != ["BOOLEAN"]:
         raise SqlError(f"expected one BOOLEAN column, found {', '.join(types)}")
+    check_table_query(name, sql, RESULT_TABLE, reversed(columns.values()))

@@ -151,8 +151,17 @@ def _pin_column_names(root: Json, qualified_column_ids: set[int]) -> None:
             is_rewritten = classes & {"PARAMETER", "SUBQUERY"} or any(
                 id(part) in qualified_column_ids for part in parts
             )
-            if is_rewritten and "STAR" not in classes:
+            # Except in `count(t.*)`, a star expands to several items with names of their own.
+            star_count = sum(part.get("class") == "STAR" for part in parts)
+            if is_rewritten and star_count == sum(map(_is_qualified_count, parts)):
                 item["alias"] = format_expression(item)
+
+
+def _is_qualified_count(node: Json) -> bool:
+    return node.get("function_name", "").lower() == "count" and any(
+        argument["expression"]["class"] == "STAR" and not argument["expression"]["columns"]
+        for argument in node["arguments"]
+    )
 
 
 def _assign_aliases(

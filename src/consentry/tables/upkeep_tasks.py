@@ -14,13 +14,14 @@ from consentry.engine.part_file_system import (
     format_relation,
     mount_parts,
 )
-from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.errors import InvalidContractError, InvalidRequestError, UnavailableError
 from consentry.model.expressions import describe_error, format_expression, parse_expression
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 from consentry.model.tables import PART_FORMAT_SQL
 from consentry.planner.api import SESSION_SQL
+from consentry.planner.constants import check_table_query
 
 _CONDITION_MEMORY_LIMIT = "1GB"
 
@@ -59,6 +60,10 @@ def check_condition(columns: tuple[Column, ...], condition: str) -> None:
             raise InvalidRequestError(f"where: {describe_error(error)}") from None
         if result.types[0].id != "boolean":
             raise InvalidRequestError(f"where has the type {result.types[0]}; expected a condition")
+    try:  # A misread date would match other rows than those to delete.
+        check_table_query("where", f"FROM nulls WHERE {expression}", "nulls", columns)
+    except InvalidContractError as error:
+        raise InvalidRequestError(str(error)) from None
 
 
 def count_matches(

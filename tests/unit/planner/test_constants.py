@@ -2,13 +2,16 @@
 
 import datetime
 
+import pandas
 import pytest
 
-from consentry.model.errors import InvalidContractError
-from consentry.model.parameters import create_parameters
+from consentry.model.drafts import load_draft
+from consentry.model.errors import InvalidContractError, InvalidRequestError
+from consentry.model.parameters import create_parameters, resolve_type_tags
 from consentry.model.plan import Column, PlanRequest, TableSchema
 from consentry.model.sql import quote_literal
-from consentry.planner.api import find_draft_checks, run_checks
+from consentry.planner.api import check_postconditions, find_draft_checks, run_checks
+from consentry.tables.upkeep_tasks import check_condition
 
 COLUMNS = {
     "id": "INTEGER",
@@ -152,3 +155,25 @@ def test_typed_parameters_need_no_evaluation():
     sql = "SELECT count(*) FROM alliance.t WHERE amount > $a AND booked_at > $d AND memo = $m"
     checks = check_draft(sql, a=900, d=datetime.date(2026, 12, 15), m="x")
     assert (checks.constants, checks.has_unnamed_columns) == ((), False)
+
+
+def test_misread_literal_in_a_postcondition_is_refused():
+    statement = "SELECT min(day) > '15/12/26' FROM result"
+    with pytest.raises(InvalidContractError, match=r"post\[0\]: '15/12/26' is ambiguous"):
+        check_postconditions((statement,), TABLE.columns)
+
+
+def test_misread_literal_deletes_no_row():
+    check_condition(TABLE.columns, "booked_at < now() - INTERVAL 1 YEAR OR day > '2026-12-15'")
+    with pytest.raises(InvalidRequestError, match="where: '15/12/26' is ambiguous"):
+        check_condition(TABLE.columns, "booked_at > '15/12/26'")
+
+
+def test_timestamp_parameter_keeps_its_nanoseconds_or_is_refused(tmp_path):
+    text = "2026-12-15 10:00:00.000000001"
+    path = tmp_path / "contract.yaml"
+    path.write_text(f"purpose: p\nowners: [a]\nsql: SELECT $p\nparameters:\n  p: {text}\n")
+    assert load_draft(path).parameters == {"p": text}
+    for value in (pandas.Timestamp(text), {"timestamp": text}):
+        with pytest.raises(InvalidContractError, match="nanoseconds"):
+            create_parameters({"p": resolve_type_tags(value)})

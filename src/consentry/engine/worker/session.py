@@ -62,10 +62,9 @@ class Session:
         self._table_names &= {table_name}
 
     def create_table(self, name: str, sql: str) -> None:
-        self._cursor.execute(
-            f"CREATE TEMP TABLE {quote_identifier(name)} AS\n{sql}",
-            database.select_parameters(sql, self._parameters),
-        ).fetchall()
+        statement = f"CREATE TEMP TABLE {quote_identifier(name)} AS\n{sql}"
+        values = database.select_parameters(sql, self._parameters)
+        database.retry_internal_error(lambda: self._cursor.execute(statement, values).fetchall())
         self._table_names.add(name)
 
     def fetch_row(self, sql: str) -> tuple[Any, ...]:
