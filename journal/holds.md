@@ -71,3 +71,19 @@ that returns asks for a permit before the next retry, so it is now asked first.
 
 Routine witnesses for all 39 peers every 10 s would add about 340,000 records a day to each ledger. Three
 peers a minute add about 4,300. Both figures are computed, not measured.
+
+## Cost
+
+The commits before and after the hold, on 5 banks of 5 nodes, three alternating runs each. The 32-core
+machine's load average reached 106, so the times of analyses show only noise.
+
+| Measure | Before | After |
+|---|---|---|
+| Revocation without open permits, median of 30 | 14.9, 15.3, 15.6 ms | 26.3, 22.8, 26.6 ms |
+| Small analysis, median of 100 | 68, 91, 62 ms | 110, 66, 114 ms |
+| CPU per analysis | 124, 139, 126 ms | 138, 138, 141 ms |
+| Simulator, 4 members of 5 nodes, one seed: requests per analysis | 113 | 109 |
+| The same: event loop callbacks per analysis | 1,321 | 1,294 |
+| The same: requests per node in an idle hour | 0 | 24, all of them clock samples |
+
+A revocation pays about 10 ms for its witness: one write of its own, and one at the first peer.
