@@ -6,19 +6,24 @@ import tempfile
 from contextlib import ExitStack
 from functools import lru_cache
 from itertools import count
+from random import Random
 
 import pyarrow
 from msgspec.structs import replace
 
 from consentry.engine import database
 from consentry.engine.encryption import ObjectReader
-from consentry.engine.interface import KeyFilter, RowPartition, Scan
+from consentry.engine.interface import KeyFilter, Scan
 from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
 from consentry.engine.worker import compute
+from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.scans import iter_segments
+from consentry.engine.worker.session import open_session
+from consentry.engine.worker.staged import create_fragment_source
 from consentry.model.contract import Conditions
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
+    STAGED_ROW_ID,
     FormRequest,
     GroupGuard,
     PlanRequest,
@@ -30,9 +35,10 @@ from consentry.planner import api
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
 from tests.integration.engine.harness import create_part_files, describe_part
+from tests.unit.planner.stage_execution import StageExecutor, plan_stages
 
 _MEMORY_BYTES = 1 << 30
-_PARTITION_PLAN_COUNT_MAX = 2
+_FRAGMENT_BYTE_COUNTS = ([1 << 34], [1 << 34, 1 << 29, 1 << 22, 1 << 10])  # One list per plan
 # A node memoizes these too.
 _find_tables, _create_plan = lru_cache(api.find_tables), lru_cache(api.create_plan)
 
@@ -47,6 +53,7 @@ class InProcessTarget:
         compute._spill_directory.mkdir()
         self._parts, self._columns = {}, {}
         self._files = ExitStack()
+        self._executor = StageExecutor()
 
     def load_table(self, table, paths):
         self._parts[table] = {owner: create_part_files(*paths[owner]) for owner in OWNERS}
@@ -82,28 +89,39 @@ class InProcessTarget:
         return self.run_plain(statement)[0]
 
     def run_partitioned(self, statement):
+        """Plan for arbitrary sizes, so that small tables get the stages of large ones."""
         request, parameters = self._create_request(statement)
-        plans = api.create_partition_plans(request, False)
-        start = len(statement.sql) % max(1, len(plans))
-        runs = []
-        for plan in (plans[start:] + plans[:start])[:_PARTITION_PLAN_COUNT_MAX]:
+        plan, random, runs = _create_plan(request), Random(statement.sql), []
+        for byte_counts in _FRAGMENT_BYTE_COUNTS:
+            sizes = {fragment: random.choice(byte_counts) for fragment in plan.fragments}
+            if (stage_plan := plan_stages(request, plan, sizes.get)) is None:
+                continue
             with self._files:
-                partials = tuple(self._create_object() for _ in range(2 + start % 2))
-                for index, target in enumerate(partials):
-                    inputs = []
-                    for item, fragment in zip(plan.inputs, plan.partial.fragments, strict=True):
-                        inputs += self._release_partition(
-                            item, fragment, parameters, index, len(partials)
-                        )
-                    compute.compute_partial(_create_job(plan.partial, parameters, inputs), target)
-                runs.append(
-                    Run(
-                        self._compute_result(
-                            _create_job(plan.merge, parameters, [], partials=partials)
-                        )
-                    )
-                )
+                inputs, _ = self._release_fragments(plan.fragments, parameters)
+                table = self._run_stages(request, stage_plan, parameters, inputs, random)
+            runs.append(Run(table))
         return runs
+
+    def _run_stages(self, request, stage_plan, parameters, inputs, random):
+        plan, values = _create_plan(request), database.get_parameter_values(parameters)
+        with open_session(values, 1, _MEMORY_BYTES) as session:
+            fragments = {}
+            for fragment in plan.fragments:
+                parts = [part for part in inputs if part.fragment_name == fragment.name]
+                schema = database.get_arrow_schema(fragment.columns)
+                source = create_fragment_source(schema, parts, not fragment.owner, 1 << 30, None)
+                session.add_source("source", source, fragment.columns)
+                sql = f"SELECT * EXCLUDE ({STAGED_ROW_ID}) FROM source"
+                fragments[fragment.name] = session.open_reader(sql, is_lossless=True).read_all()
+            tables = self._executor.run_stages(
+                request, plan, stage_plan, fragments, values, random.choice([1, 2, 3, 5]), random
+            )
+            for name, table in tables.items():
+                session.add_source(name, create_table_source(table))
+            (query,) = stage_plan.final.queries
+            with session.export_query(query.sql, query.columns) as (schema, batches):
+                table = pyarrow.Table.from_batches(batches, schema)
+        return table.rename_columns([column.name for column in query.columns])
 
     def run_with_keys(self, statement, key_name):
         request, parameters = self._create_request(statement, shared_join_keys=(key_name,))
@@ -155,14 +173,13 @@ class InProcessTarget:
         )
         return request, parameters
 
-    def _release_fragments(self, fragments, parameters, select_parts=None, **fields):
+    def _release_fragments(self, fragments, parameters, **fields):
         """Return the staged inputs, and a checksum of each stream."""
         database.set_lossless_export(True)
         inputs, checksums = [], []
         for fragment in fragments:
             for owner in [fragment.owner] if fragment.owner else OWNERS:
                 parts = self._parts[fragment.table][owner]
-                parts = select_parts(owner, parts) if select_parts else parts
                 scan = Scan(fragment, parameters, self._columns[fragment.table], parts, **fields)
                 file, segments, hasher = self._create_file(), [], hashlib.sha256()
                 for segment, data in iter_segments(scan, owner, is_compressed=owner == OWNERS[0]):
@@ -172,14 +189,6 @@ class InProcessTarget:
                 inputs.append(InputPart(fragment.name, owner, SegmentFile(file, segments)))
                 checksums.append((owner, fragment.table, hasher.hexdigest()))
         return inputs, checksums
-
-    def _release_partition(self, item, fragment, parameters, index, partition_count):
-        def select_parts(owner, parts):
-            offset = (index + OWNERS.index(owner)) % partition_count
-            return parts[offset::partition_count] if item.distribution == "split" else parts
-
-        partition = item.hash_sql and RowPartition(item.hash_sql, index, partition_count)
-        return self._release_fragments([fragment], parameters, select_parts, partition=partition)[0]
 
     def _compute_result(self, request):
         target = self._create_object()

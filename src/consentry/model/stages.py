@@ -19,8 +19,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from consentry.model.errors import ConflictError
-from consentry.model.plan import Column, Fragment, Plan, PlanRequest
-from consentry.model.sql import quote_identifier
+from consentry.model.plan import Column, Plan, PlanRequest
 
 # A stage's SQL may use this parameter. Each of the stage's tasks binds another integer to it.
 TASK_INDEX_PARAMETER = "_task_index"
@@ -36,15 +35,16 @@ class FragmentKeys(Struct, frozen=True):
     """The expressions by which a fragment can be hashed. They follow from the contract alone."""
 
     fragment_name: str
-    # Over the fragment's output columns; may use contract parameters and `$_owner`
-    expressions: tuple[str, ...]
+    expressions: tuple[str, ...]  # Over the fragment's output columns; may use contract parameters
+    # These place a row that no key places. None is a partial aggregate, which depends on the scan.
+    spread_columns: tuple[str, ...]
 
 
 class FragmentLayout(Struct, frozen=True, omit_defaults=True):
-    """The escrow's choice of a fragment's hash. Permits name it. It holds no SQL or size."""
+    """The escrow's choice of a fragment's hash. It holds no SQL and no size."""
 
     fragment_name: str
-    # Into `FragmentKeys.expressions`. If empty, the fragment has no hash expression.
+    # Into `FragmentKeys.expressions`. If empty, no stage relies on a row's bucket.
     key_indexes: Annotated[tuple[int, ...], Meta(max_length=HASH_KEY_COUNT_MAX)] = ()
     spreads_nulls: bool = False  # A row with a NULL key matches nothing, and goes to any bucket
 
@@ -81,7 +81,7 @@ class Stage(Struct, frozen=True, omit_defaults=True):
 
     @property
     def is_single(self) -> bool:
-        """Whether the stage has exactly one task."""
+        """Whether it has exactly one task. A broadcast of its output must keep the row order."""
         return all(item.distribution == "broadcast" for item in self.inputs)
 
 
@@ -122,23 +122,20 @@ def format_hash(keys: Sequence[str], spread_columns: Sequence[str] = ()) -> str:
     return f"CASE WHEN {has_null} THEN {format_hash(spread_columns)} ELSE {sql} END"
 
 
-def format_fragment_hash(
-    fragment: Fragment, keys: FragmentKeys, layout: FragmentLayout
-) -> str | None:
-    """Return the hash that an owner evaluates on the output of `fragment.sql`.
+def format_fragment_hash(keys: FragmentKeys, layout: FragmentLayout) -> str:
+    """Return the hash that an owner evaluates on the output of the fragment's `sql`.
 
     `keys` must come from the owner's own planner. Raises `ConflictError` for an invalid `layout`.
     """
     if not all(0 <= index < len(keys.expressions) for index in layout.key_indexes):
         raise ConflictError(
-            f"key_indexes={layout.key_indexes} is out of range: {fragment.name} has "
+            f"key_indexes={layout.key_indexes} is out of range: {keys.fragment_name} has "
             f"{len(keys.expressions)} hash keys"
         )
     if not layout.key_indexes:
-        return None
-    names = [quote_identifier(column.name) for column in fragment.columns]
+        return format_hash(keys.spread_columns or ["0"])
     expressions = [keys.expressions[index] for index in layout.key_indexes]
-    return format_hash(expressions, names if layout.spreads_nulls else ())
+    return format_hash(expressions, keys.spread_columns if layout.spreads_nulls else ())
 
 
 def format_split_filter(hash_sql: str, split_count: int, split_index: int) -> str:

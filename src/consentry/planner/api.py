@@ -9,6 +9,7 @@ from consentry.planner.database import SESSION_SQL
 from consentry.planner.form_defects import find_form_defect
 from consentry.planner.planning import create_partition_plans, create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
+from consentry.planner.stages.planning import create_stage_plan, find_hash_keys
 from consentry.planner.statements import find_table_reads
 from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import parse_select
@@ -19,8 +20,10 @@ __all__ = [
     "create_partition_plans",
     "create_plan",
     "create_reuse_plan",
+    "create_stage_plan",
     "find_draft_checks",
     "find_form_defect",
+    "find_hash_keys",
     "find_tables",
     "run_checks",
     "warm_up",

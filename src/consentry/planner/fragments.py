@@ -52,6 +52,11 @@ class ScanFragments:
     def get_released_indexes(self, scan: Scan) -> set[int]:
         return self._providers[_get_key(scan)].indexes
 
+    def list_escrow_filters(self, scan: Scan) -> list[Expression]:
+        """Return the filters of `scan` that the owners of its fragment do not evaluate."""
+        applied = set(self._providers[_get_key(scan)].scan.filters)
+        return [item for item in scan.filters if item not in applied]
+
     def format_read(self, scan: Scan, indexes: Iterable[int], relation_name: str = "") -> str:
         """Return a query for the released columns `indexes` of `scan`, named `c<index>`.
 
@@ -82,8 +87,7 @@ class ScanFragments:
         provider = self._providers[_get_key(scan)]
         source = f"{relation_name} {provider.name}".lstrip()
         sql = f"SELECT {', '.join(items) or 1} FROM {source}"
-        applied = set(provider.scan.filters)
-        if filters := [item for item in scan.filters if item not in applied]:
+        if filters := self.list_escrow_filters(scan):
             predicate = combine_predicates("AND", filters)
             sql += " WHERE " + format_expression(predicate, partial(self._format_column, scan))
         return sql

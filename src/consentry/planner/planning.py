@@ -59,7 +59,7 @@ from consentry.planner.rewrites import simplify_row_counts, unshare_scans
 
 
 @dataclass(frozen=True)
-class _Draft:
+class Draft:
     query: AnalyzedQuery
     root: Relation  # The query's columns, then hidden ones
     size: Expression | None  # Over `root`: the smallest group behind a row
@@ -77,7 +77,7 @@ class _Draft:
 
 def create_plan(request: PlanRequest) -> Plan:
     """Raises `InvalidContractError`."""
-    planner = _Planner(request)
+    planner = Planner(request)
     plan = planner.assemble_plan(planner.aggregated_drafts)
     if not request.shared_join_keys:
         return plan
@@ -90,7 +90,7 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
     """Return None if no candidate is usable."""
     if request.request.group_guard is not None:  # Its checks read the rows behind each step
         return None
-    planner = _Planner(request.request)
+    planner = Planner(request.request)
     matcher = StepMatcher(request.candidates, request.parameters, planner.demands, planner.merges)
     drafts = []
     for draft, aggregated_draft in zip(planner.drafts, planner.aggregated_drafts, strict=True):
@@ -114,7 +114,7 @@ def create_partition_plans(
         return ()
     if measures_groups and request.group_guard is not None:
         return ()
-    planner = _Planner(request)
+    planner = Planner(request)
     (draft,) = planner.aggregated_drafts
     if not draft.can_be_generated:
         return ()
@@ -125,12 +125,12 @@ def create_partition_plans(
     ).create_plans()
 
 
-class _Planner:
+class Planner:
     """Derives a request's fragments, which all of its plans read."""
 
     def __init__(self, request: PlanRequest) -> None:
         self._queries = analyze_request(request)
-        self.drafts: list[_Draft] = []
+        self.drafts: list[Draft] = []
         for query in self._queries:
             step_count = sum(len(draft.steps) for draft in self.drafts)
             self.drafts.append(_create_draft(query, step_count, request.group_guard))
@@ -160,7 +160,7 @@ class _Planner:
         return self._aggregated_names.get(scan) or self.scan_fragments.get_name(scan)
 
     def assemble_plan(
-        self, drafts: Sequence[_Draft], reused_steps: tuple[ReusedStep, ...] = ()
+        self, drafts: Sequence[Draft], reused_steps: tuple[ReusedStep, ...] = ()
     ) -> Plan:
         steps: list[Step] = []
         queries = tuple(self._format_query(draft, steps) for draft in drafts)
@@ -171,7 +171,7 @@ class _Planner:
             fragments, queries, find_column_usage(self._queries), tuple(steps), reused_steps
         )
 
-    def _format_query(self, draft: _Draft, steps: list[Step]) -> Query:
+    def _format_query(self, draft: Draft, steps: list[Step]) -> Query:
         """Return the query of `draft`, and append its steps to `steps`."""
         format_scan = self.scan_fragments.format_read
         step_queries: dict[str, str] = {}
@@ -208,7 +208,7 @@ class _Planner:
         return structs.replace(query, group_size_sql=size_sql)
 
     def _format_statement(
-        self, draft: _Draft, step_queries: Mapping[str, str], output_label: str | None = None
+        self, draft: Draft, step_queries: Mapping[str, str], output_label: str | None = None
     ) -> str:
         query = draft.query
         reads = list(map(_format_empty_read, query.bound.tables))  # For the CTEs that nothing reads
@@ -225,7 +225,7 @@ def _create_draft(
     guard: GroupGuard | None,
     *,
     has_size_query: bool = False,
-) -> _Draft:
+) -> Draft:
     unmeasured = query.root if has_size_query else unshare_scans(query.root)
     checks: tuple[Relation, ...] = ()
     if guard is None:
@@ -260,7 +260,7 @@ def _create_draft(
             tables=tuple(dict.fromkeys((s.table.owner, s.table.table) for s in list_scans(saved))),
             descriptor=encode_descriptor(saved if has_generated_steps else None),
         )
-    draft = _Draft(query, root, size, steps, has_generated_steps, has_size_query, checks=checks)
+    draft = Draft(query, root, size, steps, has_generated_steps, has_size_query, checks=checks)
     cause = find_rewrite_cause(query.statement.root, query.bound.root)
     if cause is not None and not draft.can_be_generated:
         with report_sql_errors(query.name, query.sql):
@@ -302,7 +302,7 @@ def _list_saved(root: Relation) -> list[Saved]:
     return [relation for relation in list_relations([root]) if isinstance(relation, Saved)]
 
 
-def _list_outputs(draft: _Draft) -> list[tuple[Relation, int]]:
+def _list_outputs(draft: Draft) -> list[tuple[Relation, int]]:
     """Return each relation that the escrow evaluates for `draft`, with its column count."""
     column_count = len(draft.query.bound.columns)
     outputs = [(draft.root, column_count)]
@@ -315,26 +315,26 @@ def _list_outputs(draft: _Draft) -> list[tuple[Relation, int]]:
     return outputs
 
 
-def _trace_drafts(drafts: Sequence[_Draft]) -> dict[Relation, Demand]:
+def _trace_drafts(drafts: Sequence[Draft]) -> dict[Relation, Demand]:
     outputs = (output for draft in drafts for output in _list_outputs(draft))
     return trace_columns({relation: demand_columns(range(count)) for relation, count in outputs})
 
 
-def _can_generate_all(draft: _Draft) -> bool:
+def _can_generate_all(draft: Draft) -> bool:
     return all(can_format_relation(*output) for output in _list_outputs(draft))
 
 
-def _has_aggregate(draft: _Draft) -> bool:
+def _has_aggregate(draft: Draft) -> bool:
     return any(isinstance(relation, Aggregate) for relation in list_relations([draft.root]))
 
 
-def _apply_merges(draft: _Draft, merges: Mapping[Relation, Relation]) -> _Draft:
+def _apply_merges(draft: Draft, merges: Mapping[Relation, Relation]) -> Draft:
     if merges.keys().isdisjoint(list_relations([draft.root])):
         return draft
     return replace(draft, root=replace_relations(draft.root, merges), is_generated=True)
 
 
-def _find_stored_names(drafts: Sequence[_Draft]) -> set[str]:
+def _find_stored_names(drafts: Sequence[Draft]) -> set[str]:
     relations = list_relations(draft.root for draft in drafts)
     return {relation.name for relation in relations if isinstance(relation, Stored)}
 

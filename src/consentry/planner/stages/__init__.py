@@ -1,0 +1,1 @@
+"""Divides a plan into stages. `planning` is the entry point."""

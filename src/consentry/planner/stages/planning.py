@@ -1,0 +1,244 @@
+"""Derives the stages of a plan, and the hash keys that its owners accept."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import replace
+
+import duckdb
+from msgspec import structs
+
+from consentry.model.plan import GROUP_SIZE, STAGED_ROW_ID, Column, Fragment, PlanRequest, Query
+from consentry.model.stages import (
+    FragmentKeys,
+    FragmentLayout,
+    StagePlan,
+    StageRequest,
+    format_fragment_hash,
+)
+from consentry.planner.database import format_identifier
+from consentry.planner.expression_sql import has_sql_form
+from consentry.planner.expressions import (
+    Expression,
+    UnsupportedError,
+    get_column_indexes,
+    iter_subexpressions,
+)
+from consentry.planner.group_checks import CHECK_COLUMN_NAMES
+from consentry.planner.group_sizes import append_size
+from consentry.planner.planning import Draft, Planner
+from consentry.planner.relations import (
+    Aggregate,
+    DistinctOn,
+    Domain,
+    Filter,
+    Join,
+    Project,
+    Relation,
+    Saved,
+    Scan,
+    Stored,
+    Window,
+    list_relations,
+    list_scans,
+    rewrite_relations,
+)
+from consentry.planner.rewrites import simplify_row_counts
+from consentry.planner.stages.assembly import Assembler, format_key, format_statement
+from consentry.planner.stages.estimates import RowEstimator, estimate_row_bytes
+from consentry.planner.stages.expansions import expand_operators
+from consentry.planner.stages.joins import order_joins
+from consentry.planner.stages.keys import (
+    get_partition_keys,
+    is_hashable,
+    is_key_equality,
+    trace_keys,
+)
+from consentry.planner.stages.partitionings import HashKeys
+from consentry.planner.stages.placement import FragmentFacts, PlacementSearch
+
+_RELATION_COUNT_MAX = 1000
+_SPREAD_COLUMN_COUNT_MAX = 4
+_NO_HASH = HashKeys(())
+
+
+def find_hash_keys(request: PlanRequest) -> tuple[FragmentKeys, ...]:
+    """Return the keys of each fragment of the request's plan. No size affects them."""
+    sources = _Sources(Planner(request))
+    return tuple(sources.format_keys(fragment) for fragment in sources.plan.fragments)
+
+
+def create_stage_plan(request: StageRequest) -> StagePlan | None:
+    """Return None if one job has to run the whole plan, or if no stage would have several tasks."""
+    with suppress(UnsupportedError):
+        stage_plan = _create_stage_plan(request)
+        if not all(stage.is_single for stage in stage_plan.stages):
+            return stage_plan
+    return None
+
+
+class _Sources:
+    """The fragments of a plan, as the relations that stages read."""
+
+    def __init__(self, planner: Planner) -> None:
+        self._fragments = planner.scan_fragments
+        self.plan = planner.assemble_plan(planner.aggregated_drafts)
+        roots = tuple(r for draft in planner.aggregated_drafts for r in (draft.root, *draft.checks))
+        relations = list_relations([self.replace_scans(Relation(roots))])
+        self._leaves = {item.name: item for item in relations if isinstance(item, Stored)}
+        self._subjects = {self._fragments.get_name(s): s.table.subject for s in list_scans(*roots)}
+        self._keys = {item.name: self._list_columns(item) for item in self.plan.fragments}
+        for relation in relations:
+            self._add_derived_keys(relation)
+
+    def replace_scans(self, root: Relation) -> Relation:
+        """Also replace the relations that only mark a role in the statement."""
+
+        def rewrite(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
+            match relation:
+                case Scan():
+                    names = [*relation.names[:-1], STAGED_ROW_ID]
+                    schema = tuple(map(Column, names, relation.types))
+                    stored = Stored((), self._fragments.get_name(relation), schema)
+                    filters = self._fragments.list_escrow_filters(relation)
+                    return Filter((stored,), tuple(filters)) if filters else stored
+                case Domain():
+                    return Aggregate(inputs, relation.expressions, ())
+                case Saved():
+                    return inputs[0]
+            return replace(relation, inputs=inputs)
+
+        return rewrite_relations(root, rewrite)
+
+    def describe_fragment(self, fragment: Fragment, byte_count: int) -> FragmentFacts:
+        leaf, subject = self._leaves[fragment.name], self._subjects.get(fragment.name)
+        columns = zip(leaf.schema, leaf.columns, strict=True)
+        return FragmentFacts(
+            byte_count,
+            self._keys[fragment.name],
+            next((item for column, item in columns if column.name == subject), None),
+        )
+
+    def format_keys(self, fragment: Fragment) -> FragmentKeys:
+        schema = self._leaves[fragment.name].schema
+
+        def format_column(index: int) -> str:
+            return f"CAST({format_identifier(schema[index].name)} AS {schema[index].type})"
+
+        keys = self._keys[fragment.name]
+        columns = sorted(self._list_columns(fragment), key=lambda c: estimate_row_bytes([c.type]))
+        wide_columns = [column for column in columns if estimate_row_bytes([column.type]) > 4]
+        # Narrow types have few values, and text is slow to hash.
+        spread = list(dict.fromkeys(wide_columns + columns))[:_SPREAD_COLUMN_COUNT_MAX]
+        return FragmentKeys(
+            fragment.name,
+            tuple(format_key(key, format_column) for key in keys),
+            tuple(format_column(column.index) for column in spread),
+        )
+
+    def create_layout(self, fragment: Fragment, hash_keys: HashKeys) -> FragmentLayout:
+        indexes = tuple(map(self._keys[fragment.name].index, hash_keys.keys))
+        return FragmentLayout(fragment.name, indexes, hash_keys.spreads_nulls)
+
+    def _list_columns(self, fragment: Fragment) -> list[Expression]:
+        """Return the released columns, without partial aggregates."""
+        names = {
+            column.name
+            for column in fragment.columns
+            if not fragment.aggregates or column.name.startswith("_key_")
+        }
+        leaf = self._leaves[fragment.name]
+        columns = zip(leaf.schema, leaf.columns, strict=True)
+        return [item for column, item in columns if column.name in names and is_hashable(item)]
+
+    def _add_derived_keys(self, relation: Relation) -> None:
+        """Add the keys of `relation` that are functions of one fragment's column keys."""
+        source = relation.inputs[0] if relation.inputs else relation
+        if isinstance(relation, Join):
+            source = Join(relation.inputs, "INNER")
+        for operand in filter(is_hashable, _iter_keys(relation)):
+            for leaf, (key,) in trace_keys(source, [operand]):
+                known = self._keys[leaf.name]
+                is_released = all(leaf.columns[i] in known for i in get_column_indexes(key))
+                if key not in known and is_released and is_hashable(key) and has_sql_form(key):
+                    known.append(key)
+
+
+def _iter_keys(relation: Relation) -> Iterator[Expression]:
+    match relation:
+        case Filter(predicates=predicates) | Join(conditions=predicates):
+            for equality in filter(is_key_equality, iter_subexpressions(*predicates)):
+                yield from equality.children
+        case Aggregate() | DistinctOn():
+            yield from relation.keys
+        case Window():
+            yield from (key for call in relation.expressions for key in get_partition_keys(call))
+
+
+def _create_stage_plan(request: StageRequest) -> StagePlan:
+    planner = Planner(request.request)
+    drafts = planner.aggregated_drafts
+    statements = [item for draft in drafts for item in _list_statements(draft, request)]
+    if len(list_relations(statements)) > _RELATION_COUNT_MAX:
+        raise UnsupportedError(f"the plan has more than {_RELATION_COUNT_MAX} relations")
+    sources, fragment_bytes = _Sources(planner), dict(request.fragment_bytes)
+    fragments = sources.plan.fragments
+    estimator = RowEstimator(fragments, fragment_bytes)
+    root = sources.replace_scans(simplify_row_counts(Relation(tuple(statements))))
+    root = expand_operators(order_joins(root, estimator), estimator)
+    facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in fragments}
+    placement = PlacementSearch(root, facts, estimator, request.bucket_count).find_placement()
+    choices = placement.exchanges.choices
+    layouts = tuple(sources.create_layout(f, choices.get(f.name, _NO_HASH)) for f in fragments)
+    hashes = {
+        fragment.name: format_fragment_hash(sources.format_keys(fragment), layout)
+        for fragment, layout in zip(fragments, layouts, strict=True)
+        if layout.key_indexes
+    }
+    assembler = Assembler(placement, hashes)
+    relations, steps, queries = iter(assembler.statements), [], []
+    for draft in drafts:
+        for step in draft.steps.values():
+            sql = format_statement(next(relations), [column.name for column in step.columns])
+            steps.append(structs.replace(step, sql=sql))
+        queries.append(_format_query(draft, relations, request.measures_groups))
+    final = structs.replace(
+        sources.plan,
+        fragments=tuple(item for item in fragments if item.name in assembler.final_inputs),
+        queries=tuple(queries),
+        steps=tuple(steps),
+        key_flows=(),
+    )
+    return StagePlan(
+        layouts,
+        assembler.stages,
+        final,
+        tuple(name for name in assembler.final_inputs if name not in facts),
+        tuple(assembler.numbered_fragments),
+        duckdb.__version__,
+    )
+
+
+def _list_statements(draft: Draft, request: StageRequest) -> list[Relation]:
+    """Return what the last stage evaluates for `draft`: its steps, its query, then its checks."""
+    if not draft.has_generated_steps or (request.measures_groups and draft.has_size_query):
+        raise UnsupportedError("a step or a measured query has no generated SQL")
+    saved = {item.label: item for item in list_relations([draft.root]) if isinstance(item, Saved)}
+    statements = [Project((saved[label],), saved[label].columns) for label in draft.steps]
+    column_count = len(draft.query.bound.columns)
+    query: Relation = Project((draft.root,), draft.root.columns[:column_count])
+    if not request.measures_groups:
+        return [*statements, query]
+    if draft.size is not None:
+        query = append_size(draft.root, column_count, draft.size)
+    return [*statements, query, *(Project((check,), check.columns) for check in draft.checks)]
+
+
+def _format_query(draft: Draft, relations: Iterator[Relation], measures_groups: bool) -> Query:
+    relation, columns = next(relations), draft.query.bound.columns
+    names = [column.name for column in columns]
+    query = Query(draft.query.name, format_statement(relation, names), columns)
+    if not measures_groups:
+        return query
+    checks = tuple(format_statement(next(relations), CHECK_COLUMN_NAMES) for _ in draft.checks)
+    measured_sql = draft.size and format_statement(relation, [*names, GROUP_SIZE])
+    return structs.replace(query, measured_sql=measured_sql, group_checks=checks)
