@@ -79,12 +79,10 @@ class LoadReports:
             return Level.IDLE, local_node
         if load < worker_count:
             return Level.LIGHT, local_node
-        totals = {
-            node: item.load + self._count_offers(node)
-            for node, item in (loads or await self._collect_loads(run_id)).items()
-        }
-        node = min(totals, key=totals.__getitem__, default=local_node)
-        load = totals.get(node, load)
+        loads = loads or await self._collect_loads(run_id)
+        loads[local_node] = NodeLoad(self._admission.get_load(), False)  # Jobs arrived meanwhile
+        totals = {node: item.load + self._count_offers(node) for node, item in loads.items()}
+        node, load = min(totals.items(), key=lambda item: item[1])
         if load < worker_count or self._has_inputs(requester, probe):
             return Level.LIGHT, node
         return Level.BUSY if load < 2 * worker_count else Level.FULL, node

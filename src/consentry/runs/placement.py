@@ -36,19 +36,23 @@ async def place_run(
     run_id: str,
     may_have_started: bool,
 ) -> Placement:
-    """Probe the first of `escrows` and, unless it is idle, one of the others.
+    """Probe the first of `escrows` and, if all its workers are taken, one of the others.
 
-    The first is where contracts of the same owners meet, so it wins a tie. The other depends only
-    on `run_id`, so that a second driver finds the job of the first.
+    The first is where contracts of the same owners meet. The rest depends only on `run_id`, so that
+    a second driver finds the job of the first.
     """
     approvers, saves_steps = entry.contract.approvers, entry.contract.reuse is not None
     probe = ProbeEscrow(entry.contract_id, run_id, approvers, saves_steps, may_have_started)
     first, *others = escrows
+    digest = zlib.crc32(run_id.encode())
     offers = {first: await _probe_escrow(resources, first, probe)}
-    if others and (may_have_started or _get_level(offers[first]) > Level.IDLE):
-        second = others[zlib.crc32(run_id.encode()) % len(others)]
+    if others and (may_have_started or _get_level(offers[first]) >= Level.BUSY):
+        second = others[digest // 2 % len(others)]
         offers[second] = await _probe_escrow(resources, second, probe)
-    escrow = min(offers, key=lambda name: _get_level(offers[name]))
+    # Busy escrows share the runs for which their levels are equal.
+    is_reversed = digest % 2 and Level.BUSY <= _get_level(offers[first]) <= Level.FULL
+    names = reversed(offers) if is_reversed else offers
+    escrow = min(names, key=lambda name: _get_level(offers[name]))
     if (offer := offers[escrow]) is None:
         return Placement(resources.transport.rank_nodes(escrow, run_id)[0], True)
     return Placement(NodeId(escrow, offer.node_index), _get_level(offers[first]) > Level.IDLE)

@@ -67,4 +67,7 @@ def test_metrics_need_a_role_and_count_requests(alliance, profile):
         for sample in family.samples
     }
     assert values["consentry_ledger_active",] == 1
+    for queue in ("planners", "scanners", "bulk_scans", "link", "memory", "workers"):
+        assert values["consentry_queue_length", queue] == 0
+        assert values["consentry_queue_wait_seconds_total", queue] >= 0
     assert values["consentry_api_requests_total", "get_metrics", "403"] >= 1

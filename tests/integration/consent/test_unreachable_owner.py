@@ -28,7 +28,7 @@ def test_run_waits_for_the_owner_which_then_checks_its_own_table(create_alliance
         for table in ("shared", "different")
     )
 
-    wait_until(lambda: run.get_status().waiting_for == ("bank_03",))
+    wait_until(lambda: run.get_status().wait_reasons == {"bank_03": "outage"})
     assert list_releases(alliance, run, ["bank_01", "bank_02"]) == []
     alliance.restart_node("bank_03", 0)
     assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 3

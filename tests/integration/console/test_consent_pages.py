@@ -31,7 +31,7 @@ def test_proposal_approval_result_and_revocation(alliance, open_console, save_sc
     analyst.get_by_text("transactions", exact=True).first.click()
     save_screenshot(analyst, "editor")
     click(analyst, "Submit for approval")
-    expect(analyst.locator(".timeline .warning")).to_have_text(["Waiting for bank_02"])
+    expect(analyst.locator(".timeline .warning")).to_have_text(["Waiting for bank_02 (review)"])
     save_screenshot(analyst, "waiting")
     run = alliance.connect("bank_01").get_run(analyst.url.rpartition("/")[2])
 

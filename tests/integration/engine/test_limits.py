@@ -140,6 +140,37 @@ def test_endless_jobs_of_one_analyst_yield_to_a_colleague(run_scenario, list_wor
         await endless_jobs
 
 
+def test_endless_jobs_of_two_analysts_leave_a_worker_to_a_third(run_scenario, list_workers):
+    @run_scenario(job_count=2)
+    async def _(escrow, owner):
+        write_numbers(owner)
+        async with open_workspace(escrow) as workspace:
+            job = await stage_job(escrow, [owner], workspace, ENDLESS_SQL)
+            jobs = [replace(job, requester=f"bank_01/{name}") for name in "aaabbb"]
+            endless_jobs = asyncio.gather(*map(workspace.compute, jobs), return_exceptions=True)
+            await wait_until(lambda: len(list_busy_workers(list_workers, "compute")) == 4)
+            table = await run_analysis(escrow, [owner], "FROM alliance.t", requester="bank_01/c")
+            assert table.num_rows == 2000
+        await endless_jobs
+
+
+def test_large_jobs_have_their_own_workers_at_a_lower_priority(run_scenario, list_workers):
+    @run_scenario(job_count=1)
+    async def _(escrow, owner):
+        write_numbers(owner)
+        async with open_workspace(escrow) as workspace:
+            job = await stage_job(escrow, [owner], workspace, ENDLESS_SQL)
+            inputs = [replace(i, part=replace(i.part, byte_count=1 << 40)) for i in job.inputs]
+            job = replace(job, inputs=tuple(inputs))
+            endless_jobs = asyncio.gather(
+                *map(workspace.compute, [job] * 3), return_exceptions=True
+            )
+            await wait_until(lambda: any(item.nice() >= 15 for item in list_workers("compute")))
+            assert (await run_analysis(escrow, [owner], "FROM alliance.t")).num_rows == 2000
+            assert escrow.engine.get_queues()["large_workers"].waiter_count == 2
+        await endless_jobs
+
+
 def test_slow_plans_do_not_delay_a_quick_one(run_scenario, monkeypatch):
     @run_scenario(owner_count=0)
     async def _(escrow):

@@ -34,7 +34,10 @@ export function createTimeline(run) {
   const hasStarted = !isApproving && (!isRefused || execution !== undefined);
 
   const createWaitingBadges = () =>
-    run.waiting_for.map((member) => createBadge("pending", `Waiting for ${member}`));
+    run.waiting_for.map((member) => {
+      const reason = run.wait_reasons[member];
+      return createBadge("pending", `Waiting for ${member}${reason ? ` (${reason})` : ""}`);
+    });
   const lastApproval = findEvent("approved");
   const executionState = { running: "active", ready: "done", refused: "failed" }[run.state];
 
