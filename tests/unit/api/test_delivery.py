@@ -34,14 +34,29 @@ def wait_until_stalled(fetch):
         time.sleep(0.2)
 
 
-def test_fetch_stays_open_until_the_connection_closes(member, connection):
+def test_complete_fetch_closes_while_its_connection_stays_usable(member, connection):
     response = start_fetch(member, connection)
     assert pa.ipc.open_stream(response.read()).read_all() == member.table
     (fetch,) = member.fetches
     assert response.headers["Consentry-Fetch-Id"] == fetch.fetch_id
-    fetch.node.run(asyncio.sleep(0.05))
+    wait_until(lambda: fetch.is_closed)
+    client_socket = connection.sock
+    assert start_fetch(member, connection).read()
+    assert connection.sock is client_socket
+
+
+@pytest.mark.parametrize("ending", ["read", "close"])
+def test_fetch_stays_open_while_the_client_lacks_written_bytes(member, connection, ending):
+    member.chunks = [bytes(1 << 18)] * 2
+    response = start_fetch(member, connection)
+    (fetch,) = member.fetches
+    wait_until(lambda: fetch.chunk_index > len(member.chunks))
+    fetch.node.run(asyncio.sleep(0.3))
     assert not fetch.is_closed
-    connection.close()
+    if ending == "read":
+        assert len(response.read()) == 2 << 18
+    else:
+        connection.close()
     wait_until(lambda: fetch.is_closed)
 
 
