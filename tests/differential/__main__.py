@@ -20,6 +20,7 @@ from tests.differential.running import run_alliance
 from tests.differential.workers import Worker
 
 _JOBS_PER_ALLIANCE = 4
+_PROGRESS_PERIOD = 1000
 
 
 class Report:
@@ -34,6 +35,8 @@ class Report:
         case = outcome.case
         with self._lock:
             self.verdicts[outcome.verdict] += 1
+            if self.verdicts.total() % _PROGRESS_PERIOD == 0:
+                print(dict(self.verdicts), file=sys.stderr, flush=True)
             if outcome.verdict == "compared":
                 self._modes.update(outcome.modes)
                 self._features.update(case.features)

@@ -51,6 +51,7 @@ class InProcessTarget:
     def __init__(self, directory):
         compute._spill_directory, compute._thread_count_max = directory / "spill", 2
         compute._spill_directory.mkdir()
+        compute._SINGLE_THREAD_ROW_COUNT_MAX = 5000  # So that the large tables get two threads
         self._parts, self._columns = {}, {}
         self._files = ExitStack()
         self._executor = StageExecutor()
@@ -176,6 +177,7 @@ class InProcessTarget:
     def _release_fragments(self, fragments, parameters, **fields):
         """Return the staged inputs, and a checksum of each stream."""
         database.set_lossless_export(True)
+        database.apply_settings(threads=1)  # As in a scanner
         inputs, checksums = [], []
         for fragment in fragments:
             for owner in [fragment.owner] if fragment.owner else OWNERS:
