@@ -145,7 +145,8 @@ class QueryGenerator:
                 body += order
             case "LIMIT":
                 limit = random.choice(["0", "1", "5", "20", "7 OFFSET 2", "30%", "(SELECT 3)"])
-                limit = expressions.create_parameter("count") if expressions.draw(0.1) else limit
+                if not self._subquery_count and expressions.draw(0.1):
+                    limit = expressions.create_parameter("count")
                 body += f"{random.choice([order, ' ORDER BY ALL'])} LIMIT {limit}"
                 row_count = row_count if "%" in limit else min(row_count, 20)
         return Relation(f"{keyword} {', '.join(items)} {body}", columns, row_count)

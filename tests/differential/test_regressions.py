@@ -23,6 +23,14 @@ QUERIES = {
             (SELECT a.score AS copy FROM alliance.lookups_0 b WHERE b.id = a.id) c
         GROUP BY CUBE (a.score, copy)""",
     "unnamed_count_with_a_parameter": "SELECT count(t.*) + $number FROM alliance.facts_0 t",
+    "bare_name_of_a_table_that_two_owners_have": """
+        SELECT facts_0.id, (
+            SELECT count(*) FROM bank_01.facts_0
+            WHERE bank_01.facts_0.id >= 0 AND facts_0.branch = 1) AS n
+        FROM alliance.lookups_0 AS facts_0""",
+    "bare_name_in_an_unnamed_item": """
+        SELECT max(facts_0.id) FROM alliance.facts_0
+        WHERE facts_0.branch IN (SELECT bank_02.facts_0.branch FROM bank_02.facts_0)""",
     "table_only_in_a_recursive_term": """
         WITH RECURSIVE walk(node, hops) AS (
             SELECT 2::BIGINT, 0 UNION

@@ -119,7 +119,7 @@ def create_statement(root: Json, parameter_types: Mapping[str, str]) -> Statemen
     reads = find_table_reads(root)
     parameters = ParameterUses(root, parameter_types)
     qualified_columns = _find_qualified_columns(root, reads)
-    _pin_column_names(root, {id(node) for node in qualified_columns})
+    _pin_column_names(root, _find_renamable_ids(root, reads) | set(map(id, qualified_columns)))
     _assign_aliases(root, reads, qualified_columns)
     return Statement(root, reads, _find_conjuncts(root), parameters)
 
@@ -138,6 +138,17 @@ def _find_qualified_columns(root: Json, reads: list[tuple[Json, TableKey]]) -> l
         and len(node["column_names"]) > 2
         and _get_qualifier(node["column_names"]) in names
     ]
+
+
+def _find_renamable_ids(root: Json, reads: list[tuple[Json, TableKey]]) -> set[int]:
+    """Identify the columns and stars that are qualified by the bare name of an unaliased table."""
+    tables = {table for node, (_, table) in reads if not node["alias"]}
+    return {
+        id(node)
+        for node in iter_nodes(root)
+        for name in (*node.get("column_names", ())[:-1], node.get("relation_name", ""))
+        if name.lower() in tables
+    }
 
 
 def _pin_column_names(root: Json, qualified_column_ids: set[int]) -> None:
@@ -191,10 +202,36 @@ def _assign_aliases(
     def get_alias(path: Sequence[str]) -> str:
         return _get_qualifier(path) if path[1].lower() in ambiguous_tables else path[1]
 
+    renamed = {
+        id(node): get_alias(node["qualified_name"]["path"])
+        for node, (_, table) in reads
+        if not node["alias"] and table in ambiguous_tables
+    }
+    if renamed:
+        _rename_qualifiers(root, {}, renamed)
     for node, _ in reads:
         node["alias"] = node["alias"] or get_alias(node["qualified_name"]["path"])
     for node in qualified_columns:
         node["column_names"][:2] = [get_alias(node["column_names"])]
+
+
+def _rename_qualifiers(
+    query: Json, outer_names: Mapping[str, str | None], renamed: Mapping[int, str]
+) -> None:
+    """Make each `table.column` and `table.*` follow the table reference that `renamed` aliases."""
+    own_names: dict[str, str | None] = {}  # The new alias of each item of the FROM clause
+    for item in iter_nodes(query.get("from_table"), lambda node: "cte_map" in node):
+        if "sample" in item and "alias" in item:
+            name = (item["alias"] or item.get("table_name", "")).lower()
+            own_names[name] = None if name in own_names else renamed.get(id(item))
+    names = {**outer_names, **own_names}
+    for node in iter_nodes(list(query.values()), lambda node: "cte_map" in node):
+        if "cte_map" in node:
+            _rename_qualifiers(node, names, renamed)
+        elif len(path := node.get("column_names", ())) > 1:
+            path[0] = names.get(path[0].lower()) or path[0]
+        elif name := node.get("relation_name"):
+            node["relation_name"] = names.get(name.lower()) or name
 
 
 def _find_conjuncts(root: Json) -> list[Json]:
