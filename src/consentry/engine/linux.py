@@ -5,7 +5,7 @@ import io
 import os
 import signal
 
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import SandboxUnavailableError
 
 # These system call numbers are equal on all architectures.
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
@@ -14,12 +14,6 @@ _CREATE_RULESET_VERSION = 1
 _MFD_CLOEXEC = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
-
-
-class SandboxUnavailableError(UnavailableError):
-    """This node cannot confine a worker. Another node may."""
-
-    code = "sandbox_unavailable"
 
 
 def create_memory_file(name: str) -> io.FileIO:

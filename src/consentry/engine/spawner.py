@@ -10,10 +10,10 @@ import tempfile
 from pathlib import Path
 
 from consentry.engine.config import EngineConfig
-from consentry.engine.linux import SandboxUnavailableError, get_landlock_version
+from consentry.engine.linux import get_landlock_version
 from consentry.engine.template import Template, start_template
 from consentry.engine.workers import Worker, WorkerFailedError
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import SandboxUnavailableError, UnavailableError
 
 _START_TIMEOUT_SECONDS = 30.0
 _RETRY_INTERVAL_SECONDS = 0.02

@@ -108,6 +108,12 @@ class DiskWriteError(UnavailableError):
     code = "disk_write_failed"
 
 
+class SandboxUnavailableError(UnavailableError):
+    """This node cannot confine a worker. Another node may."""
+
+    code = "sandbox_unavailable"
+
+
 class RefusedError(ConsentryError):
     """A final refusal of a run or a fetch. `member` is the member that refused."""
 
