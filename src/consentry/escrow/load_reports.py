@@ -4,15 +4,17 @@ import asyncio
 from collections import deque
 from contextlib import suppress
 
+from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission
 from consentry.escrow.executions import Executions
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.messages import GetNodeLoad, Level, NodeLoad, Offer, ProbeEscrow
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.runs import get_requester
+from consentry.policy.document import matches_member
 from consentry.transport.interface import Peer
 
 _PEER_TIMEOUT_SECONDS = 0.5
@@ -27,11 +29,13 @@ class LoadReports:
     def __init__(
         self,
         resources: Resources,
+        policies: Policies,
         admission: Admission,
         executions: Executions,
         intermediates: Intermediates,
     ) -> None:
         self._resources = resources
+        self._policies = policies
         self._admission = admission
         self._executions = executions
         self._intermediates = intermediates
@@ -51,6 +55,11 @@ class LoadReports:
         return NodeLoad(self._admission.get_load(), self._executions.is_running(request.run_id))
 
     async def _handle_probe(self, peer: Peer, probe: ProbeEscrow) -> Offer:
+        # A stale policy saves a ledger read, and can admit nothing but this answer.
+        if not matches_member(self._policies.get_known_policy().policy.host_for, peer.member):
+            policy = (await self._policies.get_policy()).policy
+            if not matches_member(policy.host_for, peer.member):
+                raise PermissionDeniedError(f"jobs of {peer.member} are not hosted here")
         # Only its requester may learn where a run is.
         run_id = probe.run_id if get_requester(probe.run_id) == peer.member else ""
         level, node = await self._choose_node(peer.member, run_id, probe)

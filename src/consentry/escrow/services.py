@@ -41,7 +41,7 @@ def start_escrow(
     )
     executions = Executions(resources, contracts, policies, cancellations, jobs, intermediates)
     executions.start()
-    LoadReports(resources, admission, executions, intermediates).start()
+    LoadReports(resources, policies, admission, executions, intermediates).start()
     cancellations.start()
     partitions.start()
     ResultSender(resources, attempts, releases).start()

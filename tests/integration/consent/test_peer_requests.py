@@ -22,6 +22,7 @@ from consentry.consent.messages import (
 )
 from consentry.engine.config import EngineConfig
 from consentry.engine.service import WorkerEngine
+from consentry.escrow.messages import Level, Offer, ProbeEscrow
 from consentry.model.consent import Approval, Attempt, Permit
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
@@ -322,3 +323,19 @@ def test_fragment_outside_the_contract(holder, contract, attempt, permits, asser
 
 def test_malformed_release_request(holder, assert_rejected):
     assert_rejected(holder.pull(b"\xc1"), InvalidRequestError, "malformed release request")
+
+
+def test_escrow_reports_its_load_only_to_members_that_it_hosts(
+    alliance, holder, outsider, run_coroutine
+):
+    officer, probe = (
+        alliance.connect("bank_02", "officer"),
+        ProbeEscrow("", RUN_ID, (), False, True),
+    )
+    officer.apply_policy(create_policy(host_for=["bank_03"]))
+    try:
+        assert run_coroutine(holder.call(probe, "bank_02")) == Offer(Level.IDLE, 0)
+        with pytest.raises(PermissionDeniedError, match="not hosted"):
+            run_coroutine(outsider.call(probe, "bank_02"))
+    finally:
+        officer.apply_policy(create_policy())
