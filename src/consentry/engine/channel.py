@@ -88,11 +88,14 @@ class Channel:
 
     def send(self, kind: Kind, call_id: int, value: object) -> None:
         files: list[io.FileIO] = []
+        indexes: dict[int, int] = {}  # By descriptor
 
         def add_file(file: io.FileIO | socket.socket) -> int:
-            # Duplicated, because the caller may close `file` while the message is queued.
-            files.append(io.FileIO(os.dup(file.fileno())))
-            return len(files) - 1
+            if file.fileno() not in indexes:
+                indexes[file.fileno()] = len(files)
+                # Duplicated, because the caller may close `file` while the message is queued.
+                files.append(io.FileIO(os.dup(file.fileno())))
+            return indexes[file.fileno()]
 
         body = msgspec.msgpack.encode(value, enc_hook=add_file)
         frame = _HEADER.pack(kind, call_id, len(files), len(body)) + body

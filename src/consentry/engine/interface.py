@@ -1,6 +1,6 @@
 """The node's view of its worker processes. Imports neither DuckDB nor Arrow."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Protocol, TypeVar
 
 from msgspec import Struct
@@ -18,7 +18,9 @@ from consentry.model.plan import (
     PlanRequest,
     ReuseRequest,
 )
+from consentry.model.stages import FragmentKeys, Stage, StagePlan, StageRequest
 from consentry.model.storage import Blob
+from consentry.runtime.priority import Priority
 
 ResultT = TypeVar("ResultT")
 
@@ -33,6 +35,14 @@ class RowPartition(Struct, frozen=True):
     hash_sql: str  # From the owner's own `PartitionPlan`, never from a message
     index: int
     count: int
+
+
+class BucketHash(Struct, frozen=True):
+    """Puts each row in the bucket `sql % bucket_count`."""
+
+    sql: str  # At an owner: from its own planner, never from a message
+    bucket_count: int
+    engine_version: str  # The worker raises `ConflictError` unless its DuckDB has this version
 
 
 class JoinKeys(Struct, frozen=True):
@@ -66,6 +76,7 @@ class Scan(Struct, frozen=True):
     table_columns: tuple[Column, ...]
     parts: tuple[PartFile, ...]  # May be empty. A damaged one raises `CorruptPartError`
     partition: RowPartition | None = None
+    bucket_hash: BucketHash | None = None  # Only for `OutgoingStream.send_buckets`
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
     requester: str = ""  # "member/user". Requesters share the workers fairly
     estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
@@ -99,9 +110,30 @@ class StagedStream(Struct, frozen=True):
 
 
 class StagedInput(Struct, frozen=True):
-    fragment_name: str
+    fragment_name: str  # Or the name of one of `Job.relations`
     owner: str
     part: StagedPart
+    first_row_id: int | None = None  # By default, the ids continue from the previous input's
+
+
+class Relation(Struct, frozen=True):
+    """The name and columns under which a job reads some of its inputs."""
+
+    name: str
+    columns: tuple[Column, ...]
+    has_row_ids: bool = False
+    has_owner_column: bool = False
+
+    @classmethod
+    def from_fragment(cls, fragment: Fragment, name: str | None = None) -> "Relation":
+        return cls(name or fragment.name, fragment.columns, True, fragment.owner is None)
+
+
+class StageTask(Struct, frozen=True):
+    stage: Stage
+    first_bucket: int  # No other task of the stage has it. An output without a hash stays in it
+    bucket_count: int
+    engine_version: str
 
 
 class Job(Struct, frozen=True, kw_only=True):
@@ -118,6 +150,9 @@ class Job(Struct, frozen=True, kw_only=True):
     # Outputs of partial jobs, in the node's blob directory. Their union is the plan's one fragment.
     partials: tuple[Blob, ...] = ()
     requester: str = ""  # "member/user". Requesters share the workers fairly
+    relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
+    run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
+    is_single_threaded: bool = False
 
 
 class JobOutput(Struct, frozen=True):
@@ -141,6 +176,12 @@ class OutgoingStream(Protocol):
         When this raises, no byte of the stream can leave this node any more. A failed query raises
         `RefusedError(execution_failed)` without engine text, and malformed join keys raise
         `InvalidRequestError`. Other failures are `UnavailableError`.
+        """
+
+    async def send_buckets(self, scan: Scan, buckets: Sequence[int], run_id: str) -> None:
+        """Like `send`, with one input for each of `buckets`. All their bytes count for input 0.
+
+        The streams of one run share one evaluation of `scan`.
         """
 
     async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
@@ -170,6 +211,20 @@ class Workspace(Protocol):
         Raises `RefusedError` (`execution_failed` or `postcondition_failed`) with no row data, or
         `UnavailableError` if another node may succeed.
         """
+
+    async def compute_task(self, job: Job, task: StageTask) -> dict[int, StagedPart]:
+        """Stage the output of `task`, by bucket. `job.relations` match the stage's inputs.
+
+        Raises the errors of `compute`, but only once smaller shares of the task have also failed.
+        """
+
+    async def send_parts(
+        self, stream: OutgoingStream, groups: Sequence[Sequence[StagedPart]], priority: Priority
+    ) -> None:
+        """Send each group as one input of `stream`, which `stop` resets."""
+
+    def delete_parts(self, parts: Iterable[StagedPart]) -> None:
+        """Free the disk space of `parts`. An operation that is reading one may fail."""
 
     async def collect_keys(self, job: Job) -> JoinKeys | None:
         """Run a plan from `Plan.create_key_plan` in the sandbox. Raises the errors of `compute`.
@@ -209,6 +264,12 @@ class Engine(Protocol):
         self, request: PlanRequest, measures_groups: bool
     ) -> tuple[PartitionPlan, ...]:
         """Return the ways in which the plan of `request` can be partitioned. Memoized."""
+
+    async def create_stage_plan(self, request: StageRequest) -> StagePlan | None:
+        """Return None if the run should be one job. Memoized."""
+
+    async def find_hash_keys(self, request: PlanRequest) -> tuple[FragmentKeys, ...]:
+        """Memoized."""
 
     async def find_form_defect(self, request: FormRequest) -> str | None:
         """Return why the computation is not proved safe, or None if it is. Memoized."""

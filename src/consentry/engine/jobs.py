@@ -11,9 +11,10 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig, get_small_input_bytes
-from consentry.engine.interface import Job, JobOutput, JoinKeys
+from consentry.engine.interface import Job, JobOutput, JoinKeys, StageTask
 from consentry.engine.linux import create_memory_file
 from consentry.engine.messages import (
+    BucketSegment,
     ComputeRequest,
     FunctionOutcome,
     InputPart,
@@ -21,12 +22,17 @@ from consentry.engine.messages import (
     MemoryLimitError,
     ObjectFile,
     ObjectSummary,
+    SegmentFile,
     StepSummaries,
+    TaskRequest,
+    group_by_bucket,
 )
 from consentry.engine.object_files import open_object_files
 from consentry.engine.pools import ExclusivePool
+from consentry.engine.sockets import are_remote
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
+from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
 from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, Worker, WorkerFailedError
 from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
@@ -38,6 +44,7 @@ ResultT = TypeVar("ResultT")
 
 _LOAD_ERROR_LENGTH_MAX = 500
 _LARGE_JOB_NICENESS = 15  # A tenth of the CPU share of other workers
+_PARALLEL_INPUT_BYTES_MIN = 1 << 20  # A job with less has one thread anyway
 _STRIPE_BYTES = 16 << 20
 _STRIPE_COUNT_MAX = 8
 _WORKER_BASE_BYTES = 256 << 20  # The interpreter, the libraries and the batches in transit
@@ -70,6 +77,12 @@ class JobRunner:
 
     async def collect_keys(self, job: Job, inputs: list[InputPart]) -> JoinKeys | None:
         return await self._run_with_limits(job, partial(self._collect_keys, inputs))
+
+    async def compute_task(
+        self, job: Job, inputs: list[InputPart], task: StageTask
+    ) -> dict[int, SegmentFile]:
+        """Return the output by bucket. All buckets share one file."""
+        return await self._run_with_limits(job, partial(self._compute_task, inputs, task))
 
     @contextlib.contextmanager
     def refuse_past_limits(self) -> Iterator[None]:
@@ -109,14 +122,21 @@ class JobRunner:
     async def _run_with_retry(
         self, job: Job, run_job: Callable[[Job], Awaitable[ResultT]]
     ) -> ResultT:
-        try:
-            return await run_job(job)
-        except MemoryLimitError:
-            if job.memory_bytes >= self._config.memory_bytes:
-                raise
         # `memory_bytes` is an estimate from the input size, and not every operator can spill.
-        async with self._oversized_job_lock:
-            return await run_job(replace(job, memory_bytes=self._config.memory_bytes))
+        retries = [replace(job, memory_bytes=self._config.memory_bytes)]
+        if _count_input_bytes(job) >= _PARALLEL_INPUT_BYTES_MIN or job.run_bytes:
+            # Each thread has hash tables and buffers of its own.
+            retries.append(replace(retries[0], is_single_threaded=True))
+        retries = [item for item in retries if item != job]
+        lock: contextlib.AbstractAsyncContextManager[None] = contextlib.nullcontext()
+        while True:
+            try:
+                async with lock:
+                    return await run_job(job)
+            except MemoryLimitError:
+                if not retries:
+                    raise
+                job, lock = retries.pop(0), self._oversized_job_lock
 
     @contextlib.asynccontextmanager
     async def _acquire_worker(
@@ -130,8 +150,7 @@ class JobRunner:
         staged_bytes = sum(part.data.byte_count for part in inputs)
         # DuckDB keeps to `job.memory_bytes` only in what it accounts for.
         memory_bytes = min(2 * job.memory_bytes, self._config.memory_bytes * 5 // 4)
-        input_bytes = sum(staged.part.byte_count for staged in job.inputs)
-        input_bytes += sum(blob.byte_count for blob in (*job.intermediates.values(), *job.partials))
+        input_bytes = max(_count_input_bytes(job), job.run_bytes)
         pool = self.large_pool if input_bytes > self._small_input_bytes else self.pool
         enter_phase("worker_queue")
         async with pool.acquire(job.memory_bytes, Priority(job.requester, input_bytes)) as worker:
@@ -151,6 +170,38 @@ class JobRunner:
         request = _create_request(job, inputs)
         async with self._acquire_worker(job, inputs) as worker:
             return await worker.call("compute:collect_keys", (request,), JoinKeys | None)  # type: ignore[arg-type]
+
+    async def _compute_task(
+        self, inputs: list[InputPart], task: StageTask, job: Job
+    ) -> dict[int, SegmentFile]:
+        """Only the last retry, on one thread and with all memory, divides the task."""
+        divisions = list_divisions(task.stage)[: None if job.is_single_threaded else 1]
+        nodes = self._environment.roster.get_member(self._environment.member).nodes
+        is_compressed = are_remote([node.data_address for node in nodes])
+        first_index = task.first_bucket * SHARE_COUNT_MAX
+        while True:
+            shares = divisions.pop(0)
+            request = TaskRequest(
+                _create_request(job, inputs), task, shares, first_index, is_compressed
+            )
+            try:
+                return await self._call_task(job, request)
+            except MemoryLimitError:
+                if not divisions:
+                    raise
+
+    async def _call_task(self, job: Job, request: TaskRequest) -> dict[int, SegmentFile]:
+        with contextlib.ExitStack() as cleanup:
+            file = cleanup.enter_context(
+                tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
+            )
+            async with self._acquire_worker(job, request.job.inputs, [file]) as worker:
+                items = await worker.call(
+                    "stages:compute_task", (request, file), list[BucketSegment]
+                )
+            if items:
+                cleanup.pop_all()
+            return group_by_bucket(file, items)
 
     async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
         result_id = self._environment.create_id()
@@ -197,8 +248,7 @@ class JobRunner:
         )
 
     def _choose_stripe_count(self, job: Job) -> int:
-        input_bytes = sum(staged.part.byte_count for staged in job.inputs)
-        input_bytes += sum(blob.byte_count for blob in job.intermediates.values())
+        input_bytes = _count_input_bytes(job)
         return min(1 + input_bytes // _STRIPE_BYTES, self._config.thread_count, _STRIPE_COUNT_MAX)
 
     async def _run_function_job(
@@ -284,6 +334,11 @@ async def _call_untrusted(
         ) from None
 
 
+def _count_input_bytes(job: Job) -> int:
+    staged_bytes = sum(staged.part.byte_count for staged in job.inputs)
+    return staged_bytes + sum(blob.byte_count for blob in job.intermediates.values())
+
+
 def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
     return ComputeRequest(
         plan=job.plan,
@@ -293,6 +348,8 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
         intermediates={},
         steps={},
         memory_bytes=job.memory_bytes,
+        relations=job.relations,
+        is_single_threaded=job.is_single_threaded,
     )
 
 

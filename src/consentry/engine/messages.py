@@ -1,11 +1,13 @@
 """Arguments and results of worker calls."""
 
 import io
+import itertools
+from collections.abc import Iterable, Iterator
 from enum import StrEnum
 
 from msgspec import Struct
 
-from consentry.engine.interface import InputEstimate
+from consentry.engine.interface import InputEstimate, Relation, StageTask
 from consentry.model.contract import Conditions
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import MemberInfo
@@ -54,15 +56,39 @@ class Segment(Struct, frozen=True, array_like=True):
         return -(-self.byte_count // 64) * 64
 
 
+class BucketSegment(Struct, frozen=True, array_like=True):
+    bucket: int
+    segment: Segment
+    offset: int
+
+
 class SegmentFile(Struct, frozen=True):
-    """An unlinked file that is the concatenation of `segments`, each padded to 64 bytes."""
+    """An unlinked file that holds `segments`, each padded to 64 bytes."""
 
     file: io.FileIO
     segments: list[Segment]
+    offsets: list[int] | None = None  # By default, the file is the concatenation of `segments`
+    buckets: list[int] = []  # Of each segment, if a scan has a `BucketHash`
 
     @property
     def byte_count(self) -> int:
         return sum(segment.padded_byte_count for segment in self.segments)
+
+    def iter_segments(self) -> Iterator[tuple[Segment, int]]:
+        """Yield each segment with its offset."""
+        sizes = (segment.padded_byte_count for segment in self.segments)
+        offsets = self.offsets or itertools.accumulate(sizes, initial=0)
+        return zip(self.segments, offsets, strict=False)
+
+
+def group_by_bucket(file: io.FileIO, items: Iterable[BucketSegment]) -> dict[int, SegmentFile]:
+    groups: dict[int, list[BucketSegment]] = {}
+    for item in items:
+        groups.setdefault(item.bucket, []).append(item)
+    return {
+        bucket: SegmentFile(file, [item.segment for item in group], [item.offset for item in group])
+        for bucket, group in groups.items()
+    }
 
 
 class ScanOutput(Struct, frozen=True):
@@ -81,6 +107,7 @@ class InputPart(Struct, frozen=True):
     fragment_name: str
     owner: str
     data: SegmentFile
+    first_row_id: int | None = None
 
 
 class ObjectFile(Struct, frozen=True):
@@ -108,6 +135,25 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     steps: dict[str, list[ObjectFile]]  # Empty stripes, by `Step.name`
     memory_bytes: int
     partials: tuple[ObjectFile, ...] = ()
+    relations: tuple[Relation, ...] = ()
+    is_single_threaded: bool = False
+
+
+class TaskShare(Struct, frozen=True, array_like=True):
+    """One of the queries that together compute a task which does not fit in memory."""
+
+    split_index: int = 0  # Selects rows of every `hash` input by their hash
+    split_count: int = 1
+    division_index: int = 0  # Selects segments of the divisible input
+    division_count: int = 1
+
+
+class TaskRequest(Struct, frozen=True):
+    job: ComputeRequest
+    task: StageTask
+    shares: list[TaskShare]
+    first_task_index: int
+    is_compressed: bool
 
 
 class FunctionOutcome(StrEnum):

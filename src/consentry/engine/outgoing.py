@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import itertools
 import logging
 import socket
@@ -10,10 +11,11 @@ from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from consentry.engine.bucket_spools import BucketSpools
 from consentry.engine.channel import Message
 from consentry.engine.config import EngineConfig
 from consentry.engine.interface import InputEstimate, OutgoingStream, Scan
-from consentry.engine.messages import SegmentFile
+from consentry.engine.messages import Segment, SegmentFile
 from consentry.engine.pools import SharedPool, WorkerFactory
 from consentry.engine.scanners import Scanners
 from consentry.engine.sockets import (
@@ -22,12 +24,12 @@ from consentry.engine.sockets import (
     is_remote,
     reset_connection,
 )
-from consentry.engine.transfer import LINK_CAPACITY, Transfer
+from consentry.engine.transfer import LINK_CAPACITY, LinkWriter, Transfer
 from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError, OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError
-from consentry.runtime.priority import PrioritySemaphore
+from consentry.runtime.priority import Priority, PrioritySemaphore
 from consentry.transport.resolution import create_listeners
 
 StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
@@ -48,7 +50,7 @@ class _Connection:
     peer: NodeId | None = None
 
 
-class _Stream:
+class Stream:
     def __init__(self, server: "StreamServer", connection: _Connection, worker: Worker) -> None:
         assert connection.peer is not None
         self.peer = connection.peer
@@ -56,15 +58,32 @@ class _Stream:
         self._connection = connection
         self._worker = worker
         self._byte_counts: Counter[int] = Counter()
+        self._has_one_release = False
         self._answer: asyncio.Task[None] | None = None
         # Completes with whether the connection can carry another stream.
         self.finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
     def get_byte_count(self, input_index: int) -> int:
-        return self._byte_counts[input_index]
+        counts = self._byte_counts
+        return counts.total() if self._has_one_release else counts[input_index]
 
     async def send(self, scans: Sequence[Scan]) -> None:
-        await self._run_answer(self._send_rows(scans))
+        writer = self._create_writer(Priority(scans[0].requester))
+        # Compression pays on a network link, and costs more than it saves within one machine.
+        transfer = Transfer(self._server.scanners, scans, writer, self._connection.is_remote)
+        await self._run_answer(self._send_rows(transfer.send_rows))
+
+    async def send_buckets(self, scan: Scan, buckets: Sequence[int], run_id: str) -> None:
+        async def write_buckets() -> None:
+            spools, is_compressed = self._server.spools, self._connection.is_remote
+            async with spools.open_spool(run_id, scan, buckets, is_compressed) as spool:
+                await self._write_files([spool.files[item] for item in buckets], spool.priority)
+
+        self._has_one_release = True
+        await self._run_answer(self._send_rows(write_buckets))
+
+    async def send_files(self, groups: Sequence[Sequence[SegmentFile]], priority: Priority) -> None:
+        await self._run_answer(self._send_rows(lambda: self._write_files(groups, priority)))
 
     async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
         await self._run_answer(self._end_stream("sender:send_trailer", estimates))
@@ -97,13 +116,20 @@ class _Stream:
             raise UnavailableError("the stream was aborted")
         task.result()
 
-    async def _send_rows(self, scans: Sequence[Scan]) -> None:
-        server = self._server
-        # Compression pays on a network link, and costs more than it saves within one machine.
-        is_compressed = self._connection.is_remote
-        transfer = Transfer(server.scanners, server.link, scans, self._write_segment, is_compressed)
+    def _create_writer(self, priority: Priority) -> LinkWriter:
+        return LinkWriter(self._server.link, priority, self._write_segment)
+
+    async def _write_files(
+        self, groups: Sequence[Sequence[SegmentFile]], priority: Priority
+    ) -> None:
+        writer = self._create_writer(priority)
+        for input_index, group in enumerate(groups):
+            for data in group:
+                await writer.write_file(input_index, data)
+
+    async def _send_rows(self, write_rows: Callable[[], Awaitable[None]]) -> None:
         try:
-            await transfer.send_rows()
+            await write_rows()
         except ConsentryError as error:
             # Only this node can act on a damaged part. The peer tries another replica.
             is_corrupt = isinstance(error, CorruptPartError)
@@ -114,14 +140,13 @@ class _Stream:
         await self._end_stream("sender:send_trailer", ())
 
     def _write_segment(
-        self, input_index: int, data: SegmentFile, segment_index: int, offset: int
+        self, input_index: int, file: io.FileIO, segment: Segment, offset: int
     ) -> asyncio.Future[None]:
-        if self.finished.done():
+        if self.finished.done() or file.closed:
             raise UnavailableError("the stream was aborted")
-        segment = data.segments[segment_index]
         # Counted before it is written, so after a reset the count is an upper bound.
         self._byte_counts[input_index] += segment.byte_count
-        arguments = (self._connection.index, input_index, segment, data.file, offset)
+        arguments = (self._connection.index, input_index, segment, file, offset)
         return self._worker.call("sender:send_segment", arguments, None)
 
     async def _end_stream(self, function: str, argument: object) -> None:
@@ -136,6 +161,7 @@ class StreamServer:
     ) -> None:
         self.handler: StreamHandler | None = None
         self.scanners = scanners
+        self.spools = BucketSpools(scanners)
         self.link = PrioritySemaphore(LINK_CAPACITY)
         # A sender only encrypts, at about 5 Gbit/s.
         self.senders = SharedPool(create_worker, 1, _STREAM_COUNT_MAX)
@@ -156,6 +182,7 @@ class StreamServer:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        self.spools.close()
 
     def disconnect_members(self, members: Collection[str]) -> None:
         """Reset the connections of `members`, and those that are not authenticated yet."""
@@ -216,7 +243,7 @@ class StreamServer:
                 timer.cancel()
                 if request is None:
                     return
-                stream = _Stream(self, connection, worker)
+                stream = Stream(self, connection, worker)
                 self._start_task(self._handle_request(stream, request.decode(bytes)))
                 try:
                     # The end of `reading` shows a reset while the stream waits for its scans.
@@ -230,7 +257,7 @@ class StreamServer:
             if not reading.cancel() and not reading.cancelled():
                 reading.result()
 
-    async def _handle_request(self, stream: _Stream, request: bytes) -> None:
+    async def _handle_request(self, stream: Stream, request: bytes) -> None:
         error: ConsentryError = UnavailableError("the owner sent no stream")
         self._stream_count += 1
         try:

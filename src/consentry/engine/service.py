@@ -37,6 +37,7 @@ from consentry.model.plan import (
     PlanRequest,
     ReuseRequest,
 )
+from consentry.model.stages import FragmentKeys, StagePlan, StageRequest
 from consentry.model.storage import Blob
 from consentry.runtime.priority import PrioritySemaphore
 
@@ -125,6 +126,13 @@ class WorkerEngine:
     ) -> tuple[PartitionPlan, ...]:
         arguments = (request, measures_groups)
         return tuple(await self._plan("create_partition_plans", arguments, list[PartitionPlan]))
+
+    async def create_stage_plan(self, request: StageRequest) -> StagePlan | None:
+        plan = await self._plan("create_stage_plan", (request,), StagePlan | None)
+        return cast("StagePlan | None", plan)
+
+    async def find_hash_keys(self, request: PlanRequest) -> tuple[FragmentKeys, ...]:
+        return tuple(await self._plan("find_hash_keys", (request,), list[FragmentKeys]))
 
     async def find_form_defect(self, request: FormRequest) -> str | None:
         return cast("str | None", await self._plan("find_form_defect", (request,), str | None))

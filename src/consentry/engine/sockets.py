@@ -5,7 +5,9 @@ import errno
 import ipaddress
 import os
 import socket
+from collections.abc import Iterable
 
+from consentry.transport.addresses import split_address
 from consentry.transport.tls import set_abortive_close
 
 STALL_TIMEOUT_SECONDS = 60
@@ -51,6 +53,12 @@ def disconnect_socket(tcp_socket: socket.socket) -> None:
 def is_remote(tcp_socket: socket.socket) -> bool:
     peer_host, local_host = tcp_socket.getpeername()[0], tcp_socket.getsockname()[0]
     return peer_host != local_host and not ipaddress.ip_address(peer_host).is_loopback
+
+
+def are_remote(addresses: Iterable[str]) -> bool:
+    """Return whether `addresses` name several machines."""
+    hosts = {split_address(address)[0] for address in addresses}
+    return len({host for host in hosts if not host.startswith("127.")}) > 1
 
 
 def is_idle_and_open(tcp_socket: socket.socket) -> bool:

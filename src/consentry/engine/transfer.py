@@ -1,13 +1,14 @@
 """Moves one stream's rows through the node's scanners and its link, smallest stream first."""
 
 import asyncio
+import io
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from consentry.engine.interface import Scan
-from consentry.engine.messages import MemoryLimitError, SegmentFile
+from consentry.engine.messages import MemoryLimitError, Segment, SegmentFile
 from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
 from consentry.engine.scanners import ScannerFailedError, Scanners
 from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX
@@ -26,9 +27,17 @@ _PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes lon
 
 class SegmentWriter(Protocol):
     def __call__(
-        self, input_index: int, data: SegmentFile, segment_index: int, offset: int
+        self, input_index: int, file: io.FileIO, segment: Segment, offset: int
     ) -> asyncio.Future[None]:
         """Complete once the connection can take more."""
+
+
+class RowWriter(Protocol):
+    """Receives the output of a `Transfer`, which keeps `priority` at the output's expected size."""
+
+    priority: Priority
+
+    async def write_file(self, input_index: int, data: SegmentFile) -> None: ...
 
 
 @dataclass(slots=True)
@@ -41,29 +50,22 @@ class _RunningTask:
 
 class Transfer:
     def __init__(
-        self,
-        scanners: Scanners,
-        link: PrioritySemaphore,
-        scans: Sequence[Scan],
-        write_segment: SegmentWriter,
-        is_compressed: bool,
+        self, scanners: Scanners, scans: Sequence[Scan], writer: RowWriter, is_compressed: bool
     ) -> None:
         self._scanners = scanners
-        self._link = link
-        self._write_segment = write_segment
+        self._writer = writer
         self._is_compressed = is_compressed
         self._pending = deque(list_scan_tasks(scans))
         self._running: deque[tuple[_RunningTask, asyncio.Task[None]]] = deque()
         requester = scans[0].requester
         self._scan_priority = Priority(requester, sum(task.cost for task in self._pending))
-        self._link_priority = Priority(requester, sum(task.output_bytes for task in self._pending))
+        writer.priority.size = sum(task.output_bytes for task in self._pending)
         self._is_sequential = self._scan_priority.size < _PARALLEL_COST_MIN
         self._failure_count = 0
-        self._written_bytes = 0
 
     @property
     def _is_bulk(self) -> bool:
-        return self._link_priority.size >= _BULK_BYTES_MIN
+        return self._writer.priority.size >= _BULK_BYTES_MIN
 
     async def send_rows(self) -> None:
         """Raises the errors of `OutgoingStream.send`. Cancellation kills the running scans."""
@@ -123,7 +125,7 @@ class Transfer:
                 self._record_output(running, data)
                 await running.is_first.wait()
                 running.has_written = True
-                await self._write_file(task.input_index, data)
+                await self._writer.write_file(task.input_index, data)
 
         await self._scanners.read_segments(
             task.scan,
@@ -138,22 +140,32 @@ class Transfer:
         """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
         previous_bytes = running.output_bytes or running.task.output_bytes
         running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
-        self._link_priority.size += running.output_bytes - previous_bytes
+        self._writer.priority.size += running.output_bytes - previous_bytes
         self._scan_priority.size += OUTPUT_COST_FACTOR * (running.output_bytes - previous_bytes)
 
-    async def _write_file(self, input_index: int, data: SegmentFile) -> None:
-        link, priority = self._link, self._link_priority
-        held_weight = offset = 0
+
+class LinkWriter:
+    """Writes one stream's segments, each in its turn on the node's link."""
+
+    def __init__(
+        self, link: PrioritySemaphore, priority: Priority, write_segment: SegmentWriter
+    ) -> None:
+        self.priority = priority
+        self._link = link
+        self._write_segment = write_segment
+        self._written_bytes = 0
+
+    async def write_file(self, input_index: int, data: SegmentFile) -> None:
+        link, priority, held_weight = self._link, self.priority, 0
         try:
-            for segment_index, segment in enumerate(data.segments):
+            for segment, offset in data.iter_segments():
                 self._written_bytes += segment.byte_count
                 if self._written_bytes > _UNQUEUED_BYTES_MAX:
-                    weight = _BULK_LINK_WEIGHT if self._is_bulk else 1
+                    weight = _BULK_LINK_WEIGHT if priority.size >= _BULK_BYTES_MIN else 1
                     released_weight, held_weight = held_weight, 0
                     await link.acquire(priority, weight, released_weight)
                     held_weight = weight
-                written = self._write_segment(input_index, data, segment_index, offset)
-                offset += segment.padded_byte_count
+                written = self._write_segment(input_index, data.file, segment, offset)
                 if held_weight and not await _finishes_in_time(written):
                     link.release(priority, held_weight)
                     held_weight = 0

@@ -1,16 +1,29 @@
 """The staged inputs and running operations of one attempt."""
 
 import asyncio
-from collections.abc import Coroutine
-from typing import Any, TypeVar
+import io
+from collections import Counter
+from collections.abc import Coroutine, Iterable, Sequence
+from itertools import count
+from typing import Any, TypeVar, cast
 
 from consentry.engine.incoming import StreamClient
-from consentry.engine.interface import Job, JobOutput, JoinKeys, StagedPart, StagedStream
+from consentry.engine.interface import (
+    Job,
+    JobOutput,
+    JoinKeys,
+    OutgoingStream,
+    StagedPart,
+    StagedStream,
+    StageTask,
+)
 from consentry.engine.jobs import JobRunner
 from consentry.engine.messages import InputPart, SegmentFile
+from consentry.engine.outgoing import Stream
 from consentry.engine.supervisor import Activity, Supervisor
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.runtime.priority import Priority
 
 ResultT = TypeVar("ResultT")
 
@@ -22,14 +35,16 @@ class AttemptWorkspace:
         self._supervisor = supervisor
         self._staged_bytes = 0  # Including the streams in progress
         self._parts: dict[str, SegmentFile] = {}
-        self._operations: dict[asyncio.Task[Any], bool] = {}  # Whether it is a pull
+        self._operations: dict[asyncio.Task[Any], bool] = {}  # Whether it is a stream
+        self._part_counts: Counter[io.FileIO] = Counter()  # The buckets of a task share one file
+        self._part_ids = count()
         self._is_closed = False
 
     async def pull(
         self, node: NodeId, request: bytes, input_count: int = 1, is_large: bool = False
     ) -> StagedStream:
         staging = self._stage_stream(node, request, input_count, is_large)
-        return await self._run_operation(staging, is_pull=True)
+        return await self._run_operation(staging, is_stream=True)
 
     async def compute(self, job: Job) -> JobOutput:
         return await self._run_operation(self._runner.run(job, self._get_inputs(job)))
@@ -37,21 +52,50 @@ class AttemptWorkspace:
     async def collect_keys(self, job: Job) -> JoinKeys | None:
         return await self._run_operation(self._runner.collect_keys(job, self._get_inputs(job)))
 
+    async def compute_task(self, job: Job, task: StageTask) -> dict[int, StagedPart]:
+        return await self._run_operation(self._stage_task(job, self._get_inputs(job), task))
+
+    async def send_parts(
+        self, stream: OutgoingStream, groups: Sequence[Sequence[StagedPart]], priority: Priority
+    ) -> None:
+        files = [[self._get_part(part) for part in group] for group in groups]
+        sending = cast("Stream", stream).send_files(files, priority)
+        await self._run_operation(sending, is_stream=True)
+
+    def delete_parts(self, parts: Iterable[StagedPart]) -> None:
+        self._delete_parts([part.part_id for part in parts if part.part_id in self._parts])
+
     async def stop(self) -> None:
         self._is_closed = True
         for operation in self._operations:
             operation.cancel()
-        if pulls := [operation for operation, is_pull in self._operations.items() if is_pull]:
-            await asyncio.wait(pulls)
+        if streams := [operation for operation, is_stream in self._operations.items() if is_stream]:
+            await asyncio.wait(streams)
 
     async def close(self) -> None:
         await self.stop()
         if self._operations:
             await asyncio.wait(self._operations)
-        parts, self._parts = self._parts, {}
-        if parts:
+        self._delete_parts(list(self._parts))
+
+    def _delete_parts(self, part_ids: list[str]) -> None:
+        files = []
+        for data in map(self._parts.pop, part_ids):
+            self._staged_bytes -= data.byte_count
+            self._part_counts[data.file] -= 1
+            if not self._part_counts[data.file]:
+                del self._part_counts[data.file]
+                files.append(data.file)
+        if files:
             # Closing frees the files' pages, which takes time.
-            asyncio.get_running_loop().run_in_executor(None, _close_files, list(parts.values()))
+            asyncio.get_running_loop().run_in_executor(None, _close_files, files)
+
+    async def _stage_task(
+        self, job: Job, inputs: list[InputPart], task: StageTask
+    ) -> dict[int, StagedPart]:
+        outputs = await self._runner.compute_task(job, inputs, task)
+        self._staged_bytes += sum(data.byte_count for data in outputs.values())
+        return {bucket: self._add_part(data) for bucket, data in outputs.items()}
 
     async def _stage_stream(
         self, node: NodeId, request: bytes, input_count: int, is_large: bool
@@ -79,27 +123,33 @@ class AttemptWorkspace:
         return StagedStream(parts, stream.estimates)
 
     def _add_part(self, data: SegmentFile) -> StagedPart:
-        part_id = str(len(self._parts))
+        part_id = str(next(self._part_ids))
+        self._part_counts[data.file] += 1
         self._parts[part_id] = data
         return StagedPart(part_id, sum(segment.arrow_byte_count for segment in data.segments))
+
+    def _get_part(self, part: StagedPart) -> SegmentFile:
+        if part.part_id not in self._parts:
+            raise UnavailableError(f"the staged part {part.part_id} was deleted")
+        return self._parts[part.part_id]
 
     def _get_inputs(self, job: Job) -> list[InputPart]:
         if self._is_closed:
             raise UnavailableError("the workspace is closed")
         return [
-            InputPart(staged.fragment_name, staged.owner, self._parts[staged.part.part_id])
-            for staged in job.inputs
+            InputPart(item.fragment_name, item.owner, self._get_part(item.part), item.first_row_id)
+            for item in job.inputs
         ]
 
     async def _run_operation(
-        self, coroutine: Coroutine[None, None, ResultT], *, is_pull: bool = False
+        self, coroutine: Coroutine[None, None, ResultT], *, is_stream: bool = False
     ) -> ResultT:
         """Run `coroutine` as a task that `close` can cancel, and whose cleanup it waits for."""
         if self._is_closed:
             coroutine.close()
             raise UnavailableError("the workspace is closed")
         operation = asyncio.create_task(coroutine)
-        self._operations[operation] = is_pull
+        self._operations[operation] = is_stream
         operation.add_done_callback(self._operations.pop)
         try:
             await asyncio.wait((operation,))
@@ -111,6 +161,6 @@ class AttemptWorkspace:
         return operation.result()
 
 
-def _close_files(parts: list[SegmentFile]) -> None:
-    for part in parts:
-        part.file.close()
+def _close_files(files: list[io.FileIO]) -> None:
+    for file in files:
+        file.close()

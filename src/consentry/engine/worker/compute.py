@@ -4,14 +4,14 @@ import contextlib
 import io
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import chain
 from pathlib import Path
 
 import pyarrow
 
 from consentry.engine import database
-from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys
+from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys, Relation
 from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary, StepSummaries
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
@@ -19,7 +19,7 @@ from consentry.engine.worker.intermediates import open_intermediate, write_inter
 from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
-from consentry.engine.worker.staged import create_fragment_source
+from consentry.engine.worker.staged import create_relation_source
 from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
@@ -134,15 +134,29 @@ def _get_result_query(request: ComputeRequest) -> Query:
 
 
 @contextlib.contextmanager
+def open_job_session(
+    request: ComputeRequest, values: Mapping[str, object] = {}
+) -> Iterator[Session]:
+    """Yield a session without relations. `values` are bound besides the contract's parameters."""
+    parameters = database.get_parameter_values(request.parameters) | {
+        MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
+        **values,
+    }
+    thread_count = 1
+    if not request.is_single_threaded:
+        thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)
+    with open_session(parameters, thread_count, request.memory_bytes) as session:
+        yield session
+    # After a failure the node kills this worker and deletes the directory.
+    for path in _spill_directory.iterdir():
+        path.unlink()
+
+
+@contextlib.contextmanager
 def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
     """Yield a session with the plan's fragments, reused steps and steps."""
-    parameters = database.get_parameter_values(request.parameters) | {
-        MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1
-    }
-    row_count = _estimate_row_count(request)
-    thread_count = _choose_thread_count(row_count, request.memory_bytes)
-    with open_session(parameters, thread_count, request.memory_bytes) as session:
-        prefetcher = session.executor if thread_count > 1 else None
+    with open_job_session(request) as session:
+        prefetcher, row_count = session.prefetcher, _estimate_row_count(request)
         for reused_step in request.plan.reused_steps:
             source = open_intermediate([request.intermediates[reused_step.name]], prefetcher)
             session.add_source(f"{reused_step.name}_saved", source)
@@ -151,18 +165,14 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
                 f"WITH intermediate AS (FROM {quote_identifier(f'{reused_step.name}_saved')}) "
                 f"SELECT * FROM (\n{reused_step.sql}\n)",
             )
-        for fragment in request.plan.fragments:
+        for relation in (*map(Relation.from_fragment, request.plan.fragments), *request.relations):
             if request.partials:
                 source = open_intermediate([[file] for file in request.partials], prefetcher)
             else:
-                source = create_fragment_source(
-                    database.get_arrow_schema(fragment.columns),
-                    [part for part in request.inputs if part.fragment_name == fragment.name],
-                    fragment.owner is None,
-                    request.memory_bytes,
-                    prefetcher,
+                source = create_relation_source(
+                    relation, request.inputs, request.memory_bytes, prefetcher
                 )
-            session.add_source(fragment.name, source, fragment.columns)
+            session.add_source(relation.name, source, relation.columns)
         steps = {}
         for step in request.plan.steps:
             stripes = request.steps[step.name]
@@ -171,9 +181,6 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
             steps[step.name] = write_intermediate(reader, stripes, session.executor, expected_bytes)
             session.add_source(step.name, open_intermediate([stripes], prefetcher), step.columns)
         yield session, steps
-    # After a failure the node kills this worker and deletes the directory.
-    for path in _spill_directory.iterdir():
-        path.unlink()
 
 
 def _estimate_row_count(request: ComputeRequest) -> int:

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from consentry.engine import database
 from consentry.engine.interface import Scan, ScanEstimate
 from consentry.engine.messages import ScanOutput
@@ -15,7 +17,7 @@ _OUTPUT_BYTES_PER_CALL = 64 << 20
 
 _member: str
 _spill_directory: str
-_segments: Iterator[EncodedSegment] = iter(())
+_segments: Iterator[tuple[int, EncodedSegment]] = iter(())
 
 
 def prepare(member: str, spill_directory: str, memory_bytes: int) -> None:
@@ -45,18 +47,20 @@ def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput
     """Return the first segments of `scan`. `continue_scan` returns the next."""
     global _segments
     database.apply_settings(threads=thread_count)
-    _segments = scans.iter_segments(scan, _member, is_compressed)
+    _segments = scans.iter_bucket_segments(scan, _member, is_compressed)
     return continue_scan()
 
 
 def continue_scan() -> ScanOutput:
-    spool = Spool(_spill_directory)
+    spool, buckets, is_last = Spool(_spill_directory), [], True
     try:
-        for segment, data in _segments:
+        for bucket, (segment, data) in _segments:
             spool.start_segment(segment)
             spool.write(data)
+            buckets.append(bucket)
             if spool.byte_count >= _OUTPUT_BYTES_PER_CALL:
-                return ScanOutput(spool.get_contents(), is_last=False)
+                is_last = False
+                break
     except OSError as error:
         raise UnavailableError(f"the owner's node cannot spool rows: {error.strerror}") from None
-    return ScanOutput(spool.get_contents(), is_last=True)
+    return ScanOutput(replace(spool.get_contents(), buckets=buckets), is_last)

@@ -9,16 +9,11 @@ import pyarrow
 
 from consentry.engine import database
 from consentry.engine.interface import Scan
-from consentry.engine.messages import LimitError, MemoryLimitError
+from consentry.engine.messages import MemoryLimitError
+from consentry.engine.worker.buckets import encode_buckets, format_bucket_query
 from consentry.engine.worker.exact_export import format_exact_query
-from consentry.engine.worker.segments import (
-    EncodedSegment,
-    clear_null_slots,
-    encode_segment,
-    split_batch,
-)
+from consentry.engine.worker.segments import EncodedSegment
 from consentry.engine.worker.sources import format_query, open_source
-from consentry.engine.worker.wire import SEGMENT_BYTES_MAX
 from consentry.model.description import describe_fragment_failure
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Fragment
@@ -26,18 +21,19 @@ from consentry.model.tables import OWNER_COLUMN_NAME
 
 
 def iter_segments(scan: Scan, member: str, is_compressed: bool) -> Iterator[EncodedSegment]:
+    return (segment for _, segment in iter_bucket_segments(scan, member, is_compressed))
+
+
+def iter_bucket_segments(
+    scan: Scan, member: str, is_compressed: bool
+) -> Iterator[tuple[int, EncodedSegment]]:
+    """Yield each segment after its bucket, which is 0 if the scan has no `bucket_hash`."""
     values = get_parameter_values(scan, member)
     with hide_engine_errors(scan.fragment, member), open_source(scan) as cursor:
-        sql = format_exact_query(
-            cursor, format_query(scan), values, scan.fragment.columns, is_lossless=True
-        )
+        sql = format_bucket_query(format_query(scan), scan.bucket_hash)
+        sql = format_exact_query(cursor, sql, values, scan.fragment.columns, is_lossless=True)
         with database.open_reader(cursor, sql, values) as reader:
-            for batch in reader:
-                for piece in split_batch(clear_null_slots(batch)):
-                    segment, data = encode_segment(piece, is_compressed)
-                    if max(segment.byte_count, segment.arrow_byte_count) > SEGMENT_BYTES_MAX:
-                        raise LimitError(f"the row size limit of {SEGMENT_BYTES_MAX >> 20} MiB")
-                    yield segment, data
+            yield from encode_buckets(reader, scan.bucket_hash, is_compressed)
 
 
 def count_rows(scan: Scan, member: str) -> int:

@@ -26,9 +26,14 @@ Batches = Iterable[pyarrow.RecordBatch]
 
 class Session:
     def __init__(
-        self, cursor: database.Cursor, executor: Executor, parameters: Mapping[str, Any]
+        self,
+        cursor: database.Cursor,
+        executor: Executor,
+        parameters: Mapping[str, Any],
+        thread_count: int,
     ) -> None:
         self.executor = executor
+        self.prefetcher = executor if thread_count > 1 else None
         self.sources: list[BatchSource] = []
         self._cursor = cursor
         self._parameters = parameters
@@ -111,7 +116,7 @@ def open_session(
         ThreadPoolExecutor(min(thread_count, _EXECUTOR_THREAD_COUNT_MAX)) as executor,
         database.open_cursor() as cursor,
     ):
-        session = Session(cursor, executor, parameters)
+        session = Session(cursor, executor, parameters, thread_count)
         try:
             yield session
         except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:

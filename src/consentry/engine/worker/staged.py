@@ -1,14 +1,17 @@
 """Presents the staged parts of a fragment as one relation, validating them as they are read."""
 
 import contextlib
+import io
 import mmap
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 
 import pyarrow
 
+from consentry.engine import database
+from consentry.engine.interface import Relation
 from consentry.engine.messages import InputPart, Segment
 from consentry.engine.worker.packing import DICTIONARY_TYPE, WIDE_DICTIONARY_TYPE
 from consentry.engine.worker.relations import BatchSource, group_by_size
@@ -19,6 +22,7 @@ from consentry.model.plan import STAGED_ROW_ID
 # `row_number() OVER ()` would make the rest of its pipeline single-threaded.
 _ROW_ID_FIELD = pyarrow.field(STAGED_ROW_ID, pyarrow.int64())
 _OWNER_FIELD = pyarrow.field("_owner", DICTIONARY_TYPE)
+_ALL_SEGMENTS = slice(None)
 _MALFORMED_DATA_ERRORS = (ValueError, OSError, pyarrow.ArrowException)
 
 
@@ -38,15 +42,37 @@ class _StagedSegment:
             return decode_checked_segment(self.segment, self.data, self.column_types)
 
 
+def create_relation_source(
+    relation: Relation,
+    parts: list[InputPart],
+    memory_bytes: int,
+    executor: Executor | None,
+    segments: slice = _ALL_SEGMENTS,
+) -> BatchSource:
+    """Return those of `parts` that have the name of `relation`."""
+    return create_fragment_source(
+        database.get_arrow_schema(relation.columns),
+        [part for part in parts if part.fragment_name == relation.name],
+        relation.has_owner_column,
+        memory_bytes,
+        executor,
+        has_row_ids=relation.has_row_ids,
+        segments=segments,
+    )
+
+
 def create_fragment_source(
     schema: pyarrow.Schema,
     parts: list[InputPart],
     has_owner_column: bool,
     memory_bytes: int,
     executor: Executor | None,
+    *,
+    has_row_ids: bool = True,
+    segments: slice = _ALL_SEGMENTS,
 ) -> BatchSource:
     """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
-    staged = list(_map_segments(parts, schema.types))
+    staged = list(_map_segments(parts, schema.types))[segments]
     arrow_bytes = sum(map(_get_arrow_bytes, staged))
     # Parsing is fastest on one thread. It reads from disk, and copies a misaligned buffer.
     if arrow_bytes < memory_bytes:
@@ -56,8 +82,9 @@ def create_fragment_source(
     output_types = _choose_output_types(schema.types, staged)
     fields = map(pyarrow.Field.with_type, schema, output_types)
     groups = group_by_size(staged, _get_arrow_bytes, arrow_bytes)
+    added_fields = [_ROW_ID_FIELD, _OWNER_FIELD][: has_row_ids + has_owner_column]
     return BatchSource(
-        pyarrow.schema([*fields, _ROW_ID_FIELD, *([_OWNER_FIELD] if has_owner_column else [])]),
+        pyarrow.schema([*fields, *added_fields]),
         sum(item.segment.row_count for item in staged),
         [partial(_load_group, output_types, group) for group in groups],
         executor,
@@ -71,17 +98,17 @@ def _get_arrow_bytes(item: _StagedSegment) -> int:
 def _map_segments(
     parts: list[InputPart], column_types: list[pyarrow.DataType]
 ) -> Iterator[_StagedSegment]:
-    row_id = 0
+    row_id, map_file = 0, cache(_map_file)
     for part in parts:
-        if not part.data.segments:
-            continue
-        data = pyarrow.py_buffer(mmap.mmap(part.data.file.fileno(), 0, access=mmap.ACCESS_READ))
-        offset = 0
-        for segment in part.data.segments:
-            segment_data = data.slice(offset, segment.byte_count)
+        row_id = row_id if part.first_row_id is None else part.first_row_id
+        for segment, offset in part.data.iter_segments():
+            segment_data = map_file(part.data.file).slice(offset, segment.byte_count)
             yield _StagedSegment(part.owner, row_id, segment, segment_data, column_types)
             row_id += segment.row_count
-            offset += segment.padded_byte_count
+
+
+def _map_file(file: io.FileIO) -> pyarrow.Buffer:
+    return pyarrow.py_buffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
 def _choose_output_types(
@@ -114,8 +141,8 @@ def _load_group(
         if index < len(output_types):
             return columns[staged_indexes.index(index)]
         if index == len(output_types):
-            end = group[-1].first_row_id + group[-1].segment.row_count
-            return pyarrow.chunked_array([pyarrow.arange(group[0].first_row_id, end)])
+            ranges = ((item.first_row_id, item.segment.row_count) for item in group)
+            return pyarrow.chunked_array([pyarrow.arange(i, i + count) for i, count in ranges])
         return _create_owner_column(group)
 
     return [get_column(index) for index in indexes]

@@ -1,0 +1,98 @@
+"""Scans a stripe once, and keeps its hash buckets until the escrow's nodes have pulled them all."""
+
+import asyncio
+import contextlib
+import io
+import itertools
+import os
+from collections import defaultdict
+from collections.abc import AsyncIterator, Sequence
+
+from consentry.engine.interface import Scan
+from consentry.engine.messages import BucketSegment, SegmentFile, group_by_bucket
+from consentry.engine.scanners import Scanners
+from consentry.engine.transfer import Transfer
+from consentry.model.encoding import encode
+from consentry.runtime.priority import Priority
+
+_IDLE_TIMEOUT_SECONDS = 60.0  # A later request costs another scan
+
+
+class BucketSpool:
+    def __init__(self, scanners: Scanners, scan: Scan, is_compressed: bool) -> None:
+        assert scan.bucket_hash is not None
+        self.priority = Priority(scan.requester)  # By the size of all buckets
+        self.files: defaultdict[int, list[SegmentFile]] = defaultdict(list)  # By bucket
+        self.unsent_buckets = set(range(scan.bucket_hash.bucket_count))
+        self.user_count = 0
+        self.idle_timer: asyncio.TimerHandle | None = None
+        self.is_complete = False
+        self.scanning = asyncio.create_task(self._scan_rows(scanners, scan, is_compressed))
+
+    async def write_file(self, input_index: int, data: SegmentFile) -> None:
+        if data.segments:
+            file = io.FileIO(os.dup(data.file.fileno()))
+            located = zip(data.buckets, data.iter_segments(), strict=True)
+            items = (BucketSegment(bucket, *location) for bucket, location in located)
+            for bucket, bucket_data in group_by_bucket(file, items).items():
+                self.files[bucket].append(bucket_data)
+
+    def close(self) -> None:
+        if not self.scanning.cancel() and not self.scanning.cancelled():
+            self.scanning.exception()  # Each user has raised it
+        # Closing frees the files' pages, which takes time.
+        self.scanning.add_done_callback(
+            lambda task: task.get_loop().run_in_executor(None, self._close_files)
+        )
+
+    async def _scan_rows(self, scanners: Scanners, scan: Scan, is_compressed: bool) -> None:
+        scan = await scanners.estimate_scan(scan)
+        await Transfer(scanners, [scan], self, is_compressed).send_rows()
+        self.is_complete = True
+
+    def _close_files(self) -> None:
+        for data in itertools.chain.from_iterable(self.files.values()):
+            data.file.close()
+
+
+class BucketSpools:
+    """A spool authorizes nothing: each stream that reads it is a release of its own."""
+
+    def __init__(self, scanners: Scanners) -> None:
+        self._scanners = scanners
+        self._spools: dict[bytes, BucketSpool] = {}
+
+    @contextlib.asynccontextmanager
+    async def open_spool(
+        self, run_id: str, scan: Scan, buckets: Sequence[int], is_compressed: bool
+    ) -> AsyncIterator[BucketSpool]:
+        """Yield the complete output of `scan`. The body sends `buckets`."""
+        key = encode((run_id, scan))
+        if (spool := self._spools.get(key)) is None:
+            spool = self._spools[key] = BucketSpool(self._scanners, scan, is_compressed)
+        if spool.idle_timer is not None:
+            spool.idle_timer.cancel()
+        spool.user_count += 1
+        try:
+            await asyncio.shield(spool.scanning)
+            yield spool
+            spool.unsent_buckets.difference_update(buckets)
+        finally:
+            spool.user_count -= 1
+            if not spool.user_count:
+                self._release_spool(key, spool)
+
+    def close(self) -> None:
+        for key in list(self._spools):
+            self._delete_spool(key)
+
+    def _release_spool(self, key: bytes, spool: BucketSpool) -> None:
+        if spool.is_complete and spool.unsent_buckets:
+            loop = asyncio.get_running_loop()
+            spool.idle_timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._delete_spool, key)
+        else:  # So a revocation, which resets every stream, also stops the scan
+            self._delete_spool(key)
+
+    def _delete_spool(self, key: bytes) -> None:
+        if (spool := self._spools.pop(key, None)) is not None:
+            spool.close()

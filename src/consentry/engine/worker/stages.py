@@ -1,0 +1,71 @@
+"""Runs one task of a stage in the compute worker's sandbox, and writes its output by bucket."""
+
+import io
+from collections.abc import Iterator
+
+from consentry.engine import database
+from consentry.engine.encryption import write_fully
+from consentry.engine.interface import BucketHash, Relation
+from consentry.engine.messages import BucketSegment, TaskRequest, TaskShare
+from consentry.engine.worker.buckets import (
+    check_engine_version,
+    encode_buckets,
+    format_bucket_query,
+)
+from consentry.engine.worker.compute import open_job_session
+from consentry.engine.worker.segments import EncodedSegment
+from consentry.engine.worker.session import Session
+from consentry.engine.worker.staged import create_relation_source
+from consentry.model.sql import quote_identifier
+from consentry.model.stages import TASK_INDEX_PARAMETER, StageInput, format_split_filter
+
+
+def compute_task(request: TaskRequest, target: io.FileIO) -> list[BucketSegment]:
+    """Write to `target` the output of each of the request's shares."""
+    check_engine_version(request.task.engine_version)
+    outputs, offset = [], 0
+    for share_index, share in enumerate(request.shares):
+        values = {TASK_INDEX_PARAMETER: request.first_task_index + share_index}
+        with open_job_session(request.job, values) as session:
+            for item, relation in zip(
+                request.task.stage.inputs, request.job.relations, strict=True
+            ):
+                _add_input(session, request, item, relation, share)
+            for bucket, (segment, data) in _iter_output(session, request):
+                target.seek(offset)
+                write_fully(target, data)
+                outputs.append(BucketSegment(bucket, segment, offset))
+                offset += segment.padded_byte_count
+    return outputs
+
+
+def _add_input(
+    session: Session, request: TaskRequest, item: StageInput, relation: Relation, share: TaskShare
+) -> None:
+    segments = slice(None)
+    if item.distribution == "split":
+        segments = slice(share.split_index, None, share.split_count)
+    elif item.is_divisible:
+        segments = slice(share.division_index, None, share.division_count)
+    source = create_relation_source(
+        relation, request.job.inputs, request.job.memory_bytes, session.prefetcher, segments
+    )
+    if item.hash_sql is None or share.split_count == 1:
+        session.add_source(item.name, source, relation.columns)
+        return
+    bucket_name = f"{item.name}_bucket"
+    session.add_source(bucket_name, source, relation.columns)
+    predicate = format_split_filter(item.hash_sql, share.split_count, share.split_index)
+    relation_sql = f"{quote_identifier(bucket_name)} AS {quote_identifier(item.name)}"
+    session.add_view(item.name, f"FROM {relation_sql} WHERE {predicate}")
+
+
+def _iter_output(session: Session, request: TaskRequest) -> Iterator[tuple[int, EncodedSegment]]:
+    task, stage, bucket_hash = request.task, request.task.stage, None
+    if stage.hash_sql is not None:
+        bucket_hash = BucketHash(stage.hash_sql, task.bucket_count, task.engine_version)
+    sql = f"SELECT {database.format_casts(stage.columns)} FROM (\n{stage.sql}\n)"
+    sql = format_bucket_query(sql, bucket_hash)
+    with session.open_reader(sql, stage.columns, is_lossless=True) as reader:
+        for bucket, segment in encode_buckets(reader, bucket_hash, request.is_compressed):
+            yield bucket if bucket_hash else task.first_bucket, segment

@@ -1,0 +1,122 @@
+"""Hash buckets at an owner, and the tasks of stages at an escrow."""
+
+import duckdb
+import pytest
+from msgspec.structs import replace
+
+from consentry.engine.interface import BucketHash, Job, Relation, StagedInput, StageTask
+from consentry.engine.scanners import Scanners
+from consentry.model.contract import Conditions
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import ConflictError, RefusedError
+from consentry.model.plan import Column, Plan, Query
+from consentry.model.stages import Stage, StageInput
+from tests.integration.engine.harness import create_scan, open_workspace, read_result
+
+VALUES = {
+    "n": ("BIGINT", "range"),
+    "text": ("VARCHAR", "nullif(range % 7, 0)::VARCHAR"),
+    "bytes": ("BLOB", "repeat(range::VARCHAR, 9)::BLOB"),
+    "nested": (
+        "STRUCT(a BLOB[], b MAP(BIT, BLOB))",
+        "{'a': ['x'::BLOB], 'b': MAP {'1'::BIT: bytes}}",
+    ),
+    "huge": ("HUGEINT", "range::HUGEINT << 70"),
+}
+COLUMNS = tuple(Column(name, type_name) for name, (type_name, _) in VALUES.items())
+ROWS_SQL = (
+    f"SELECT {', '.join(f'{sql} AS {name}' for name, (_, sql) in VALUES.items())} FROM range(9000)"
+)
+CHECKSUM_SQL = "SELECT sum(hash(t::VARCHAR) % 1000)::BIGINT FROM {} AS t"
+NUMBERS = (Column("n", "BIGINT"),)
+
+
+def create_job(inputs, relations, sql="", memory_bytes=1 << 28):
+    return Job(
+        plan=Plan((), (Query("sql", sql, NUMBERS),), ()),
+        parameters=(),
+        function=None,
+        conditions=Conditions(),
+        inputs=tuple(inputs),
+        intermediates={},
+        memory_bytes=memory_bytes,
+        relations=relations,
+        run_bytes=1 << 30,
+    )
+
+
+async def query_parts(escrow, workspace, parts, columns, sql):
+    inputs = [StagedInput("r", "bank_01", part) for part in parts]
+    output = await workspace.compute(create_job(inputs, (Relation("r", columns),), sql))
+    return (await read_result(escrow, output.result))[0][0].as_py()
+
+
+def serve_buckets(owner, sql, columns, engine_version=duckdb.__version__):
+    scan = create_scan(sql, [(column.name, column.type) for column in columns])
+    scan = replace(scan, bucket_hash=BucketHash("hash(n)", 4, engine_version))
+    owner.engine.serve_streams(
+        lambda stream, request: stream.send_buckets(scan, decode(request, list[int]), "run")
+    )
+
+
+async def pull_buckets(workspace, owner, buckets):
+    return (await workspace.pull(owner.node, encode(buckets), len(buckets))).parts
+
+
+def test_owner_scans_once_for_all_buckets(run_scenario, monkeypatch):
+    scans, read_segments = [], Scanners.read_segments
+    monkeypatch.setattr(
+        Scanners, "read_segments", lambda *a, **k: scans.append(a) or read_segments(*a, **k)
+    )
+
+    @run_scenario()
+    async def _(escrow, owner):
+        async with open_workspace(escrow) as workspace:
+            serve_buckets(owner, ROWS_SQL, COLUMNS)
+            parts = [*await pull_buckets(workspace, owner, [2, 0])]
+            parts += await pull_buckets(workspace, owner, [3, 1])
+            assert len(scans) == 1
+            for bucket, part in zip([2, 0, 3, 1], parts, strict=True):
+                [(expected,)] = duckdb.sql(
+                    CHECKSUM_SQL.format(f"(FROM ({ROWS_SQL}) WHERE hash(n) % 4 = {bucket})")
+                ).fetchall()
+                sql = CHECKSUM_SQL.format("r")
+                assert await query_parts(escrow, workspace, [part], COLUMNS, sql) == expected
+            await pull_buckets(workspace, owner, [0])  # The spool ended with its last bucket.
+            assert len(scans) == 2
+
+
+def test_owner_with_another_hash_function_sends_no_bucket(run_scenario):
+    @run_scenario()
+    async def _(escrow, owner):
+        async with open_workspace(escrow) as workspace:
+            serve_buckets(owner, ROWS_SQL, COLUMNS, "0.0.1")
+            with pytest.raises(ConflictError, match="engine_version"):
+                await pull_buckets(workspace, owner, [0])
+
+
+@pytest.mark.parametrize("distribution", ["hash", "split", "broadcast"])
+def test_task_that_exceeds_memory_is_divided(run_scenario, distribution):
+    """`list` cannot spill. The rows of a broadcast cannot be divided, so that task is refused."""
+    hash_sql = "hash(n)" if distribution == "hash" else None
+    sql = "SELECT len(list(repeat(n::VARCHAR, 20)))::BIGINT AS n FROM r"
+    stage = Stage("s", (StageInput("r", "f", distribution, hash_sql),), sql, NUMBERS, "hash(n)")
+
+    @run_scenario(memory_bytes=128 << 20)
+    async def _(escrow, owner):
+        async with open_workspace(escrow) as workspace:
+            serve_buckets(owner, "SELECT range AS n FROM range(1200000)", NUMBERS)
+            parts = await pull_buckets(workspace, owner, [0, 1, 2, 3])
+            inputs = [StagedInput("r", owner.name, part) for part in parts]
+            job = create_job(inputs, (Relation("r", NUMBERS),), memory_bytes=128 << 20)
+            computation = workspace.compute_task(job, StageTask(stage, 0, 4, duckdb.__version__))
+            if distribution == "broadcast":
+                with pytest.raises(RefusedError, match="memory limit"):
+                    await computation
+                return
+            parts = list((await computation).values())
+            assert (
+                await query_parts(escrow, workspace, parts, NUMBERS, "SELECT count(*) FROM r") > 1
+            )
+            sql = "SELECT sum(n)::BIGINT FROM r"
+            assert await query_parts(escrow, workspace, parts, NUMBERS, sql) == 1_200_000
