@@ -5,10 +5,10 @@
 The column cache, Arrow filters, packed segments, partitions, shared join keys and planner version 2
 arrived together. Their tests use mostly the project's own schemas, and few cross all of the layers.
 
-## Method
+## The first generator
 
-`tests/integration/differential` runs generated contracts through the public client, on four banks,
-and runs the same SQL on one DuckDB database.
+It ran generated contracts through the public client, on four banks,
+and ran the same SQL on one DuckDB database.
 
 | Part | Coverage |
 |---|---|
@@ -32,7 +32,7 @@ The committed subset caught each of three seeded faults: an integer packed one b
 owner that ignores the join keys, and overlapping hash partitions. Compressed segments were not
 exercised, because loopback streams are not compressed.
 
-## Findings
+### Findings
 
 | Finding | Since | Outcome |
 |---|---|---|
@@ -45,8 +45,48 @@ exercised, because loopback streams are not compressed.
 The generated contracts found the third, fourth and fifth. The first two needed types that the
 generator does not have.
 
-## Wrong guesses
+### Wrong guesses
 
 - The diff suggested the Arrow filters (NaN, mixed types) and the narrowing of integers. Neither failed.
 - The first bound on released bytes reported over-releases. It had missed that a stream spends 16 bytes
   on every `BLOB` and `UUID`.
+
+## One generator for the whole dialect
+
+Release 0.3.0 returned wrong rows for a window's `FILTER`, `count(t.*)` and `ASOF RIGHT JOIN`. Neither that
+generator nor the planner's wrote any of them: both filled a few templates. [Generated queries](../docs/testing.md)
+describes their replacement.
+
+| Question | Options | Choice |
+|---|---|---|
+| Valid calls of about 1,000 function names | A table by hand; trying arguments | Trying them, once per run, takes 2 s and finds calls for 632 names |
+| Results that SQL leaves open | Compare with tolerance; generate none | Ties are broken by construction. A remaining mismatch is `undefined` only if the reference disagrees with itself over eight row orders: 3 of 8,000 queries |
+| Defects of DuckDB | Trust the reference | It also runs without its optimizer and with four threads. An ASOF join is wrong in all three, so the reference gets a range join instead |
+| Threads on small tables | 123,000 rows per table | Row groups of 2,048 rows, which only a database file can have |
+| Cost | Only running nodes | About 0.2 s of CPU time per query in process, and over 0.34 s on nodes, where every owner plans again. Scans are the largest part of the first, at a fifth |
+
+On 0.3.0, 41 of the first 2,000 seeds differed, among them the window `FILTER` and the ASOF join. `count(t.*)` took
+until seed 1,762 after its share was raised.
+
+### Findings
+
+About 35,000 queries in process and 1,200 on running nodes, while the generator was still growing:
+
+| Finding | Effect | Outcome |
+|---|---|---|
+| `table.column`, when the planner had renamed one of two unaliased tables of that name | Refused; wrong rows if an outer alias had the name | Qualifiers are resolved by scope |
+| `TRY(list_dot_product(...))` over Parquet is NULL for a whole vector if one list has a NULL | Lost rows; a defect of DuckDB | Refused. Without `TRY`, such a list can fail the run even if a filter drops its row |
+| `bitstring_agg(x)` takes its range from column statistics | Other bits, or a failure after the release | A distinct count inside `bit_count`; otherwise refused |
+| `LIMIT (SELECT ...)` in generated SQL | Partitioned and reusing runs failed | It has no generated form |
+| A partition cut inside a recursive term | The planner crashed | No such cut |
+| DuckDB's `projection_pullup` makes an invalid plan for a lateral join under `CUBE` | The run failed | A statement runs again with fewer rewrites after an internal error. Disabling the rewrite for all would change every other plan |
+| `$text COLLATE`, and a parameter in a struct | Refused | Bound with a sample |
+| An unnamed item with `count(t.*)` and a parameter | Another column name | Fixed |
+| Arithmetic in an owner's filter overflows on a row that a join drops | The run fails | Kept, and counted as refused. Holding all arithmetic back would release more rows |
+
+### Wrong guesses
+
+- The first finding above showed only among the *refused* queries, which looked harmless. Read their reasons.
+- Four reports of changed released bytes came from the harness: in process, a scan inherited a job's two threads.
+- The optimizer was expected to give wrong rows. Its one disagreement was `max(x, n)` with `n` from a column, which
+  takes `n` from an arbitrary row.

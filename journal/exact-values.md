@@ -19,6 +19,7 @@ arguments of `range`, so written casts are also read from the syntax tree. Text 
 columns. A cast behind a constant condition (`$p = '' OR day >= $p::DATE`) is checked under that condition.
 
 Only the gateway checks. A requester who skips it misleads nobody else, and stored contracts stay valid.
+Postconditions and the condition of a deletion get the same check.
 
 ## Results
 
@@ -32,3 +33,6 @@ of 39 digits and for 24:00:00, and DuckDB's private encoding for BIT, BIGNUM and
 | Refuse the types when planning | `sum(BIGINT)` is a HUGEINT, and a difference of timestamps an INTERVAL |
 | Check the Arrow batches | Free of a second bind, and used for HUGEINT and TIME. A wrapped interval has lost three bits, and cannot be recognized |
 | A projection that fails on such a value, or casts it to text | Chosen for the rest. Only a query with one of these types pays for it |
+
+An infinite TIMESTAMP_NS was refused at first. That value is also pandas' largest timestamp, which tables use for
+"no end", so it is delivered like the other infinities.
