@@ -82,7 +82,7 @@ About 35,000 queries in process and 1,200 on running nodes, while the generator 
 | DuckDB's `projection_pullup` makes an invalid plan for a lateral join under `CUBE` | The run failed | A statement runs again with fewer rewrites after an internal error. Disabling the rewrite for all would change every other plan |
 | `$text COLLATE`, and a parameter in a struct | Refused | Bound with a sample |
 | An unnamed item with `count(t.*)` and a parameter | Another column name | Fixed |
-| Arithmetic in an owner's filter overflows on a row that a join drops | The run fails | Kept, and counted as refused. Holding all arithmetic back would release more rows |
+| An owner's filter overflows or fails on a row that a join or another term drops | The run fails | Kept, and counted as refused. Holding all arithmetic back would release more rows |
 
 ### Wrong guesses
 

@@ -18,8 +18,8 @@ from tests.differential.sources import RejectedQueryError
 SEEDS_PER_DATASET = 100
 _ORDER_COUNT = 8
 _VECTOR_SIZE = 2048
-# SQL leaves the order of evaluation open, and owners evaluate arithmetic before a join.
-_OVERFLOW_PATTERN = re.compile(r"Out of Range Error|Timestamp\(NS\)")
+# SQL leaves the order of evaluation open, and an owner evaluates its filter on all of its rows.
+_DATA_ERROR_PATTERN = re.compile(r"(Out of Range|Conversion|Invalid Input) Error")
 _SQL_LENGTH_LIMITS = [600, 900, 900, 1400, 3000]  # A short query finds as much, for less time
 
 
@@ -167,8 +167,8 @@ class Checker:
             cause = error
             while isinstance(cause, RefusedError) and cause.__context__ is not None:
                 cause = cause.__context__
-            if error.member and _OVERFLOW_PATTERN.search(str(cause)):
-                raise _VerdictError("refused", "an owner's filter overflows on a row") from None
+            if error.member and _DATA_ERROR_PATTERN.search(str(cause)):
+                raise _VerdictError("refused", "an owner's filter fails on a row") from None
             raise _VerdictError("differing", f"{mode}: the run failed: {cause!s:.300}") from None
 
     def _can_fail(self, statement):
