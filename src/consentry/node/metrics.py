@@ -68,6 +68,12 @@ class Metrics:
         self._result_bytes = prometheus_client.Counter(
             "consentry_result_bytes", "Result bytes relayed to clients.", registry=registry
         )
+        self._deliveries = prometheus_client.Histogram(
+            "consentry_delivery_seconds",
+            "Duration of complete fetches, without their wait for the run.",
+            buckets=_DURATION_BUCKETS,
+            registry=registry,
+        )
         ledger, transport = context.ledger, context.transport
         gauges: dict[str, tuple[str, Callable[[], float]]] = {
             "ledger_active": ("1 once the ledger has recovered.", lambda: ledger.is_active),
@@ -118,6 +124,9 @@ class Metrics:
 
     def record_result_bytes(self, byte_count: int) -> None:
         self._result_bytes.inc(byte_count)
+
+    def record_delivery(self, duration_seconds: float) -> None:
+        self._deliveries.observe(duration_seconds)
 
     def encode(self) -> bytes:
         return prometheus_client.generate_latest(self._registry)

@@ -73,6 +73,13 @@ def test_reuse_ignores_aliases_and_releases_nothing(run_origin, run_later, min_a
     run_later(is_reuse_expected=True, parameters={"min_amount": min_amount}, owners=OWNERS[::-1])
 
 
+def test_contracts_with_default_escrows_find_a_saved_step(analyst, run_origin, run_later):
+    origin = run_origin(escrows=None)
+    escrows = analyst.get_contract(origin.contract_id).contract.escrows
+    assert sorted(escrows) == ["bank_02", "bank_03", "bank_04", "bank_05"]
+    run_later(is_reuse_expected=True, escrows=None, owners=OWNERS[::-1])
+
+
 def test_explain_and_holdings_show_the_intermediate(alliance, analyst, run_origin, purpose):
     origin = run_origin()
     explanation = analyst.explain(create_contract(purpose=purpose, sql=LATER_SQL))

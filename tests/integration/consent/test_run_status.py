@@ -3,8 +3,16 @@
 import time
 
 import pytest
+from prometheus_client.parser import text_string_to_metric_families
 
-from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract, wait_until
+from consentry.client.profile import load_profile
+from tests.integration.consent.helpers import (
+    TIMEOUT_SECONDS,
+    create_contract,
+    create_policy,
+    wait_until,
+)
+from tests.unit.api.http_client import send_request
 
 ENDLESS_SQL = """
     WITH RECURSIVE r(n, a) AS (
@@ -28,6 +36,24 @@ def test_timings_list_every_phase_and_fit_in_the_elapsed_time(analyst):
     assert all(status.timings[phase] > 0 for phase in ("permits", "transfer", "compute"))
     assert sum(status.timings.values()) <= elapsed_seconds + 0.01
     assert status.wait_reasons == {}
+
+
+def test_metrics_count_outcomes_phases_and_deliveries(create_alliance):
+    alliance = create_alliance(bank_count=4, nodes_per_bank=1, policy=create_policy())
+    analyst = alliance.connect("bank_01")
+    analyst.submit(create_contract()).fetch_result(TIMEOUT_SECONDS)
+    analyst.submit(create_contract(purpose="review")).cancel()
+    profile = load_profile(alliance.get_profile_path("bank_01", "admin"))
+    text = send_request(profile, "GET", "/v1/metrics").data.decode()
+    values = {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
+    assert values["consentry_runs_total", "ready"] == 1
+    assert values["consentry_runs_total", "cancelled"] == 1
+    assert values["consentry_run_phase_seconds_total", "transfer"] > 0
+    assert values["consentry_delivery_seconds_count",] == 1
 
 
 def test_status_names_a_review(analyst, apply_policy):

@@ -1,5 +1,6 @@
 """Routes that deliver results."""
 
+import time
 from typing import Annotated
 
 import msgspec
@@ -12,6 +13,7 @@ from consentry.model.errors import (
     InvalidRequestError,
     UnavailableError,
 )
+from consentry.model.identity import User
 from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import Call, Router
 from consentry.runs.delivery import Fetch
@@ -43,7 +45,7 @@ async def fetch_result(
     connection = call.request.protocol
     assert isinstance(connection, ClientConnection)
     fetch_id = fetch_id or call.context.environment.create_id()
-    fetch = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds)
+    fetch, started_at = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds)
     connection.add_fetch(fetch)
     try:
         chunk = await fetch.read_chunk()
@@ -64,6 +66,7 @@ async def fetch_result(
             call.metrics.record_result_bytes(len(chunk))
             chunk = await fetch.read_chunk()
         await response.write_eof()
+        call.metrics.record_delivery(time.monotonic() - started_at)
         connection.close_when_received(fetch)
     except BaseException as error:
         # The client repeats the request, and then receives the error, if it lasts.
@@ -76,17 +79,24 @@ async def fetch_result(
 
 async def _open_fetch(
     call: Call, connection: ClientConnection, run_id: str, fetch_id: str, wait_seconds: float
-) -> Fetch:
+) -> tuple[Fetch, float]:
+    """Return the fetch, and the time at which its wait for the run ended."""
     services = call.context.services
+
+    async def open_as(user: User) -> tuple[Fetch, float]:
+        started_at = time.monotonic()
+        fetch = await services.deliveries.open_fetch(user, run_id, fetch_id, connection.reset)
+        return fetch, started_at
+
     try:
-        return await services.deliveries.open_fetch(call.user, run_id, fetch_id, connection.reset)
+        return await open_as(call.user)
     except ConflictError:
         await services.deliveries.wait_for_result(call.user, run_id, wait_seconds)
     if not connection.is_open:
         raise UnavailableError("the client has closed the connection")
     user = await call.authenticator.authenticate(call.request)  # It may have been revoked since
     try:
-        return await services.deliveries.open_fetch(user, run_id, fetch_id, connection.reset)
+        return await open_as(user)
     except ConflictError as error:  # The outcome is unknown to this node, or not the expected one
         raise UnavailableError(str(error)) from None
 
