@@ -73,7 +73,9 @@ class InProcessTarget:
         api.run_checks(api.find_draft_checks(request).constants, parameters)
         plan = _create_plan(request)
         with self._files:
-            inputs, releases = self._release_fragments(plan.fragments, parameters)
+            inputs, releases = self._release_fragments(
+                plan.fragments, parameters, bool(min_group_size)
+            )
             conditions = Conditions(min_group_size=min_group_size)
             table = self._compute_result(
                 _create_job(plan, parameters, inputs, conditions=conditions)
@@ -174,12 +176,14 @@ class InProcessTarget:
         )
         return request, parameters
 
-    def _release_fragments(self, fragments, parameters, **fields):
+    def _release_fragments(self, fragments, parameters, is_measured=False, **fields):
         """Return the staged inputs, and a checksum of each stream."""
         database.set_lossless_export(True)
         database.apply_settings(threads=1)  # As in a scanner
         inputs, checksums = [], []
         for fragment in fragments:
+            if fragment.unmeasured_sql and not is_measured and "key_filter" not in fields:
+                fragment = replace(fragment, sql=fragment.unmeasured_sql)
             for owner in [fragment.owner] if fragment.owner else OWNERS:
                 parts = self._parts[fragment.table][owner]
                 scan = Scan(fragment, parameters, self._columns[fragment.table], parts, **fields)

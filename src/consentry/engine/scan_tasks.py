@@ -47,9 +47,8 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         yield ScanTask(input_index, scan, OUTPUT_COST_FACTOR * byte_count, byte_count)
         return
     row_cost = estimate.filter_row_bytes + OUTPUT_COST_FACTOR * estimate.output_row_bytes
-    is_aggregated = bool(scan.fragment.aggregates or scan.fragment.group_by)
     # An aggregate with few groups gains nothing from a long task.
-    has_many_groups = is_aggregated and estimate.output_row_bytes >= 1
+    has_many_groups = scan.fragment.is_grouped and estimate.output_row_bytes >= 1
     row_count_max = _AGGREGATED_ROW_COUNT_MAX if has_many_groups else _TASK_COST / row_cost
     for parts, row_count in _group_parts(scan.parts, estimate.row_counts, row_count_max):
         yield ScanTask(

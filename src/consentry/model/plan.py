@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
@@ -94,6 +95,23 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
     aggregates: tuple[str, ...] = ()
     group_by: tuple[str, ...] = ()
     filter_terms: tuple[FilterTerm, ...] = ()  # The conjuncts of `row_filter`
+    # `sql` also applies these, which drop only rows that cannot affect the result. Flows and
+    # `count_sql` ignore them.
+    inferred_terms: tuple[FilterTerm, ...] = ()
+    pruning_sql: str | None = None  # `count_sql` with `inferred_terms`, if there are any
+    # `sql` without duplicate rows, or rows past a LIMIT. The result is the same, unlike the sizes
+    # of its groups, so this replaces `sql` unless a condition has a minimum group size.
+    unmeasured_sql: str | None = None
+
+    @property
+    def is_grouped(self) -> bool:
+        """Whether one scan of many parts outputs fewer rows than a scan of each does."""
+        return bool(self.aggregates or self.group_by) or self.sql == self.unmeasured_sql
+
+
+def format_filtered_sql(sql: str, condition: str) -> str:
+    """Return a fragment's `sql` over only the rows of `source` that satisfy `condition`."""
+    return f"WITH source AS (SELECT * FROM source WHERE {condition}) SELECT * FROM ({sql})"
 
 
 class Step(Struct, frozen=True):
@@ -166,6 +184,11 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     def get_fragments(self, owner: str) -> list[Fragment]:
         """Return the fragments of `owner`, which must be one of the contract's owners."""
         return [fragment for fragment in self.fragments if fragment.owner in (None, owner)]
+
+    def apply_unmeasured_sql(self) -> "Plan":
+        """Return the plan that owners release from if no condition has a minimum group size."""
+        fragments = (replace(item, sql=item.unmeasured_sql or item.sql) for item in self.fragments)
+        return replace(self, fragments=tuple(fragments))
 
     def create_key_plan(self, flow: KeyFlow) -> "Plan":
         """Return the plan whose result is the keys of `flow`."""

@@ -46,8 +46,11 @@ class FragmentSender:
         guard = await self._releases.check_release(content, stream.peer, attempt, permits)
         # This member compared the attempt's snapshots with its pin before it signed.
         snapshots = get_permitted_snapshots(attempt, resources.member, permits[resources.member])
+        conditions = [contract.conditions, *(permit.conditions for permit in permits.values())]
+        is_unmeasured = all(item.allows_single_values for item in conditions)
+        released = plan.plan.apply_unmeasured_sql() if is_unmeasured else plan.plan
         scans = await gather_or_cancel(
-            create_release_scan(resources, contract, plan.plan, snapshots, attempt.partition, item)
+            create_release_scan(resources, contract, released, snapshots, attempt.partition, item)
             for item in request.inputs
         )
         with resources.tables.repair_on_corruption([part for item in scans for part in item.parts]):

@@ -19,7 +19,7 @@ from consentry.planner.database import format_identifier
 from consentry.planner.expressions import INTEGER_TYPES
 from consentry.planner.fragments import format_stored_column
 from consentry.planner.key_restrictions import KeySource, find_key_restrictions
-from consentry.planner.partial_aggregation import get_key_column
+from consentry.planner.partial_aggregation import find_key_column
 from consentry.planner.relations import Relation, Scan
 
 _KEY_TYPES = (*INTEGER_TYPES[:-2], "VARCHAR", "BLOB", "UUID", "DATE")
@@ -88,7 +88,9 @@ def _list_candidates(
 
 def _create_flow(candidate: _Candidate) -> KeyFlow:
     source, column, target, target_column = candidate
-    key = format_stored_column(get_key_column(source) if source.aggregates else column, source.name)
+    key = format_stored_column(
+        find_key_column(source, format_identifier(column.name)) or column, source.name
+    )
     keys_sql = (
         f"SELECT DISTINCT {key} AS key FROM {source.name} WHERE {key} IS NOT NULL "
         f"LIMIT {JOIN_KEY_COUNT_MAX + 1}"

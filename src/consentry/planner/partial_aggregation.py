@@ -19,7 +19,11 @@ from consentry.planner.expressions import (
     substitute_columns,
 )
 from consentry.planner.fragments import create_fragment, format_at_owner, get_fragment_name
-from consentry.planner.group_sizes import DISTINCT_COUNT_TEMPLATE, REPRESENTATIVE_TEMPLATE
+from consentry.planner.group_sizes import (
+    DISTINCT_COUNT_TEMPLATE,
+    REPRESENTATIVE_TEMPLATE,
+    restrict_value,
+)
 from consentry.planner.lineage import Demand
 from consentry.planner.relations import (
     OWNER_COLUMN,
@@ -34,9 +38,9 @@ from consentry.planner.relations import (
     list_scans,
 )
 
-# Without statistics, more keys or a continuous key suggest almost one group per row. See
-# journal/planner.md for the measurement.
-_KEY_COUNT_MAX = 1
+# Without statistics, a continuous key or many keys suggest almost one group per row. See
+# journal/static-inference.md for the measurement.
+_KEY_COUNT_MAX = 3
 _CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
 
 
@@ -75,10 +79,10 @@ def find_partial_aggregations(
     return results
 
 
-def get_key_column(fragment: Fragment) -> Column:
-    """Return the column in which a fragment of partial aggregates has its one key."""
-    (column,) = (column for column in fragment.columns if column.name.startswith("_key_"))
-    return column
+def find_key_column(fragment: Fragment, key_text: str) -> Column | None:
+    """Return the column in which a fragment of partial aggregates has one of its `group_by`."""
+    columns = (column for column in fragment.columns if column.name.startswith("_key_"))
+    return dict(zip(fragment.group_by, columns, strict=True)).get(key_text)
 
 
 class _Splitter:
@@ -108,8 +112,14 @@ class _Splitter:
             self._split_call(expressions[i]) if i in expressions else create_null(outputs[i].type)
             for i in range(key_count, len(outputs))
         )
-        if not self._partials or len(self._keys) > _KEY_COUNT_MAX:
+        if not self._partials or (len(self._keys) > 1 and self._can_exceed_rows()):
             raise UnsupportedError("partial aggregates would not shrink the fragment")
+
+    def _can_exceed_rows(self) -> bool:
+        """Return whether a group of one row is wider than that row. Small counts cost no bytes."""
+        values = [item for item in self._stored if item != ROW_COUNT and item.name != "count"]
+        indexes = get_column_indexes(*self._stored) & set(range(len(self.scan.table.columns)))
+        return len(self._keys) > _KEY_COUNT_MAX or len(values) > len(indexes)
 
     def split(self, name: str) -> PartialAggregation:
         scan = self.scan
@@ -159,11 +169,12 @@ class _Splitter:
             return self._split_group_size(call)
         if call.kind == "aggregate" and is_distinct_call(call):
             arguments, _, condition = call.children
-            if call.name != "count" or condition.children:
+            if call.name != "count":
                 raise UnsupportedError(f"{call.name}(DISTINCT) is not decomposable")
-            return create_generated(
-                call.type, DISTINCT_COUNT_TEMPLATE, self._add_key(arguments.children[0])
-            )
+            value = self._add_key(arguments.children[0])
+            if condition.children:
+                value = restrict_value(value, self._add_key(condition.children[0]))
+            return create_generated(call.type, DISTINCT_COUNT_TEMPLATE, value)
         return split_exactly(call, self._store_partial)
 
     def _store_partial(self, call: Expression) -> Expression:

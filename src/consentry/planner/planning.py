@@ -36,7 +36,7 @@ from consentry.planner.group_checks import (
     omit_small_groups,
 )
 from consentry.planner.group_sizes import append_size, create_size_query, measure_groups
-from consentry.planner.key_flows import add_key_flows
+from consentry.planner.inference.reductions import reduce_fragments
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
 from consentry.planner.partitioning import PartitionPlanner
@@ -77,13 +77,14 @@ class Draft:
 
 def create_plan(request: PlanRequest) -> Plan:
     """Raises `InvalidContractError`."""
-    planner = Planner(request)
+    return _create_reduced_plan(Planner(request), request)
+
+
+def _create_reduced_plan(planner: "Planner", request: PlanRequest) -> Plan:
     plan = planner.assemble_plan(planner.aggregated_drafts)
-    if not request.shared_join_keys:
-        return plan
-    roots = [draft.root for draft in planner.drafts]
-    names = {scan: planner.get_fragment_name(scan) for scan in list_scans(*roots)}
-    return add_key_flows(plan, request.shared_join_keys, roots, names)
+    outputs = {draft.root: len(draft.query.bound.columns) for draft in planner.drafts}
+    checks = [check for draft in planner.drafts for check in draft.checks]
+    return reduce_fragments(plan, request, outputs, checks, planner.get_fragment_name)
 
 
 def create_reuse_plan(request: ReuseRequest) -> Plan | None:
@@ -100,7 +101,11 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
         drafts.append(reusing if is_usable else aggregated_draft)
     names = _find_stored_names(drafts)
     reused_steps = tuple(step for step in matcher.reused_steps if step.name in names)
-    return planner.assemble_plan(drafts, reused_steps) if reused_steps else None
+    if not reused_steps:
+        return None
+    plan = planner.assemble_plan(drafts, reused_steps)
+    base = _create_reduced_plan(planner, request.request)
+    return structs.replace(plan, fragments=tuple(base.get_fragment(f.name) for f in plan.fragments))
 
 
 def create_partition_plans(

@@ -101,7 +101,7 @@ def _is_computable(fragment: Fragment, approved: FragmentFlow) -> bool:
 def _find_added_terms(fragment: Fragment, approved: FragmentFlow) -> list[FilterTerm] | None:
     """Return the terms of `fragment` that `approved` lacks, or None if it has any other text."""
     if approved.row_filter == fragment.row_filter:
-        return []
+        return list(fragment.inferred_terms)
     added = {term.text: term for term in fragment.filter_terms}
     text = approved.row_filter or ""
     if f"({text})" in added:  # A disjunction has parentheses only beside another term
@@ -113,7 +113,7 @@ def _find_added_terms(fragment: Fragment, approved: FragmentFlow) -> list[Filter
         if end - start in lengths and text[start:end] in added:
             del added[text[start:end]]
             start = end + len(_TERM_SEPARATOR)
-    return list(added.values()) if not text or start > len(text) else None
+    return [*added.values(), *fragment.inferred_terms] if not text or start > len(text) else None
 
 
 def _format_table(item: Fragment | FragmentFlow | ColumnUsage) -> str:

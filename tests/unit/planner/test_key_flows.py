@@ -2,6 +2,7 @@ import pytest
 from msgspec import structs
 
 from consentry.model.errors import InvalidContractError
+from consentry.model.flows import create_flows
 from consentry.planner.api import create_partition_plans
 
 KEYS = ["accounts.account"]
@@ -43,7 +44,8 @@ def test_keys_reduce_the_other_fragment_and_keep_the_result(alliance, sql):
 def test_declaration_changes_only_the_flows_and_the_use_of_the_key_column(alliance):
     plain, plan = alliance.plan(JOIN), alliance.plan(JOIN, share=["Bank_01.Accounts.ACCOUNT"])
     assert plain.key_flows == ()
-    assert structs.replace(plan, key_flows=(), column_usage=plain.column_usage) == plain
+    flows = structs.replace(create_flows(plan), key_flows=(), column_usage=plain.column_usage)
+    assert (flows, plan.queries) == (create_flows(plain), plain.queries)
     changed = [(u.column, u.uses) for u in plan.column_usage if u not in plain.column_usage]
     assert changed == [("account", ("join", "output"))]
     assert create_partition_plans(alliance.create_request(JOIN, share=KEYS), False) == ()

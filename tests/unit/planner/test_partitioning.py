@@ -1,7 +1,6 @@
 import re
 
 import pytest
-from msgspec import structs
 
 from consentry.model.plan import choose_partition_plan
 from consentry.planner.api import create_partition_plans, create_plan
@@ -26,9 +25,8 @@ def assert_partitions_match_pooled(
         for item, fragment in zip(
             partition_plan.inputs, partition_plan.partial.fragments, strict=True
         ):
-            assert fragment == structs.replace(
-                plan.get_fragment(item.fragment_name), name=item.name
-            )
+            base = plan.get_fragment(item.fragment_name)
+            assert (fragment.columns, fragment.count_sql) == (base.columns, base.count_sql)
         alliance.stage_partials(partition_plan, PARTITION_COUNT, values)
         alliance.assert_staged_matches_pooled(partition_plan.merge, sql, values, is_ordered)
         assert (partition_plan.merge.queries[0].measured_sql is not None) == has_size

@@ -24,7 +24,9 @@ _NARROW_VALUE_BYTES, _WIDE_VALUE_BYTES = 8, 20
 def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
     values = get_parameter_values(scan, member)
     with hide_engine_errors(scan.fragment, member):
-        row_filter = parse_row_filter(scan.fragment.count_sql, scan.table_columns)
+        row_filter = parse_row_filter(
+            scan.fragment.pruning_sql or scan.fragment.count_sql, scan.table_columns
+        )
         row_counts = count_candidate_rows(row_filter, scan, values)
     output_row_bytes: float = _estimate_row_bytes(scan.fragment.columns)
     candidates = [index for index, row_count in enumerate(row_counts) if row_count]

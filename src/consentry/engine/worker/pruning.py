@@ -102,6 +102,8 @@ class _Rewriter:
 
     def rewrite(self, node: Json) -> str:
         kind = node["type"]
+        if kind == "OPERATOR_IS_NULL" and not contains_class(node, *_ROW_DEPENDENT_CLASSES):
+            return f"({format_expression(node)})"
         if kind in _CONNECTIVES:
             return f"({_CONNECTIVES[kind].join(map(self.rewrite, node['children']))})"
         if kind in _CONDITIONS:

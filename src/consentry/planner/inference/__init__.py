@@ -1,0 +1,1 @@
+"""Proves from the SQL alone that rows of a fragment cannot affect the result."""

@@ -1,0 +1,237 @@
+"""Rewrites fragments to omit the rows that cannot affect the result. Their columns are kept."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from consentry.model.plan import FilterTerm, Fragment, Plan, format_filtered_sql
+from consentry.planner.database import format_identifier
+from consentry.planner.expression_sql import format_expression, has_sql_form
+from consentry.planner.expressions import (
+    Expression,
+    UnsupportedError,
+    combine_predicates,
+    get_column_indexes,
+    has_exact_equality,
+    split_terms,
+)
+from consentry.planner.fragments import format_at_owner
+from consentry.planner.inference.duplicates import find_observed_expressions, merge_observed
+from consentry.planner.inference.limits import RowLimit, find_row_limits
+from consentry.planner.inference.ranges import Bound, ignore_failed_bounds, list_bounds
+from consentry.planner.inference.restrictions import Predicates, Restrictions, merge_restrictions
+from consentry.planner.lineage import Demand
+from consentry.planner.predicates import rejects_nulls
+from consentry.planner.relations import Relation, Scan
+from consentry.planner.total_expressions import find_partial_operation
+
+_TERM_COUNT_MAX = 16
+
+
+class FragmentReads:
+    """The scans that each fragment serves, and what restricts all of them."""
+
+    def __init__(self, roots: Sequence[Relation], fragment_names: Mapping[Scan, str]) -> None:
+        self.restrictions = Restrictions(roots)
+        self.fragment_names = fragment_names
+        self.scans: dict[str, list[Scan]] = defaultdict(list)
+        for scan, name in fragment_names.items():
+            self.scans[name].append(scan)
+
+    def get_widest_scan(self, fragment: Fragment) -> Scan:
+        """Return the scan that has exactly the filters of `fragment`."""
+        return min(self.scans[fragment.name], key=lambda scan: len(scan.filters))
+
+    def list_restrictions(self, fragment: Fragment) -> list[Predicates]:
+        """Return the restrictions of each scan of `fragment`."""
+        return [self.restrictions.by_scan[scan] for scan in self.scans[fragment.name]]
+
+
+def add_inferred_terms(plan: Plan, reads: FragmentReads) -> Plan:
+    """Fewer join keys would tell their receivers which rows pass a term, so sources get none."""
+    sources = {flow.source_fragment for flow in plan.key_flows}
+    fragments = (f if f.name in sources else _add_terms(f, reads) for f in plan.fragments)
+    return replace(plan, fragments=tuple(fragments))
+
+
+def add_unmeasured_sql(
+    plan: Plan, reads: FragmentReads, outputs: Mapping[Relation, Demand]
+) -> Plan:
+    """`outputs` holds the columns of each query, without those that measure groups."""
+    observed, limits = find_observed_expressions(outputs), find_row_limits(list(outputs))
+    sources = {flow.source_fragment for flow in plan.key_flows}
+
+    def narrow_fragment(fragment: Fragment) -> Fragment:
+        scans, widest, sql = reads.scans[fragment.name], reads.get_widest_scan(fragment), None
+        with suppress(UnsupportedError):
+            if fragment.aggregates or fragment.group_by:
+                pass
+            elif (expressions := merge_observed(observed[scan] for scan in scans)) is not None:
+                expressions += (
+                    f for scan in scans for f in scan.filters if f not in widest.filters
+                )
+                sql = _format_distinct(fragment, widest, expressions)
+            elif len(scans) == 1 and widest in limits and fragment.name not in sources:
+                sql = _format_limit(fragment, widest, limits[widest])
+        return replace(fragment, unmeasured_sql=sql)
+
+    return replace(plan, fragments=tuple(map(narrow_fragment, plan.fragments)))
+
+
+def _add_terms(fragment: Fragment, reads: FragmentReads) -> Fragment:
+    scan = reads.get_widest_scan(fragment)
+    # The rows that a term drops disclose the columns that it reads.
+    names = fragment.source_columns
+    if fragment.aggregates or fragment.group_by:
+        names = tuple(name for name in names if format_identifier(name) in fragment.group_by)
+    indexes = {i for i, name in enumerate(scan.names) if name in names or name == "_owner"}
+    alternatives = [
+        [
+            term
+            for item in (*predicates, *read.filters)
+            if (term := _find_evaluable_part(item, indexes)) and not _is_stated(term, scan)
+        ]
+        for read, predicates in zip(
+            reads.scans[fragment.name], reads.list_restrictions(fragment), strict=True
+        )
+    ]
+    merged = [
+        term
+        for item in merge_restrictions(alternatives)
+        for term in split_terms(item)
+        if not _is_weak(term)
+    ]
+    terms = map(ignore_failed_bounds, _drop_implied_null_tests(merged)[:_TERM_COUNT_MAX])
+    predicates = list(filter(has_sql_form, terms))
+    if not predicates:
+        return fragment
+    condition = " AND ".join(f"({format_at_owner(scan, item)})" for item in predicates)
+    return replace(
+        fragment,
+        sql=format_filtered_sql(fragment.sql, condition),
+        inferred_terms=tuple(
+            FilterTerm(
+                format_at_owner(scan, item, is_readable=True),
+                tuple(n for i, n in enumerate(scan.names) if n in names and i in read_indexes),
+            )
+            for item in predicates
+            for read_indexes in [get_column_indexes(item)]
+        ),
+        pruning_sql=f"{fragment.count_sql} {'AND' if scan.filters else 'WHERE'} {condition}",
+    )
+
+
+def _find_evaluable_part(predicate: Expression, indexes: Collection[int]) -> Expression | None:
+    """Return a consequence of `predicate` that reads only `indexes`, and fails for no row."""
+    if predicate.kind == "operator" and predicate.name in ("AND", "OR"):
+        terms = [part for c in predicate.children if (part := _find_evaluable_part(c, indexes))]
+        is_complete = predicate.name == "AND" or len(terms) == len(predicate.children)
+        return combine_predicates(predicate.name, terms) if terms and is_complete else None
+    is_readable = all(index in indexes for index in get_column_indexes(predicate))
+    return predicate if is_readable and not find_partial_operation(predicate) else None
+
+
+def _is_weak(term: Expression) -> bool:
+    """Return whether `term` would drop too few rows to repay its evaluation."""
+    if term.name == "IS NOT NULL":
+        return term.children[0].kind != "column"
+    return term.name == "OR" and any(
+        all(item.name == "IS NOT NULL" for item in split_terms(child)) for child in term.children
+    )
+
+
+def _is_stated(term: Expression, scan: Scan) -> bool:
+    """Return whether `term` only repeats a filter of `scan`."""
+    if term.name == "IS NOT NULL" and _is_null_rejected(term, scan.filters):
+        return True
+    stated = [bound for item in scan.filters for bound in list_bounds(item)]
+    bounds = list_bounds(term)
+    return term in scan.filters or (
+        bool(bounds) and all(any(_has_same_origin(b, s) for s in stated) for b in bounds)
+    )
+
+
+def _has_same_origin(derived: Bound, stated: Bound) -> bool:
+    """Return whether `derived` is `stated`, possibly after a round trip through other tables."""
+    constants = [derived.constant]
+    for constant in constants:
+        constants += constant.children
+    return (
+        derived.is_lower == stated.is_lower
+        and get_column_indexes(derived.operand) == get_column_indexes(stated.operand)
+        and stated.constant in constants
+    )
+
+
+def _is_null_rejected(test: Expression, predicates: Sequence[Expression]) -> bool:
+    index = test.children[0].index
+    return index >= 0 and any(
+        item != test and rejects_nulls(item, range(index, index + 1)) for item in predicates
+    )
+
+
+def _drop_implied_null_tests(terms: Predicates) -> Predicates:
+    return [
+        term
+        for term in dict.fromkeys(terms)
+        if not (term.name == "IS NOT NULL" and _is_null_rejected(term, terms))
+    ]
+
+
+def _format_on_output(scan: Scan, expression: Expression) -> str:
+    """Return `expression` over the output of a fragment that selects columns."""
+    if scan.row_id_index in get_column_indexes(expression):
+        raise UnsupportedError("only the escrow numbers rows")
+    return format_at_owner(scan, expression)
+
+
+def _iter_group_keys(expression: Expression) -> Iterator[Expression]:
+    """Yield expressions of one column each that determine `expression`, and fail for no row."""
+    if expression.kind == "column" or (
+        len(get_column_indexes(expression)) == 1
+        and has_exact_equality(expression.type)
+        and not find_partial_operation(expression)
+        and has_sql_form(expression)
+    ):
+        yield expression
+    else:
+        yield from (key for child in expression.children for key in _iter_group_keys(child))
+
+
+def _format_distinct(fragment: Fragment, scan: Scan, observed: Sequence[Expression]) -> str:
+    """One row stands for all that agree on `observed`, such as `amount > 10` of many amounts."""
+    keys = list(dict.fromkeys(key for item in observed for key in _iter_group_keys(item)))
+    columns = {key.index for key in keys if key.kind == "column"}
+    keys = [k for k in keys if k.kind == "column" or not get_column_indexes(k) <= columns]
+    names = {scan.names[index] for index in get_column_indexes(*keys)}
+    if not all(has_exact_equality(column.type) for column in fragment.columns):
+        raise UnsupportedError("equal values of a column can be distinguished")
+    if not names <= {*fragment.source_columns, "_owner"}:
+        raise UnsupportedError("a key reads a column that the fragment does not have")
+    grouped_names = {scan.names[index] for index in columns}
+    items = (
+        name if column.name in grouped_names else f"min(released.{name}) AS {name}"
+        for column in fragment.columns
+        for name in [format_identifier(column.name)]
+    )
+    key_list = ", ".join(
+        _format_on_output(scan, key)
+        for key in keys
+        if max(get_column_indexes(key)) < len(scan.table.columns)
+    )
+    suffix = f"GROUP BY {key_list}" if key_list else "HAVING count(*) > 0"
+    return f"SELECT {', '.join(items)} FROM ({fragment.sql}) released {suffix}"
+
+
+def _format_limit(fragment: Fragment, scan: Scan, limit: RowLimit) -> str:
+    keys = [key for key in limit.sort_keys if get_column_indexes(key)]
+    # Ties are broken by every column, so that each scan of the same rows keeps the same ones.
+    order = [_format_on_output(scan, key) for key in keys]
+    order += (format_identifier(column.name) for column in fragment.columns if keys)
+    # An OFFSET of NULL is 0, and a LIMIT of NULL is no limit.
+    row_count, *offsets = (f"CAST({format_expression(c, str)} AS BIGINT)" for c in limit.counts)
+    total = " + ".join([row_count, *(f"coalesce({item}, 0)" for item in offsets)])
+    order_clause = f"ORDER BY {', '.join(order)} " if order else ""
+    return f"SELECT * FROM ({fragment.sql}) released {order_clause}LIMIT {total}"
