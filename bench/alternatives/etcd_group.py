@@ -54,7 +54,7 @@ class EtcdGroup:
                         return index
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
-    async def wait_until_silent(self, _: int) -> None:
+    async def wait_until_suspected(self, _: int) -> None:
         """The only method of `Transport` that `hedge` calls."""
         await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 

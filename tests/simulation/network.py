@@ -40,6 +40,7 @@ class Network:
         self.random = random
         self.faults = NetworkFaults()
         self.transports = {}  # The latest boot of each node
+        self.dropped_data_ports = set()  # Nodes
         self.cut_links = set()  # (source, destination); never iterated
         # `get_extra_delay(source, destination, request, is_reply)` lets scenarios hold messages.
         self.get_extra_delay = None
@@ -60,6 +61,10 @@ class Network:
 
     def is_reachable(self, source, destination):
         return (source, destination) not in self.cut_links
+
+    def is_data_reachable(self, source, destination):
+        is_dropped = source in self.dropped_data_ports or destination in self.dropped_data_ports
+        return not is_dropped and self.is_reachable(source, destination)
 
     def is_silent(self, observer, node):
         transport = self.transports.get(node)
@@ -201,6 +206,11 @@ class SimulatedTransport:
         future = asyncio.get_running_loop().create_future()
         self._network.add_silence_waiter(self.node, node, future)
         await future
+
+    wait_until_suspected = wait_until_silent
+
+    def is_suspected(self, node):
+        return self._network.is_silent(self.node, node)
 
     def preconnect(self, node, lane):
         """A simulated connection opens without delay."""

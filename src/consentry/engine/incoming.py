@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import socket
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import Any, cast
 
@@ -21,6 +21,7 @@ from consentry.engine.sockets import (
 from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError, ErrorInfo, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId, Roster
+from consentry.runtime.stalls import PathHealth, StallDetector
 from consentry.transport.addresses import split_address
 from consentry.transport.resolution import connect_socket
 
@@ -30,6 +31,7 @@ _STREAMS_PER_SMALL_RECEIVER = 16
 _STREAMS_PER_LARGE_RECEIVER = 8
 _IDLE_CONNECTIONS_PER_NODE = 8
 _PROGRESS_INTERVAL_SECONDS = 0.05
+_PROBE_TIMEOUT_SECONDS = 3.0
 
 _PullReply = tuple[ReceivedStream | None, ErrorInfo | None]
 
@@ -44,28 +46,48 @@ class _Connection:
     idle_timer: asyncio.TimerHandle | None = None
 
 
-@contextlib.contextmanager
-def _poll_progress(connection: _Connection, on_progress: Callable[[int], None]) -> Iterator[None]:
-    """A stream that ends within the first interval costs only a timer."""
+class _PullMonitor:
+    """Polls the progress of one pull. One that ends within the first interval costs a timer."""
 
-    polling: asyncio.TimerHandle | asyncio.Task[None]
+    def __init__(
+        self,
+        detector: StallDetector[NodeId],
+        receivers: SharedPool,
+        on_progress: Callable[[int], None],
+    ) -> None:
+        self.connection: _Connection | None = None  # Set once it is authenticated
+        self._detector = detector
+        self._receivers = receivers
+        self._on_progress = on_progress
+        self._polling: asyncio.TimerHandle | asyncio.Task[None] = (
+            asyncio.get_running_loop().call_later(_PROGRESS_INTERVAL_SECONDS, self._start_polling)
+        )
 
-    async def poll_receiver() -> None:
+    def close(self) -> None:
+        self._polling.cancel()
+
+    def _start_polling(self) -> None:
+        self._polling = asyncio.create_task(self._poll_receiver())
+
+    async def _poll_receiver(self) -> None:
+        while self.connection is None:
+            if self._receivers.is_starting:
+                self._detector.restart_timeout()
+            self._detector.check_timeout(is_handshake=True)
+            await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
+        previous_bytes, arguments = 0, (self.connection.connection_id,)
         with contextlib.suppress(ConsentryError):  # The pull fails too
-            while (worker := connection.receiver.worker) is not None:
-                arguments = (connection.connection_id,)
-                on_progress(await worker.call("receiver:get_staged_bytes", arguments, int))
+            while (worker := self.connection.receiver.worker) is not None:
+                # The peer is judged only by an answer, so a hung receiver is not held against it.
+                reply = worker.call("receiver:get_progress", arguments, tuple[int, int])
+                staged_bytes, received_bytes = await reply
+                self._on_progress(staged_bytes)
+                if received_bytes > previous_bytes:
+                    previous_bytes = received_bytes
+                    self._detector.record_progress()
+                else:
+                    self._detector.check_timeout()
                 await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
-
-    def start_polling() -> None:
-        nonlocal polling
-        polling = asyncio.create_task(poll_receiver())
-
-    polling = asyncio.get_running_loop().call_later(_PROGRESS_INTERVAL_SECONDS, start_polling)
-    try:
-        yield
-    finally:
-        polling.cancel()
 
 
 class StreamClient:
@@ -84,9 +106,19 @@ class StreamClient:
         self._preconnects: dict[NodeId, set[asyncio.Task[None]]] = {}
         self._idle: dict[tuple[NodeId, bool], list[_Connection]] = {}
         self._connection_ids = itertools.count()
+        self._paths = PathHealth[NodeId]()
+        self._probes: set[asyncio.Task[None]] = set()
 
     def get_workers(self) -> list[Worker]:
         return [worker for pool in self._receivers.values() for worker in pool.get_workers()]
+
+    def is_path_stalled(self, node: NodeId) -> bool:
+        """If so, this tests the path in the background with a new connection."""
+        if self._paths.claim_probe(node, asyncio.get_running_loop().time()):
+            probe = asyncio.create_task(self._probe_path(node))
+            self._probes.add(probe)
+            probe.add_done_callback(self._probes.discard)
+        return self._paths.is_stalled(node)
 
     def preconnect(self, node: NodeId, stream_count: int) -> None:
         """Start opening the connections that `stream_count` small streams from `node` lack."""
@@ -105,21 +137,22 @@ class StreamClient:
         input_count: int,
         is_large: bool,
         on_progress: Callable[[int], None],
+        stalled: asyncio.Event | None = None,
     ) -> ReceivedStream:
         """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more.
 
         Meanwhile `on_progress` is called at intervals with the number of staged bytes.
         """
-        connection = self._take_idle_connection(node, is_large)
-        while connection is None and not is_large and (tasks := self._preconnects.get(node)):
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            connection = self._take_idle_connection(node, is_large)
-        connection = connection or await self._open_connection(node, is_large)
-        arguments = (connection.connection_id, request, input_count, self._spill_directory)
-        with _poll_progress(connection, on_progress):
+        detector = StallDetector(self._paths, node, is_large, stalled or asyncio.Event())
+        monitor = _PullMonitor(detector, self._receivers[is_large], on_progress)
+        with contextlib.closing(monitor):
+            connection = monitor.connection = await self._acquire_connection(node, is_large)
+            detector.restart_timeout()
+            arguments = (connection.connection_id, request, input_count, self._spill_directory)
             data, error = await self._call_receiver(
                 connection, "receiver:pull", arguments, _PullReply
             )
+        detector.record_progress()
         self._release(connection)
         if data is None:
             raise ConsentryError.from_info(error)
@@ -131,10 +164,25 @@ class StreamClient:
                 self._close(connection)
 
     def stop(self) -> None:
-        for task in itertools.chain.from_iterable(self._preconnects.values()):
+        for task in itertools.chain(self._probes, *self._preconnects.values()):
             task.cancel()
         for connection in list(self._connections):
             self._close(connection)
+
+    async def _acquire_connection(self, node: NodeId, is_large: bool) -> _Connection:
+        connection = self._take_idle_connection(node, is_large)
+        while connection is None and not is_large and (tasks := self._preconnects.get(node)):
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            connection = self._take_idle_connection(node, is_large)
+        return connection or await self._open_connection(node, is_large)
+
+    async def _probe_path(self, node: NodeId) -> None:
+        # They may have been dropped without a reset, and would then stall the next streams.
+        for connection in [*self._idle.get((node, False), ()), *self._idle.get((node, True), ())]:
+            self._close(connection)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
+                await self._add_idle_connection(node)
 
     async def _call_receiver(
         self,
@@ -169,6 +217,7 @@ class StreamClient:
         self._connection_counts[node, is_large] += 1
         arguments = (connection.connection_id, tcp_socket, node)
         await self._call_receiver(connection, "receiver:connect", arguments, None)
+        self._paths.record_progress(node, 0.0, asyncio.get_running_loop().time())
         return connection
 
     async def _connect_socket(self, node: NodeId) -> socket.socket:

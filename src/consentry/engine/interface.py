@@ -1,5 +1,6 @@
 """The node's view of its worker processes. Imports neither DuckDB nor Arrow."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Protocol, TypeVar
 
@@ -195,11 +196,17 @@ class Workspace(Protocol):
     """The staged inputs and workers of one attempt, at the escrow."""
 
     async def pull(
-        self, node: NodeId, request: bytes, input_count: int = 1, is_large: bool = False
+        self,
+        node: NodeId,
+        request: bytes,
+        input_count: int = 1,
+        is_large: bool = False,
+        stalled: asyncio.Event | None = None,
     ) -> StagedStream:
         """Send `request` on a data connection to `node`, and stage the stream that it returns.
 
         `is_large` says that the stream may be long, and must not share a worker with short ones.
+        `stalled` is set while neither rows nor heartbeats arrive, and the pull then continues.
         Raises the `ConsentryError` of the owner's handler, `DiskWriteError` if this node cannot
         store the stream, `RefusedError` past the job's disk or time limit, or `UnavailableError`
         for a broken stream. Cancellation resets the connection and discards the partial data.
@@ -303,6 +310,9 @@ class Engine(Protocol):
 
     def preconnect(self, node: NodeId, stream_count: int) -> None:
         """Open data connections to `node` in the background, for pulls that will soon follow."""
+
+    def is_path_stalled(self, node: NodeId) -> bool:
+        """Return whether a stream from `node` has stalled, and nothing has arrived since."""
 
     def prestart_template(self) -> bool:
         """Start the process that forks workers, which takes most of a second, unless it is running.

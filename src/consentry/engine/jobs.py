@@ -33,7 +33,12 @@ from consentry.engine.sockets import are_remote
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
 from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
-from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, Worker, WorkerFailedError
+from consentry.engine.workers import (
+    WORKER_FAILURE_COUNT_MAX,
+    Worker,
+    WorkerFailedError,
+    retry_if_hung,
+)
 from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.storage import Blob
@@ -106,7 +111,7 @@ class JobRunner:
         with self.refuse_past_limits():
             for _ in range(WORKER_FAILURE_COUNT_MAX):
                 try:
-                    return await self._run_with_retry(job, run_job)
+                    return await retry_if_hung(partial(self._run_with_retry, job, run_job))
                 except WorkerFailedError:
                     continue  # The inputs are still staged, so no owner releases them again
                 except RefusedError as error:

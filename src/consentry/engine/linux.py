@@ -4,6 +4,9 @@ import ctypes
 import io
 import os
 import signal
+import time
+from contextlib import suppress
+from pathlib import Path
 
 from consentry.model.errors import SandboxUnavailableError
 
@@ -28,6 +31,24 @@ def open_process_file(process_id: int) -> io.FileIO:
 def kill_process(process_file: io.FileIO) -> None:
     arguments = convert_to_longs(_PIDFD_SEND_SIGNAL, process_file.fileno(), signal.SIGKILL, 0, 0)
     _check_errno(libc.syscall(*arguments))
+
+
+def get_process_cpu_seconds(process_id: int) -> float:
+    """Return the CPU time of all threads at the scheduler's resolution, or 0 without a process."""
+    try:
+        return time.clock_gettime(~process_id << 3 | 2)  # The id from clock_getcpuclockid(3)
+    except OSError:
+        return 0.0
+
+
+def list_thread_states(process_id: int) -> list[str]:
+    """Return the state letter of each thread, as in proc_pid_stat(5)."""
+    states = []
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for directory in Path(f"/proc/{process_id}/task").iterdir():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                states.append((directory / "stat").read_bytes().rpartition(b") ")[2][:1].decode())
+    return states
 
 
 def get_landlock_version() -> int:

@@ -30,6 +30,7 @@ from consentry.model.errors import ConsentryError, OverloadedError, UnavailableE
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError
 from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS
 from consentry.transport.resolution import create_listeners
 
 StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
@@ -60,8 +61,10 @@ class Stream:
         self._byte_counts: Counter[int] = Counter()
         self._has_one_release = False
         self._answer: asyncio.Task[None] | None = None
+        self._is_ending = False
         # Completes with whether the connection can carry another stream.
         self.finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._schedule_heartbeat()
 
     def get_byte_count(self, input_index: int) -> int:
         counts = self._byte_counts
@@ -102,6 +105,15 @@ class Stream:
             self.finished.set_result(False)
             if self._answer is not None:
                 self._answer.cancel()
+
+    def _schedule_heartbeat(self) -> None:
+        asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
+
+    def _send_heartbeat(self) -> None:
+        """Let the receiver tell a stream that waits in a queue from one that is lost."""
+        if not (self.finished.done() or self._is_ending):
+            self._worker.call("sender:send_heartbeat", (self._connection.index,), None).cancel()
+            self._schedule_heartbeat()
 
     async def _run_answer(self, answer: Coroutine[None, None, None]) -> None:
         if self._answer is not None or self.finished.done():
@@ -150,6 +162,7 @@ class Stream:
         return self._worker.call("sender:send_segment", arguments, None)
 
     async def _end_stream(self, function: str, argument: object) -> None:
+        self._is_ending = True
         await self._worker.call(function, (self._connection.index, argument), None)
         if not self.finished.done():
             self.finished.set_result(True)

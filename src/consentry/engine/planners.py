@@ -1,10 +1,11 @@
 """Calls planner workers in two lanes, so that slow plans never occupy the workers of quick ones."""
 
 import asyncio
+from functools import partial
 from typing import Any
 
 from consentry.engine.pools import ExclusivePool, WorkerFactory
-from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerFailedError
+from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerFailedError, retry_if_hung
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.runtime.priority import Priority, PrioritySemaphore
 
@@ -35,8 +36,9 @@ class Planners:
         lane, failure_count = self.quick_lane, 0
         try:
             while failure_count < WORKER_FAILURE_COUNT_MAX:
+                call = partial(self._call_in_lane, lane, function, arguments, result_type)
                 try:
-                    return await self._call_in_lane(lane, function, arguments, result_type)
+                    return await retry_if_hung(call)
                 except _SlowLaneFullError:
                     lane = self.slow_lane
                 except WorkerFailedError:

@@ -166,6 +166,10 @@ class SharedPool:
         self._streams_per_worker = streams_per_worker
         self._entries: list[SharedWorker] = []
 
+    @property
+    def is_starting(self) -> bool:
+        return not all(entry.started.done() for entry in self._entries)
+
     def get_workers(self) -> list[Worker]:
         return [worker for entry in self._entries if (worker := entry.worker) is not None]
 

@@ -161,6 +161,9 @@ class WorkerEngine:
     def preconnect(self, node: NodeId, stream_count: int) -> None:
         self._client.preconnect(node, stream_count)
 
+    def is_path_stalled(self, node: NodeId) -> bool:
+        return self._client.is_path_stalled(node)
+
     def prestart_template(self) -> bool:
         return self._spawner.prestart_template()
 

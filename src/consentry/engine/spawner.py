@@ -12,7 +12,8 @@ from pathlib import Path
 from consentry.engine.config import EngineConfig
 from consentry.engine.linux import get_landlock_version
 from consentry.engine.template import Template, start_template
-from consentry.engine.workers import Worker, WorkerFailedError
+from consentry.engine.watchdog import Watchdog, is_stopped
+from consentry.engine.workers import Worker, WorkerFailedError, WorkerHungError
 from consentry.model.errors import SandboxUnavailableError, UnavailableError
 
 _START_TIMEOUT_SECONDS = 30.0
@@ -30,6 +31,7 @@ class Spawner:
         self._template_timer: asyncio.TimerHandle | None = None
         self._lock_file: io.FileIO | None = None
         self._workers: set[Worker] = set()
+        self._watchdog = Watchdog(self._workers, self._replace_stopped_template)
         self.sandbox_error: SandboxUnavailableError | None = None  # Lasts until the next start
 
     async def start(self) -> None:
@@ -82,7 +84,13 @@ class Spawner:
             raise UnavailableError("the engine is not running")
         self.prestart_template()
         assert self._own_template is not None
-        return await self._fork(self._own_template, role, is_concurrent)
+        template = self._own_template
+        try:
+            return await self._fork(template, role, is_concurrent)
+        except WorkerHungError:
+            if template is self._own_template:
+                self._close_own_template()
+            raise
 
     async def prepare_worker(
         self, worker: Worker, function: str, arguments: tuple[object, ...]
@@ -126,7 +134,14 @@ class Spawner:
         control_socket, worker_socket = socket.socketpair()
         # Not a pipe, whose other end a process can reopen through /proc.
         liveness_socket, worker_liveness_socket = socket.socketpair()
-        worker = Worker(control_socket, liveness_socket)
+        worker = Worker(
+            control_socket,
+            liveness_socket,
+            role=role,
+            is_concurrent=is_concurrent,
+            template_process_id=template.process.pid,
+            on_call=self._watchdog.start_timer,
+        )
         self._workers.add(worker)
         worker.exited.add_done_callback(lambda _: self._remove_worker(worker))
         try:
@@ -144,6 +159,12 @@ class Spawner:
                 raise UnavailableError(f"cannot start a worker: {error!r}") from error
             raise
         return worker
+
+    def _replace_stopped_template(self) -> None:
+        """The replacement of a hung worker would otherwise hang too."""
+        if self._own_template is not None and is_stopped(self._own_template.process.pid):
+            self._close_own_template()
+            self.prestart_template()
 
     def _record_sandbox_error(self, error: SandboxUnavailableError) -> None:
         if self.sandbox_error is None:

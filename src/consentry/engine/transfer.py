@@ -11,7 +11,7 @@ from consentry.engine.interface import Scan
 from consentry.engine.messages import MemoryLimitError, Segment, SegmentFile
 from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
 from consentry.engine.scanners import ScannerFailedError, Scanners
-from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX
+from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerHungError
 from consentry.model.errors import UnavailableError
 from consentry.runtime.priority import Priority, PrioritySemaphore
 
@@ -62,6 +62,7 @@ class Transfer:
         writer.priority.size = sum(task.output_bytes for task in self._pending)
         self._is_sequential = self._scan_priority.size < _PARALLEL_COST_MIN
         self._failure_count = 0
+        self._has_hung = False
 
     @property
     def _is_bulk(self) -> bool:
@@ -78,7 +79,7 @@ class Transfer:
                     try:
                         await future
                         self._running.popleft()
-                    except (MemoryLimitError, ScannerFailedError) as error:
+                    except (MemoryLimitError, ScannerFailedError, WorkerHungError) as error:
                         self._repeat_first_task(error)
         finally:
             self._cancel_tasks()
@@ -98,13 +99,19 @@ class Transfer:
                 future.exception()  # Only the first task's error is reported
             self._pending.appendleft(running.task)
 
-    def _repeat_first_task(self, error: MemoryLimitError | ScannerFailedError) -> None:
+    def _repeat_first_task(
+        self, error: MemoryLimitError | ScannerFailedError | WorkerHungError
+    ) -> None:
         """Or raise `error`, if that cannot help."""
         first = self._running[0][0]
         if isinstance(error, MemoryLimitError):
             if first.has_written or len(first.task.scan.parts) <= 1:
                 raise error
             tasks = first.task.split_by_part()
+        elif isinstance(error, WorkerHungError):
+            if first.has_written or self._has_hung:  # Another replica has other workers and disks.
+                raise error
+            self._has_hung, tasks = True, [first.task]
         else:
             self._failure_count += 1
             if self._failure_count >= WORKER_FAILURE_COUNT_MAX:

@@ -7,7 +7,7 @@ import logging
 import mmap
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -29,17 +29,42 @@ class WorkerFailedError(UnavailableError):
     """The worker exited or had an internal error during a call, which may be the cause."""
 
 
+class WorkerHungError(UnavailableError):
+    """The watchdog killed the worker. The call is not the cause, so no refusal may follow."""
+
+
+async def retry_if_hung(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    """Run `operation` a second time if its worker hangs. After that, another node should try."""
+    try:
+        return await operation()
+    except WorkerHungError:
+        return await operation()
+
+
 class Worker:
     """The kernel kills the process when `liveness_socket` closes, so it cannot outlive the node."""
 
-    def __init__(self, control_socket: socket.socket, liveness_socket: socket.socket) -> None:
+    def __init__(
+        self,
+        control_socket: socket.socket,
+        liveness_socket: socket.socket,
+        *,
+        role: str,
+        is_concurrent: bool,
+        template_process_id: int,
+        on_call: Callable[[], None],
+    ) -> None:
+        self.role = role
+        self.is_concurrent = is_concurrent
+        self.process_id = template_process_id  # Until the worker has started
+        self._on_call = on_call
+        self._is_hung = False
         self._loop = asyncio.get_running_loop()
         self._channel = Channel(control_socket)
         self._liveness_socket = liveness_socket
         self._process_file: io.FileIO | None = None  # A pidfd
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
         self._subscribers: dict[int, Callable[[Message], None]] = {}
-        self._process_id = 0
         self._last_call_id = 0
         self.is_trusted = True  # If false, the process runs contract code: its text is not logged
         self.is_demoted = False
@@ -51,13 +76,22 @@ class Worker:
     def is_alive(self) -> bool:
         return self._liveness_socket.fileno() >= 0
 
+    @property
+    def has_started(self) -> bool:
+        return self._process_file is not None
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a call is unanswered. A subscription does not count."""
+        return len(self._calls) > len(self._subscribers)
+
     def get_resident_bytes(self) -> int:
         return self._read_statistics()[23] * mmap.PAGESIZE
 
     def get_private_bytes(self) -> int:
         """Return the resident memory that is not a mapped file, and so cannot be reclaimed."""
         try:
-            fields = Path(f"/proc/{self._process_id}/statm").read_text().split()
+            fields = Path(f"/proc/{self.process_id}/statm").read_text().split()
         except (FileNotFoundError, ProcessLookupError):
             return 0
         return (int(fields[1]) - int(fields[2])) * mmap.PAGESIZE
@@ -78,7 +112,7 @@ class Worker:
     def set_niceness(self, niceness: int) -> None:
         """Does nothing to a thread whose niceness is higher, unless the node is privileged."""
         with contextlib.suppress(FileNotFoundError):
-            for thread_id in os.listdir(f"/proc/{self._process_id}/task"):
+            for thread_id in os.listdir(f"/proc/{self.process_id}/task"):
                 with contextlib.suppress(ProcessLookupError, PermissionError):
                     os.setpriority(os.PRIO_PROCESS, int(thread_id), niceness)
 
@@ -86,7 +120,7 @@ class Worker:
         return sum(self._read_statistics()[13:15]) / os.sysconf("SC_CLK_TCK")
 
     async def wait_until_started(self) -> None:
-        self._process_id, self._process_file = await self.call(
+        self.process_id, self._process_file = await self.call(
             "main:identify_process", (), tuple[int, io.FileIO]
         )
         self._loop.add_reader(self._process_file.fileno(), self._handle_exit)
@@ -100,7 +134,7 @@ class Worker:
         """
         future = self._loop.create_future()
         if not self.is_alive:
-            future.set_exception(WorkerFailedError("the worker process has exited"))
+            future.set_exception(self._create_exit_error())
             return future
         self._last_call_id += 1
         try:
@@ -108,6 +142,7 @@ class Worker:
         except OSError as error:
             raise UnavailableError(f"cannot pass a file to a worker: {error.strerror}") from error
         self._calls[self._last_call_id] = (future, result_type)
+        self._on_call()
         return cast("asyncio.Future[ResultT]", future)
 
     def subscribe(
@@ -121,10 +156,11 @@ class Worker:
             future.add_done_callback(lambda _: self._subscribers.pop(call_id))
         return future
 
-    def kill(self) -> None:
+    def kill(self, *, is_hung: bool = False) -> None:
         """Send SIGKILL and fail the pending calls. `exited` completes when the process is gone."""
         if not self.is_alive:
             return
+        self._is_hung = is_hung
         self._liveness_socket.close()
         self._channel.close()
         if self._process_file is None:
@@ -135,7 +171,7 @@ class Worker:
         calls, self._calls = self._calls, {}
         for future, _ in calls.values():
             if not future.done():
-                future.set_exception(WorkerFailedError("the worker process has exited"))
+                future.set_exception(self._create_exit_error())
 
     async def stop(self) -> None:
         """Kill the process and return once it has exited. Cancellation also waits for that."""
@@ -149,10 +185,15 @@ class Worker:
         if cancellation is not None:
             raise cancellation
 
+    def _create_exit_error(self) -> UnavailableError:
+        if self._is_hung:
+            return WorkerHungError(f"the {self.role} worker made no progress")
+        return WorkerFailedError("the worker process has exited")
+
     def _read_statistics(self) -> list[int]:
         """Return the fields of proc_pid_stat(5), or zeros if the process is gone."""
         try:
-            fields = Path(f"/proc/{self._process_id}/stat").read_text().rpartition(")")[2].split()
+            fields = Path(f"/proc/{self.process_id}/stat").read_text().rpartition(")")[2].split()
         except (FileNotFoundError, ProcessLookupError):
             return [0] * 24
         return [0, 0, 0, *map(int, fields[1:22])]

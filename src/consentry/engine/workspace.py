@@ -41,9 +41,14 @@ class AttemptWorkspace:
         self._is_closed = False
 
     async def pull(
-        self, node: NodeId, request: bytes, input_count: int = 1, is_large: bool = False
+        self,
+        node: NodeId,
+        request: bytes,
+        input_count: int = 1,
+        is_large: bool = False,
+        stalled: asyncio.Event | None = None,
     ) -> StagedStream:
-        staging = self._stage_stream(node, request, input_count, is_large)
+        staging = self._stage_stream(node, request, input_count, is_large, stalled)
         return await self._run_operation(staging, is_stream=True)
 
     async def compute(self, job: Job) -> JobOutput:
@@ -98,7 +103,12 @@ class AttemptWorkspace:
         return {bucket: self._add_part(data) for bucket, data in outputs.items()}
 
     async def _stage_stream(
-        self, node: NodeId, request: bytes, input_count: int, is_large: bool
+        self,
+        node: NodeId,
+        request: bytes,
+        input_count: int,
+        is_large: bool,
+        stalled: asyncio.Event | None,
     ) -> StagedStream:
         stream_bytes = 0
 
@@ -113,7 +123,7 @@ class AttemptWorkspace:
             with self._runner.refuse_past_limits():
                 async with self._supervisor.supervise(activity):
                     stream = await self._client.pull(
-                        node, request, input_count, is_large, set_stream_bytes
+                        node, request, input_count, is_large, set_stream_bytes, stalled
                     )
                     parts = tuple(map(self._add_part, stream.inputs))
                     set_stream_bytes(sum(data.byte_count for data in stream.inputs))

@@ -1,5 +1,6 @@
 """Pulls an attempt's fragments from their owners."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -11,13 +12,14 @@ from consentry.consent.resources import Resources
 from consentry.engine.interface import InputEstimate, StagedInput, StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
 from consentry.escrow.join_keys import KeySender, KeySet, collect_key_set
+from consentry.escrow.stream_hedging import pull_from_replicas
 from consentry.escrow.stripes import check_estimates, divide_requests, get_stream_count_max
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.plan import Fragment, KeyFlow
 from consentry.model.tasks import gather_or_cancel, wait_for_first
-from consentry.transport.hedging import hedge, rank_from_node
+from consentry.transport.hedging import rank_from_node
 
 _LARGE_STREAM_BYTES_MIN = 16 << 20
 _UNANNOUNCED_BYTES_MAX = 64 << 20
@@ -183,8 +185,10 @@ class _Staging:
         )
         key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
 
-        async def pull_from_node(node: NodeId) -> StagedStream | DiskWriteError:
-            pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large)
+        async def pull_from_node(
+            node: NodeId, stalled: asyncio.Event
+        ) -> StagedStream | DiskWriteError:
+            pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large, stalled)
             try:
                 if key_sets:
                     stream = await self._key_sender.send_keys(execution, key_sets, node, pull)
@@ -198,9 +202,8 @@ class _Staging:
             return stream
 
         nodes = rank_from_node(transport, execution.held.approvers[owner])
-        start = node_offset % len(nodes)
         try:
-            stream = await hedge(transport, nodes[start:] + nodes[:start], pull_from_node)
+            stream = await pull_from_replicas(self._resources, nodes, pull_from_node, node_offset)
         except UnavailableError as error:
             raise MemberUnavailableError(str(error), owner) from None
         if isinstance(stream, DiskWriteError):

@@ -20,6 +20,7 @@ from consentry.transport.interface import Transport
 IN_FLIGHT_BATCHES_MAX = 2
 # A peer whose oldest unanswered batch is older than this is avoided.
 LATE_SECONDS = 0.04
+_OVERDUE_SECONDS = 0.4
 _COPY_BATCH_BYTES = 256 << 10  # This many are sent at once, which also bounds the peer's stall
 _RECORD_OVERHEAD_BYTES = 256
 
@@ -55,6 +56,12 @@ class Channel:
             return 2 * CALL_TIMEOUT_SECONDS
         age = now - self._send_times[0] if self._send_times else 0.0
         return age if age > LATE_SECONDS + load_seconds else 0.0
+
+    def is_overdue(self, now: float) -> bool:
+        """Return whether a batch is unanswered for long, or since the previous one failed."""
+        if not self._send_times:
+            return False
+        return not self._is_usable or now - self._send_times[0] > _OVERDUE_SECONDS
 
     def add_copies(self, records: Sequence[Record]) -> None:
         """Queue records that need no acknowledgment. Anti-entropy repairs what is dropped."""

@@ -53,6 +53,11 @@ class Quorum:
         finally:
             self._expedited_count -= 1
 
+    def has_lost_majority(self) -> bool:
+        now = self._loop.time()
+        overdue_count = sum(channel.is_overdue(now) for channel in self._channels)
+        return self._node_count - overdue_count < self.majority
+
     def are_fast_voters_responsive(self) -> bool:
         return self._are_responsive(self._fast_channels, self._loop.time())
 

@@ -135,6 +135,10 @@ class ReplicatedLedger:
             await self.append(result.records)
             raise GuardError([record.key for record in result.records])
 
+    def has_lost_majority(self) -> bool:
+        """Return whether operations are waiting in vain. This is a hint for callers' routing."""
+        return self._quorum.has_lost_majority()
+
     async def check_writable(self) -> None:
         start_round = partial(self._quorum.start_write, Append([]))
         await self._repeat_round(await start_round().future, start_round)

@@ -148,6 +148,7 @@ def _create_context(
     node_count = len(roster.get_member(config.member).nodes)
     database = open_database(config.directory / LEDGER_FILE_NAME, node_count)
     ledger = ReplicatedLedger(environment, transport, database)
+    transport.has_lost_majority = ledger.has_lost_majority
     signer = Signer(config.member, member_secrets.signing_key, roster)
     engine_config = EngineConfig(
         directory=config.directory / ENGINE_DIRECTORY_NAME,

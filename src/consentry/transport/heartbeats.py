@@ -4,6 +4,7 @@ A bulk transfer into a node delays and drops the pings that reach it, but not wh
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from consentry.transport import framing
@@ -12,7 +13,6 @@ from consentry.transport.connection import Connection
 _TICK_SECONDS = 0.25
 _INTERVAL_PER_BUSY_SECOND = 0.125  # Half of the rate at which a watcher's ping interval grows
 _INTERVAL_SECONDS_MAX = 0.6
-_HEARTBEAT_FRAME = framing.encode_frame(framing.HEARTBEAT)
 
 
 @dataclass(slots=True)
@@ -25,10 +25,15 @@ class _BusyPeriod:
 class Heartbeats:
     """One timer for all connections, which runs only while a request is unanswered."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_impaired: Callable[[], bool]) -> None:
+        self._is_impaired = is_impaired
         self._loop = asyncio.get_running_loop()
         self._periods: dict[Connection, _BusyPeriod] = {}
         self._timer: asyncio.TimerHandle | None = None
+
+    def create_frame(self, kind: int) -> bytes:
+        """Return a pong or a heartbeat. A payload asks the caller to prefer another node."""
+        return framing.encode_frame(kind, payload=b"\x01" * self._is_impaired())
 
     def add_request(self, connection: Connection, call_id: int) -> None:
         if (period := self._periods.get(connection)) is None:
@@ -58,5 +63,5 @@ class Heartbeats:
             # Rounded down to whole ticks, so that a gap is shorter than a silence's confirmation.
             if now - period.send_time >= max(interval - _TICK_SECONDS, 0.8 * _TICK_SECONDS):
                 period.send_time = now
-                connection.send(_HEARTBEAT_FRAME, is_urgent=True)
+                connection.send(self.create_frame(framing.HEARTBEAT), is_urgent=True)
         self._timer = self._loop.call_later(_TICK_SECONDS, self._send_heartbeats)

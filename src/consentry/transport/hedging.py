@@ -3,11 +3,13 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import Generic, TypeVar
 
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.overload import confirm_silence
+from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, Transport
 
 ResultT = TypeVar("ResultT")
@@ -18,6 +20,9 @@ WATCH_DELAY_SECONDS = 0.01
 _RECHECK_TIMEOUT_SECONDS = 0.25
 _FIRST_RETRY_SECONDS = 0.05
 _RETRY_SECONDS_MAX = 1.0
+_UNREACHABLE_SECONDS_MIN = 0.4
+
+NodeWatch = Callable[[NodeId], Awaitable[object]]
 
 
 class _Hedge(Generic[ResultT]):
@@ -26,8 +31,10 @@ class _Hedge(Generic[ResultT]):
         transport: Transport,
         nodes: Sequence[NodeId],
         operation: Callable[[NodeId], Awaitable[ResultT]],
+        wait_until_stalled: NodeWatch | None,
     ) -> None:
         self._transport = transport
+        self._wait_until_stalled = wait_until_stalled
         self._operation = operation
         self._loop = asyncio.get_running_loop()
         self._next_nodes = deque(nodes)
@@ -69,9 +76,12 @@ class _Hedge(Generic[ResultT]):
         self._watch = self._loop.create_task(self._watch_node(node))
 
     async def _watch_node(self, node: NodeId) -> None:
-        await confirm_silence(
-            lambda: self._transport.wait_until_silent(node), _RECHECK_TIMEOUT_SECONDS
-        )
+        wait_until_suspected = partial(self._transport.wait_until_suspected, node)
+        suspicion = confirm_silence(wait_until_suspected, _RECHECK_TIMEOUT_SECONDS)
+        if self._wait_until_stalled is None:
+            await suspicion
+        else:
+            await wait_for_first([suspicion, self._wait_until_stalled(node)])
         self._watch = self._watched_node = None
         self.start_next_node()
 
@@ -110,8 +120,12 @@ async def hedge(
     transport: Transport,
     nodes: Sequence[NodeId],
     operation: Callable[[NodeId], Awaitable[ResultT]],
+    wait_until_stalled: NodeWatch | None = None,
 ) -> ResultT:
     """Run `operation` on `nodes[0]`, and on each next node once the previous fails or is silent.
+
+    A node also counts as silent while it reports that it is impaired, and once `wait_until_stalled`
+    returns for it.
 
     An operation on a silent node keeps running. The first result, or the first error other than
     `UnavailableError`, cancels the other operations without waiting for them. While only silent
@@ -120,12 +134,24 @@ async def hedge(
     """
     if not nodes:
         raise UnavailableError("there is no node to call")
-    state = _Hedge(transport, nodes, operation)
+    state = _Hedge(transport, nodes, operation, wait_until_stalled)
     try:
         state.start_next_node()
         return await state.result
     finally:
         state.cancel()
+
+
+async def wait_until_unreachable(
+    transport: Transport, nodes: Sequence[NodeId], seconds_min: float = _UNREACHABLE_SECONDS_MIN
+) -> None:
+    """Return once all of `nodes` have been silent together for at least `seconds_min`."""
+
+    async def wait_until_silent() -> None:
+        await transport.wait_until_silent(nodes[0])  # Spares the others a ping while it answers
+        await gather_or_cancel(map(transport.wait_until_silent, nodes))
+
+    await confirm_silence(wait_until_silent, _RECHECK_TIMEOUT_SECONDS, seconds_min)
 
 
 async def call_member(

@@ -5,6 +5,7 @@ import itertools
 import logging
 import socket
 import ssl
+from collections.abc import Callable
 from functools import partial
 
 from consentry.model.errors import ConsentryError, UnavailableError
@@ -22,7 +23,6 @@ HANDSHAKE_COUNT_MAX = 1024
 
 _ACCEPT_RETRY_SECONDS = 0.1
 _LOG_INTERVAL_SECONDS = 10.0
-_PONG_FRAME = framing.encode_frame(framing.PONG)
 _LANES = {bytes([lane]): lane for lane in Lane if lane is not Lane.URGENT}
 
 _logger = logging.getLogger(__name__)
@@ -31,10 +31,12 @@ _logger = logging.getLogger(__name__)
 class Server:
     """Accepts connections, and keeps at most one per peer and lane."""
 
-    def __init__(self, identity: TlsIdentity, dispatcher: Dispatcher) -> None:
+    def __init__(
+        self, identity: TlsIdentity, dispatcher: Dispatcher, is_impaired: Callable[[], bool]
+    ) -> None:
         self.identity = identity
         self.dispatcher = dispatcher
-        self.heartbeats = Heartbeats()
+        self.heartbeats = Heartbeats(is_impaired)
         self._loop = asyncio.get_running_loop()
         self._listeners: list[socket.socket] = []
         self._connection_ids = itertools.count(1)
@@ -153,7 +155,7 @@ class InboundConnection(Connection):
                     if is_pending and request.lane is Lane.NORMAL:
                         self._server.heartbeats.add_request(self, call_id)
             elif kind == framing.PING:
-                self.send(_PONG_FRAME, is_urgent=True)
+                self.send(self._server.heartbeats.create_frame(framing.PONG), is_urgent=True)
             else:
                 raise ProtocolError(f"unexpected frame kind {kind} from a client")
         if self.backlog_bytes > 2 * BACKLOG_BYTES_MAX:

@@ -76,6 +76,12 @@ class Transport(Protocol):
     async def wait_until_silent(self, node: NodeId) -> None:
         """Probe `node`, and return once it is suspected of being paused, cut off or down."""
 
+    async def wait_until_suspected(self, node: NodeId) -> None:
+        """Like `wait_until_silent`, but also return once `node` answers that it is impaired."""
+
+    def is_suspected(self, node: NodeId) -> bool:
+        """Whether `node` was last silent or impaired. If so, this probes it in the background."""
+
     def reset_deliveries(self, node: NodeId) -> None:
         """Abort both `Lane.DELIVERY` connections with `node` and discard their unsent bytes.
 

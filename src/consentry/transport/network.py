@@ -2,17 +2,19 @@
 
 import asyncio
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import MemberInfo, NodeId, Roster
+from consentry.runtime.liveness import LoadEstimate
+from consentry.runtime.starvation import StarvationMeter
 from consentry.transport.dispatch import Dispatcher, Handler
 from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.inbound import Server
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Lane, Peer, Request, ResponseT
-from consentry.transport.liveness import LoadEstimate
 from consentry.transport.outbound import Link
 from consentry.transport.pending import PendingCalls, complete_future
 from consentry.transport.tls import TlsIdentity
@@ -29,7 +31,9 @@ class TlsTransport:
         self._identity = identity
         self._loop = asyncio.get_running_loop()
         self._dispatcher = Dispatcher(node.member)
-        self._server = Server(identity, self._dispatcher)
+        self._starvation = StarvationMeter()
+        self.has_lost_majority: Callable[[], bool] = bool  # Of the local member's ledger
+        self._server = Server(identity, self._dispatcher, self._is_impaired)
         self._local_peer = Peer(node, _LOCAL_CONNECTION_ID)
         self._local_calls = PendingCalls(node)
         self._links: dict[NodeId, Link] = {}
@@ -93,14 +97,16 @@ class TlsTransport:
         return sorted(nodes[offset:] + nodes[:offset], key=self.is_suspected)
 
     def is_suspected(self, node: NodeId) -> bool:
-        """Whether the last contact with `node` failed. If so, this probes it in the background."""
         link = self._links.get(node)
-        if link is None or not link.detector.is_suspected:
+        if link is None or not (link.detector.is_suspected or link.detector.is_impaired):
             return False
         link.detector.probe_for_recovery()
         return True
 
-    async def wait_until_silent(self, node: NodeId) -> None:
+    async def wait_until_suspected(self, node: NodeId) -> None:
+        await self.wait_until_silent(node, includes_impairment=True)
+
+    async def wait_until_silent(self, node: NodeId, *, includes_impairment: bool = False) -> None:
         if node == self._node:
             await self._loop.create_future()  # The local node is never silent
         try:
@@ -108,13 +114,16 @@ class TlsTransport:
         except UnavailableError:
             await asyncio.sleep(0)
         else:
-            await link.detector.wait_until_silent()
+            await link.detector.wait_until_silent(includes_impairment=includes_impairment)
 
     def reset_deliveries(self, node: NodeId) -> None:
         reason = "deliveries were reset"
         self._server.abort_connection(node, Lane.DELIVERY, reason)
         if (link := self._links.get(node)) is not None:
             link.abort(reason, Lane.DELIVERY)
+
+    def _is_impaired(self) -> bool:
+        return self._starvation.is_starved() or self.has_lost_majority()
 
     def _get_link(self, node: NodeId) -> Link:
         link = self._links.get(node)

@@ -18,6 +18,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
+from consentry.runtime.liveness import FailureDetector, LoadEstimate
 from consentry.transport import framing
 from consentry.transport.addresses import split_address
 from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, configure_socket
@@ -25,7 +26,6 @@ from consentry.transport.dispatch import DECODE_ERRORS, decode_response, encode_
 from consentry.transport.framing import Frame, ProtocolError
 from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.interface import Lane, Request
-from consentry.transport.liveness import FailureDetector, LoadEstimate
 from consentry.transport.pending import PendingCalls
 from consentry.transport.resolution import connect_socket
 from consentry.transport.tls import TlsIdentity
@@ -163,7 +163,10 @@ class OutboundConnection(Connection):
                 calls.finish(call_id, _decode_error(payload))
             elif kind == framing.PONG:
                 self._detector.record_pong()
-            elif kind != framing.HEARTBEAT:
+                self._detector.record_report(is_impaired=bool(payload))
+            elif kind == framing.HEARTBEAT:
+                self._detector.record_report(is_impaired=bool(payload))
+            else:
                 raise ProtocolError(f"unexpected frame kind {kind} from a server")
 
     def _handle_close(self, reason: str) -> None:

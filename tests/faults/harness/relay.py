@@ -25,6 +25,8 @@ CONTROL_BYTES_MAX = 1024
 _READ_BYTES = 1 << 18
 _TLS_HEADER = struct.Struct("!3xH")
 _FULL_RECORD_BYTES = 1 << 14  # A shorter TLS record ends a write
+# A TLS record that holds one heartbeat. No other message is this small.
+_HEARTBEAT_RECORD_BYTES = 33
 _ABORTIVE_CLOSE = struct.pack("ii", 1, 0)
 
 
@@ -59,6 +61,7 @@ class _End:
         self.is_past_handshake = False
         self.record_bytes_left = 0
         self.is_record_short = False
+        self.is_heartbeat = False
         self.burst_bytes = 0  # Since the other end last sent
         self.transfer = None
 
@@ -189,6 +192,7 @@ class Relay:
                 raise BlockingIOError
             rule = self._find_rule(end, is_cut=True) if end.is_record_short else None
             end.record_bytes_left = _TLS_HEADER.size + _TLS_HEADER.unpack(header)[0]
+            end.is_heartbeat = end.record_bytes_left == _HEARTBEAT_RECORD_BYTES
             end.is_record_short = end.record_bytes_left < _FULL_RECORD_BYTES
             if rule and end.burst_bytes > self._cut_offsets.get(rule, 0):
                 self._cut_offsets[rule] = end.burst_bytes
@@ -202,9 +206,11 @@ class Relay:
         if end.other.burst_bytes:
             end.other.is_past_handshake = True
             end.other.burst_bytes, end.other.transfer = 0, None
-        end.burst_bytes += byte_count
         if end.is_data_sender:
             end.record_bytes_left -= byte_count
+            if end.is_heartbeat:
+                return
+        end.burst_bytes += byte_count
         byte_count_max = CONTROL_BYTES_MAX if end.is_data_sender else REQUEST_BYTES_MAX
         if not end.is_past_handshake or end.burst_bytes <= byte_count_max:
             return

@@ -38,9 +38,9 @@ class FakeWorkspace:
         self._slices = {}
         self._is_closed = False
 
-    async def pull(self, node, request, input_count=1, is_large=False):
+    async def pull(self, node, request, input_count=1, is_large=False, stalled=None):
         self._verify_open()
-        stream = Stream(self.machine, self._world.machines[node], request)
+        stream = Stream(self.machine, self._world.machines[node], request, stalled)
         self.streams.append(stream)
         try:
             inputs, estimates = await stream.received
@@ -179,6 +179,9 @@ class FakeEngine:
 
     def preconnect(self, node, stream_count):
         """Simulated streams need no connection."""
+
+    def is_path_stalled(self, node):
+        return False
 
     def prestart_template(self):
         return False

@@ -25,7 +25,7 @@ def list_slices(scan):
 class Stream:
     """Implements `OutgoingStream` at the sender. `received` yields the outcome at the receiver."""
 
-    def __init__(self, receiver, sender, request):
+    def __init__(self, receiver, sender, request, stalled=None):
         self.world = world = receiver.world
         self.receiver, self.sender = receiver, sender
         self.request = request
@@ -37,6 +37,7 @@ class Stream:
         self.received = world.loop.create_future()
         self._receiver_process, self._sender_process = receiver.process, sender.process
         self._is_reset = False
+        self._stalled = stalled or asyncio.Event()
         self._transmit(receiver, sender, self._accept, sender.engine)
 
     @property
@@ -80,7 +81,9 @@ class Stream:
         network, loop = self.world.network, self.world.loop
 
         def depart():
-            if not self._is_reset and not network.is_reachable(source.node, destination.node):
+            if not self._is_reset and not network.is_data_reachable(source.node, destination.node):
+                if waited_seconds:
+                    self._receiver_process.call_later(0.0, self._stalled.set)
                 if waited_seconds < BROKEN_CONNECTION_SECONDS:
                     arguments = callback, argument, waited_seconds + _RETRANSMISSION_SECONDS
                     loop.call_later(

@@ -20,7 +20,7 @@ class ScriptedNodes:
         self.silences = defaultdict(asyncio.Event)
         self.result = asyncio.create_task(hedge(self, NODES, self._start_operation))
 
-    async def wait_until_silent(self, node):
+    async def wait_until_suspected(self, node):
         await self.silences[node].wait()
 
     async def wait_for_operation(self, index):

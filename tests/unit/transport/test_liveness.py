@@ -4,9 +4,9 @@ import time
 from collections import Counter
 
 from consentry.model.identity import NodeId
-from consentry.transport import liveness
+from consentry.runtime import liveness
+from consentry.runtime.liveness import FailureDetector, LoadEstimate
 from consentry.transport.hedging import call_member, hedge
-from consentry.transport.liveness import FailureDetector, LoadEstimate
 from tests.unit.transport.network_harness import Block, Echo, Network, run_async, wait_until
 
 

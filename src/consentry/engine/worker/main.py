@@ -38,6 +38,10 @@ def identify_process() -> tuple[int, io.FileIO]:
     return os.getpid(), open_process_file(os.getpid())
 
 
+def answer_ping() -> None:
+    """The watchdog sees the CPU time that this call takes."""
+
+
 def join_node(role: str, lock_file: io.FileIO) -> None:
     Path("/proc/self/comm").write_text(role)  # The name that `ps` and `top` show
     # If the machine runs out of memory, the kernel kills the largest worker and not the node.

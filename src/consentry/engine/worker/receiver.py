@@ -55,10 +55,11 @@ async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -
     _connections.add(connection_id, connection)
 
 
-def get_staged_bytes(connection_id: int) -> int:
-    """Return the size of the stream in progress."""
-    staging = _connections.get(connection_id).sink
-    return sum(spool.byte_count for spool in staging.spools) if isinstance(staging, _Staging) else 0
+def get_progress(connection_id: int) -> tuple[int, int]:
+    """Return the staged and the received bytes of the stream in progress."""
+    connection = _connections.get(connection_id)
+    spools = connection.sink.spools if isinstance(connection.sink, _Staging) else []
+    return sum(spool.byte_count for spool in spools), connection.received_bytes
 
 
 async def pull(
@@ -68,6 +69,7 @@ async def pull(
     connection = _connections.get(connection_id)
     staging = connection.sink = _Staging(directory, input_count)
     digest = connection.digest = wire.StreamDigest()
+    connection.received_bytes = 0
     connection.write_message(wire.StreamRequest(wire.PROTOCOL_VERSION, request))
     try:
         message = await connection.read_message()

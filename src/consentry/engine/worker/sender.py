@@ -51,6 +51,10 @@ async def read_requests(index: int) -> AsyncIterator[bytes]:
         await connection.wait_until_idle()
 
 
+def send_heartbeat(index: int) -> None:
+    _connections.get(index).write_heartbeat()
+
+
 async def send_error(index: int, error: ErrorInfo) -> None:
     await _end_stream(_connections.get(index), wire.Failure(error))
 

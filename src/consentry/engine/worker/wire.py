@@ -3,8 +3,8 @@
 The escrow sends a `StreamRequest` for one or more inputs. The owner answers with any number of
 `SegmentHeader`s, each followed by its bytes, and then a `Trailer` or a `Failure`. The escrow's
 `Confirmation` ends the stream and frees the connection for the next request. It repeats the last
-message's random `nonce`, which proves that every earlier byte has left the owner. A message is
-MessagePack after its size.
+message's random `nonce`, which proves that every earlier byte has left the owner. While it has
+nothing to send, the owner sends `Heartbeat`s. A message is MessagePack after its size.
 """
 
 import asyncio
@@ -71,7 +71,11 @@ class Confirmation(Struct, tag=5):
     nonce: bytes
 
 
-WireMessage = StreamRequest | SegmentHeader | Trailer | Failure | Confirmation
+class Heartbeat(Struct, tag=6):
+    """Says only that the owner's node, its sender and the path are working."""
+
+
+WireMessage = StreamRequest | SegmentHeader | Trailer | Failure | Confirmation | Heartbeat
 
 _decoder = msgspec.msgpack.Decoder(WireMessage)
 
@@ -112,6 +116,8 @@ class DataConnection(asyncio.BufferedProtocol):
         self.closed: asyncio.Future[ConsentryError] = asyncio.get_running_loop().create_future()
         self.is_streaming = False
         self.digest = StreamDigest()  # Of the current stream
+        self.received_bytes = 0
+        self._is_inside_segment = False  # Of the output
         self._input = bytearray()
         self._output = bytearray()
         self._remaining_segment_bytes = 0
@@ -153,6 +159,11 @@ class DataConnection(asyncio.BufferedProtocol):
         self.queue_message(message)
         self._flush()
 
+    def write_heartbeat(self) -> None:
+        """Does nothing while earlier bytes are waiting: they will be the sign of life."""
+        if self._is_writable and not self._is_inside_segment:
+            self.write_message(Heartbeat())
+
     def queue_message(self, message: WireMessage) -> None:
         body = msgspec.msgpack.encode(message)
         self._output += _SIZE.pack(len(body)) + body
@@ -165,9 +176,11 @@ class DataConnection(asyncio.BufferedProtocol):
         if len(self._output) + len(data) <= _QUEUE_BYTES:
             self._output += data
             return
+        self._is_inside_segment = True
         for offset in range(0, len(data), _WRITE_BYTES):
             await self._wait_until(lambda: self._is_writable and not self.transport.is_closing())
             self._flush(data[offset : offset + _WRITE_BYTES])
+        self._is_inside_segment = False
 
     def _flush(self, *buffers: memoryview) -> None:
         output, self._output = self._output, bytearray()
@@ -191,6 +204,7 @@ class DataConnection(asyncio.BufferedProtocol):
         return _read_buffer
 
     def buffer_updated(self, byte_count: int) -> None:
+        self.received_bytes += byte_count
         data = _read_buffer[:byte_count]
         try:
             while data and not self.closed.done():
@@ -224,6 +238,8 @@ class DataConnection(asyncio.BufferedProtocol):
         return _SIZE.size + size
 
     def _handle_message(self, message: WireMessage) -> None:
+        if isinstance(message, Heartbeat) and self.sink is not None:
+            return
         if isinstance(message, SegmentHeader) and self.sink is not None:
             self.sink.start_segment(message.input_index, message.segment)
             self.digest.row_count += message.segment.row_count

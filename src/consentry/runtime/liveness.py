@@ -1,4 +1,4 @@
-"""Detects that a peer is paused, cut off or down.
+"""Detects that a peer is paused, cut off or down, or reports that it is impaired.
 
 Suspicion only changes which node is tried next. A false one costs duplicate work, never safety.
 The constants are explained in journal/transport.md.
@@ -52,6 +52,7 @@ class LoadEstimate:
     def __init__(self) -> None:
         self.delay = DecayingPeak()
         self.silences = SilenceCounter(tolerated_count=2)
+        self.impairments = SilenceCounter(tolerated_count=2)
 
 
 class FailureDetector:
@@ -63,6 +64,10 @@ class FailureDetector:
 
     def __init__(self, send_ping: Callable[[], None], load: LoadEstimate) -> None:
         self.is_suspected = False
+        self.is_impaired = False  # It answers, but is starved of CPU time or has no majority
+        self._has_reported_impairment = False
+        self._impairments = load.impairments
+        self._impairment_watchers: set[asyncio.Future[None]] = set()
         self._send_ping = send_ping
         self._shared_delay = load.delay
         self._silences = load.silences
@@ -77,20 +82,26 @@ class FailureDetector:
         self._watchers: dict[asyncio.Future[None], float] = {}  # Value: start time
         self._timer: asyncio.TimerHandle | None = None
 
-    async def wait_until_silent(self) -> None:
-        if self.is_suspected and self._probe_time is not None:
+    async def wait_until_silent(self, *, includes_impairment: bool = False) -> None:
+        is_impaired = includes_impairment and self.is_impaired
+        if is_impaired:
+            self.probe_for_recovery()
+        if is_impaired or (self.is_suspected and self._probe_time is not None):
             await asyncio.sleep(0)  # A caller's retry loop must yield to the event loop
             return
         watcher = self._loop.create_future()
         self._watchers[watcher] = monotonic()
+        if includes_impairment:
+            self._impairment_watchers.add(watcher)
         try:
             self._check()
             await watcher
         finally:
             del self._watchers[watcher]
+            self._impairment_watchers.discard(watcher)
 
     def probe_for_recovery(self) -> None:
-        """Ping a suspected peer, unless a ping is unanswered or a connection has just failed."""
+        """Ping a suspected peer, unless a ping is unanswered or it has just failed or reported."""
         if monotonic() - self._failure_time > _RECOVERY_PROBE_INTERVAL_SECONDS:
             self._ensure_ping()
 
@@ -125,6 +136,20 @@ class FailureDetector:
             self._round_trip_seconds += delay / 16
             self._delay.add_sample(delay, now)
             self._shared_delay.add_sample(min(delay, _SHARED_DELAY_SECONDS_MAX), now)
+
+    def record_report(self, *, is_impaired: bool) -> None:
+        """Record what a pong or a heartbeat says about its sender."""
+        now = monotonic()
+        if is_impaired and not self._has_reported_impairment:
+            self._impairments.record_silence(now)
+        self._has_reported_impairment = is_impaired
+        # If many peers are impaired, the cause is load, to which a hedge would add.
+        self.is_impaired = is_impaired and self._impairments.get_timeout_factor(now) == 1
+        if self.is_impaired:
+            self._failure_time = now
+            for watcher in self._impairment_watchers:
+                if not watcher.done():
+                    watcher.set_result(None)
 
     def record_failure(self) -> None:
         """Record that the connection which carries the pings has failed."""

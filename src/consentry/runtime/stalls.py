@@ -1,0 +1,91 @@
+"""Judges a stream by the bytes that it delivers. See journal/partial-failures.md.
+
+A stall only starts the same request on another node. A false one costs duplicate bytes, never
+safety.
+"""
+
+import asyncio
+from collections.abc import Hashable
+from typing import Generic, TypeVar
+
+from consentry.model.overload import SilenceCounter, get_confirmation_seconds
+from consentry.runtime.liveness import DecayingPeak
+
+PathT = TypeVar("PathT", bound=Hashable)
+
+HEARTBEAT_INTERVAL_SECONDS = 0.2
+
+_TIMEOUT_SECONDS = 0.55
+_HANDSHAKE_TIMEOUT_SECONDS = 1.0  # The peer may have to start its workers
+_LARGE_STREAM_TIMEOUT_SECONDS = 2.0  # Several retransmissions on a saturated link
+_TIMEOUT_SECONDS_MAX = 10.0
+_GAP_SECONDS_MAX = 2.0  # A longer gap is a fault that has ended, which predicts nothing
+_AVOIDANCE_SECONDS_MIN = 2.0
+
+
+class PathHealth(Generic[PathT]):
+    """Remembers each path on which a stream has stalled, until it delivers bytes again."""
+
+    def __init__(self) -> None:
+        self._stall_times: dict[PathT, float] = {}
+        self._gaps = DecayingPeak()
+        self._silences = SilenceCounter(tolerated_count=2)
+
+    def is_stalled(self, path: PathT) -> bool:
+        return path in self._stall_times
+
+    def claim_probe(self, path: PathT, now: float) -> bool:
+        """Return whether it is time to test a stalled `path`. If so, restart the interval."""
+        if now - self._stall_times.get(path, now) < _AVOIDANCE_SECONDS_MIN:
+            return False
+        self._stall_times[path] = now
+        return True
+
+    def record_stall(self, path: PathT, now: float) -> None:
+        if path not in self._stall_times:  # One fault stalls many streams.
+            self._silences.record_silence(now)
+        self._stall_times[path] = now
+
+    def record_progress(self, path: PathT, gap_seconds: float, now: float) -> None:
+        self._stall_times.pop(path, None)
+        if gap_seconds < _GAP_SECONDS_MAX:
+            self._gaps.add_sample(gap_seconds, now)
+
+    def scale_timeout(self, seconds: float, now: float) -> float:
+        """Lengthen a timeout while healthy streams have long gaps, or many paths stall at once."""
+        seconds = max(seconds, 2 * self._gaps.get_seconds(now))
+        return min(seconds * self._silences.get_timeout_factor(now), _TIMEOUT_SECONDS_MAX)
+
+
+class StallDetector(Generic[PathT]):
+    """Keeps `stalled` set while one stream has received nothing for too long."""
+
+    def __init__(
+        self, paths: PathHealth[PathT], path: PathT, is_large: bool, stalled: asyncio.Event
+    ) -> None:
+        self._paths = paths
+        self._path = path
+        self._timeout_seconds = _LARGE_STREAM_TIMEOUT_SECONDS if is_large else _TIMEOUT_SECONDS
+        self._stalled = stalled
+        self._loop = asyncio.get_running_loop()
+        self._start_time = self._progress_time = self._loop.time()
+
+    def restart_timeout(self) -> None:
+        """Call this after a wait of which the peer is not the cause."""
+        self._progress_time = self._loop.time()
+
+    def record_progress(self) -> None:
+        now = self._loop.time()
+        self._paths.record_progress(self._path, now - self._progress_time, now)
+        self._progress_time = now
+        self._stalled.clear()
+
+    def check_timeout(self, *, is_handshake: bool = False) -> None:
+        now = self._loop.time()
+        seconds = max(self._timeout_seconds, is_handshake * _HANDSHAKE_TIMEOUT_SECONDS)
+        # The cost of a false alarm grows with the work that it repeats.
+        seconds += get_confirmation_seconds(self._progress_time - self._start_time)
+        is_late = now - self._progress_time > self._paths.scale_timeout(seconds, now)
+        if is_late and not self._stalled.is_set():
+            self._paths.record_stall(self._path, now)
+            self._stalled.set()

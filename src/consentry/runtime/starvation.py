@@ -1,0 +1,40 @@
+"""Tells a node that it is kept from running. See journal/partial-failures.md."""
+
+import asyncio
+from collections import deque
+from time import monotonic, process_time
+
+_TICK_SECONDS = 0.025
+_LATE_SECONDS = 0.05
+_LATE_TICK_COUNT = 3  # In a row, so that one pause does not count
+_ACTIVE_SECONDS = 1.0
+
+
+class StarvationMeter:
+    """Measures how late timers are, less the process's own CPU time. It stops while unused."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._are_late: deque[bool] = deque([False], maxlen=_LATE_TICK_COUNT)
+        self._use_time = 0.0
+        self._is_running = False
+
+    def is_starved(self) -> bool:
+        """Return the latest verdict, and keep measuring for a while."""
+        self._use_time = monotonic()
+        if not self._is_running:
+            self._start_tick()
+        return all(self._are_late)
+
+    def _start_tick(self) -> None:
+        self._is_running = True
+        self._loop.call_later(_TICK_SECONDS, self._handle_tick, monotonic() - process_time())
+
+    def _handle_tick(self, idle_time_at_start: float) -> None:
+        now = monotonic()
+        self._are_late.append(
+            now - process_time() - idle_time_at_start > _TICK_SECONDS + _LATE_SECONDS
+        )
+        self._is_running = False
+        if now - self._use_time < _ACTIVE_SECONDS or self._are_late[-1]:
+            self._start_tick()
