@@ -123,6 +123,7 @@ class TrinoServer:
     def execute(self, sql: str) -> pa.Table:
         """Return the rows of `sql`. Decimals, dates and timestamps are strings, as Trino sends."""
         headers = {"X-Trino-User": "bench", "X-Trino-Catalog": "hive", "X-Trino-Schema": "pooled"}
+        headers["X-Trino-Client-Capabilities"] = "PARAMETRIC_DATETIME"  # Keeps microseconds
         names, rows = [], []
         with closing(HTTPConnection("127.0.0.1", self._port)) as connection:
             connection.request("POST", "/v1/statement", sql.encode(), headers)

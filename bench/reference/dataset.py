@@ -202,6 +202,7 @@ class Dataset(Struct, frozen=True):
         account_counts = [self.get_row_count(bank, "accounts") for bank in self.banks]
         connection = duckdb.connect(config={"threads": thread_count, "async_threads": 0})
         connection.execute("SET enable_progress_bar = false")
+        connection.execute("SET GLOBAL arrow_lossless_conversion = true")  # Keeps UUIDs
         connection.execute(
             _MACROS.format(
                 seed=self.seed,

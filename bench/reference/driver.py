@@ -65,10 +65,13 @@ async def run_pass(
     number = len(list_pass_paths(output_directory)) + 1
     source = str(Path(consentry.__file__).parent)
     record = Pass(kind=kind, source=source, dataset=dataset, appended_hours=number)
-    async with Clients(alliance_directory, dataset.banks) as clients:
-        await _PassRunner(clients, record, load, f"{load.seed}/{number}").run()
     path = output_directory / f"{number:02}-{kind}.pass"
-    path.write_bytes(msgspec.msgpack.encode(record))
+    try:
+        async with Clients(alliance_directory, dataset.banks) as clients:
+            await _PassRunner(clients, record, load, f"{load.seed}/{number}").run()
+    finally:
+        if record.ended_at:  # Keep the times and results, even if reading the audit logs failed.
+            path.write_bytes(msgspec.msgpack.encode(record))
     return path
 
 

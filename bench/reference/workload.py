@@ -125,11 +125,14 @@ class Workload:
         for name, kind in template.parameters.items():
             parameters[name] = self._draw_parameter(kind, owners)
         used_names = set(re.findall(r"\$(\w+)", template.sql))
+        sql = template.sql
+        if self._dataset.id_form == "uuid":  # Unlike one string, a list of them is not cast.
+            sql = sql.replace("$accounts", "$accounts::UUID[]")
         contract = {
             "title": template.title,
             "purpose": PURPOSE,
             "owners": sorted(owners),
-            "sql": template.sql,
+            "sql": sql,
             "parameters": {name: value for name, value in parameters.items() if name in used_names},
         }
         return Analysis(template, owners[0], contract)

@@ -17,6 +17,20 @@ trace_funds:
         AND t.booked_at < r.reached_at + INTERVAL '2' DAY)
     SELECT account_id, min(hop) AS hop, count(*) AS path_count FROM reached
     GROUP BY 1 ORDER BY path_count DESC, 1 LIMIT 200
+  trino_sql: |
+    WITH RECURSIVE transfers(account_id, counterparty_account_id, booked_at) AS (
+      SELECT account_id, counterparty_account_id, booked_at FROM alliance.transactions
+      WHERE amount >= $min_amount AND channel IN ('sepa', 'instant', 'wire')
+        AND booked_at >= $since AND booked_at < $until),
+    reached(account_id, reached_at, hop) AS (
+      SELECT counterparty_account_id, booked_at, 1 FROM transfers WHERE account_id IN $accounts
+      UNION ALL
+      SELECT t.counterparty_account_id, t.booked_at, r.hop + 1
+      FROM reached r JOIN transfers t ON t.account_id = r.account_id
+      WHERE r.hop < 3 AND t.booked_at > r.reached_at
+        AND t.booked_at < r.reached_at + INTERVAL '2' DAY)
+    SELECT account_id, min(hop) AS hop, count(*) AS path_count FROM reached
+    GROUP BY 1 ORDER BY path_count DESC, 1 LIMIT 200
 payment_cycles:
   title: Money that returns to its source over three transfers
   window_hours: [720, 1440]
