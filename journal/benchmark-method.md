@@ -1,5 +1,8 @@
 # How the benchmark measures
 
+This entry describes the workload of releases 0.1.0 to 0.3.0. [The full-size workload](full-size-workload.md) replaced it,
+and its commands are in the history at cf38b7c.
+
 ## Problem
 
 The figure that matters is the p99 time from proposal to delivered result, under load and faults.

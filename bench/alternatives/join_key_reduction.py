@@ -103,8 +103,8 @@ async def run_join(
 
         async def pull(fragment, owner, narrow_scan=lambda scan: scan) -> StagedInput:
             request = encode(narrow_scan(query.create_scan(fragment, owner)))
-            part = await workspace.pull(owner.node, request, is_large=fragment is target)
-            return StagedInput(fragment.name, owner.name, part)
+            stream = await workspace.pull(owner.node, request, is_large=fragment is target)
+            return StagedInput(fragment.name, owner.name, *stream.parts)
 
         key_byte_count = 0
         if reducer is None:

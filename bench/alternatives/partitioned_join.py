@@ -44,8 +44,8 @@ async def stage_fragments(
 ) -> list[StagedInput]:
     async def pull(fragment: Fragment, owner: Member) -> StagedInput:
         scan = replace(query.create_scan(fragment, owner), partition=partitions.get(fragment.name))
-        part = await workspace.pull(owner.node, encode(scan), is_large=True)
-        return StagedInput(fragment.name, owner.name, part)
+        stream = await workspace.pull(owner.node, encode(scan), is_large=True)
+        return StagedInput(fragment.name, owner.name, *stream.parts)
 
     return await gather_or_cancel(
         pull(fragment, owner) for owner in owners for fragment in plan.fragments
