@@ -10,7 +10,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
 from consentry.ledger.interface import Record, get_next_void_key
 from consentry.model.consent import Scope, get_origin_id
-from consentry.model.contract import Contract
+from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import UnavailableError
 from consentry.model.records import (
@@ -165,16 +165,19 @@ class Decisions:
         if record is None:
             # Retryable, because a decided record is appended in the background.
             raise UnavailableError(f"{member} has not approved contract {entry.contract_id}")
-        # No record says which column uses a decision saw, so added ones are evaluated each time.
-        has_added_uses = contract is not entry.contract
+        # No record says which column uses or which release's checks a decision saw. So added uses,
+        # and a contract of an earlier format, are evaluated each time.
+        is_outdated = (
+            contract is not entry.contract or contract.format_version < CONTRACT_FORMAT_VERSION
+        )
         entry = SignedContract(entry.contract_id, contract, entry.signed)
         while True:
             decision = decode(record.value, DecisionRecord)
             check_approved(member, decision)
-            if decision.policy_version >= policy_version and not has_added_uses:
+            if decision.policy_version >= policy_version and not is_outdated:
                 return decision
             proposal = await self._reevaluate(entry, decision)
-            if has_added_uses and proposal == decision:
+            if is_outdated and proposal == decision:
                 return decision
             number = get_sequence_number(record.key) + 1
             record, index_records = self.create_records(entry, proposal, number)

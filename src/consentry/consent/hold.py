@@ -128,8 +128,10 @@ class Hold:
         if not 0 < seconds_after_hold <= CLOCK_SKEW_SECONDS_MAX:
             return seconds_after_hold <= 0
         if requester not in self._clock_leads:
+            # Measured from the start of the call, so that a slow reply can only enlarge the lead.
+            start_time = self._environment.get_time()
             time = await call_member(self._transport, requester, ReadMemberTime())
-            self._clock_leads[requester] = time - self._environment.get_time()
+            self._clock_leads[requester] = time - start_time
         return seconds_after_hold <= self._clock_leads[requester]
 
     def _create_void_error(self) -> RefusedError:

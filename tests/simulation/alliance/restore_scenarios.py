@@ -2,6 +2,7 @@
 
 import asyncio
 
+from consentry.consent.hold import ReadMemberTime
 from consentry.consent.messages import DeleteDerivedData, EndDelivery, StopAttempts
 from consentry.consent.older_attempts import StopOlderAttempts
 from consentry.consent.witnesses import GetWitness, StoreWitness
@@ -97,6 +98,10 @@ async def restore_without_contract(seed):
         await workload.officers[OWNER].revoke(scope)
         await force_recovery(snapshot)
         await end_hold(world, OWNER)
+        if seed % 4 == 3:  # The requester's time is stale when it arrives.
+            world.network.get_extra_delay = lambda _source, _destination, request, is_reply: (
+                2.0 * (is_reply and isinstance(request, ReadMemberTime))
+            )
         assert not await analyst.fetch_result(REQUESTER)
         await workload.repeat_run(scope.name)
         await _require_delivery(workload, "liveness")
@@ -262,6 +267,9 @@ MUTATIONS = {
         ],
         requester_clock_ignored=[
             Edit(f"{_HOLD}._is_older", "<= self._clock_leads[requester]", "<= 0")
+        ],
+        lead_measured_after_the_reply=[
+            Edit(f"{_HOLD}._is_older", "time - start_time", "time - self._environment.get_time()")
         ],
     ),
     **group_mutations(

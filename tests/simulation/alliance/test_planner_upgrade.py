@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from consentry.consent import plans
 from consentry.model.errors import InvalidContractError, RefusalReason
+from consentry.policy import evaluation
 from consentry.policy.document import parse_policy
+from consentry.runs import drafting
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.users import OFFICER, Analyst
@@ -56,11 +58,11 @@ async def upgrade_members(world, monkeypatch, members, new_planner):
         machine.engine.create_plan = create_new_plan
 
 
-async def limit_to_joins(world, table):
+async def apply_limits(world, table, limits):
     document = {
         "trusted_escrows": list(MEMBERS),
         "rules": [{"name": "all", "when": "true", "action": "approve"}],
-        "tables": {table: {"columns": {"account_id": ["join"]}}},
+        "tables": {table: limits},
     }
     [machine] = world.list_machines(OWNERS[0])
     call = machine.services.policies.apply_policy(OFFICER, parse_policy(document), 1)
@@ -79,7 +81,8 @@ def test_stored_result_is_fetched_under_the_uses_of_the_new_planner(
         async with start_workload(0) as workload:
             world, draft = workload.world, workload.create_draft(max_runs=2)
             if is_limited:
-                await limit_to_joins(world, planner.find_tables([("", draft.sql)])[0][1])
+                [(_, table), *_] = planner.find_tables([("", draft.sql)])
+                await apply_limits(world, table, {"columns": {"account_id": ["join"]}})
             first = await finish_run(world, lambda analyst: analyst.submit(draft))
             assert await first.fetch_result(REQUESTER)
 
@@ -94,6 +97,35 @@ def test_stored_result_is_fetched_under_the_uses_of_the_new_planner(
             assert world.counts["released batches"] == release_count
 
     monkeypatch.setattr(planner, "create_plan", understate_uses)
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("has_group_size", [False, True])
+def test_approval_of_an_earlier_format_is_evaluated_again(monkeypatch, has_group_size):
+    """Format 2 has no `group_guard`, so its plan does not check the groups as the owner requires."""
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, draft = workload.world, workload.create_draft(max_runs=2)
+            if has_group_size:
+                [(_, table), *_] = planner.find_tables([("", draft.sql)])
+                await apply_limits(world, table, {"min_group_size": 2})
+            with monkeypatch.context() as earlier_release:
+                earlier_release.setattr(drafting, "CONTRACT_FORMAT_VERSION", 2)
+                earlier_release.setattr(drafting, "_create_guard", lambda *_: None)
+                earlier_release.setattr(evaluation, "find_guard_violations", lambda *_: [])
+                earlier_release.setattr(evaluation, "create_form_request", lambda *_, **__: None)
+                first = await finish_run(world, lambda analyst: analyst.submit(draft))
+                assert await first.fetch_result(REQUESTER)
+
+            await upgrade_members(world, monkeypatch, MEMBERS, create_plan)
+            assert await first.fetch_result(REQUESTER) != has_group_size
+            release_count = world.counts["released batches"]
+            second = await finish_run(world, lambda item: item.start_run(first.status.contract_id))
+            assert second.status.state == ("refused" if has_group_size else "ready")
+            assert ("planned without that limit" in (second.status.message or "")) == has_group_size
+            assert (world.counts["released batches"] == release_count) == has_group_size
+
     run_simulation(run_scenario())
 
 

@@ -111,7 +111,7 @@ def test_sweep_closes_the_ended_permits_of_a_holder_together(monkeypatch):
             [owner] = world.list_machines(OWNERS[0])
             [permit] = map(decode_permit, owner.ledger.list_open_local(PERMIT_GROUP))
             assert permit.attempt.run_id == running.status.run_id
-            assert counts["StopAttempts"] <= 2 * 3  # One probe by each approver in each sweep
+            assert counts["StopAttempts"] == 3  # One probe by each approver
 
     run_simulation(run_scenario())
 
