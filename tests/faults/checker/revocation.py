@@ -34,7 +34,8 @@ def check_revocation(history):
             analysis, time - skew, time + skew
         )
         # A bank does not wait for an escrow that it removed, whatever that escrow sends as one.
-        is_escrow = record["kind"] != "release" or record["destination"] == record["bank"]
+        is_from_owner = record["kind"] in ("release", "estimate")
+        is_escrow = not is_from_owner or record["destination"] == record["bank"]
         if revocation and is_escrow and _is_removed(removals, revocation, record["bank"]):
             return None
         return revocation

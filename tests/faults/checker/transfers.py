@@ -67,6 +67,7 @@ def _get_stream_id(record):
 def _can_explain(records, transfer):
     if any(
         record["kind"] != transfer["kind"]
+        or record["start"] > transfer["start"]
         or record["details"].get("closed_at", transfer["end"]) < transfer["end"]
         for record in records
     ):
