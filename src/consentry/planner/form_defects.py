@@ -7,12 +7,10 @@ from consentry.planner.analysis import analyze_request
 from consentry.planner.database import SqlError, evaluate_expression
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import UnsupportedError
-from consentry.planner.group_checks import list_size_filters
+from consentry.planner.group_checks import list_size_filters, rewrite_sums
 from consentry.planner.relations import Scan
 from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form
-from consentry.planner.total_expressions import count_integer_digits, list_constants
-
-_SUMMAND_DIGIT_COUNT_MAX = 20
+from consentry.planner.total_expressions import can_overflow_sum, list_constants
 
 
 def find_form_defect(request: FormRequest) -> str | None:
@@ -28,6 +26,8 @@ def find_form_defect(request: FormRequest) -> str | None:
         form = analyze_form(query.root, {*request.tables, *(guard.tables if guard else ())})
         _check_constants(form, request)
         _check_interested_rows(form, request)
+        if guard is not None:
+            rewrite_sums(query.root, guard)  # Raises if the plan cannot separate the sums
         if list_size_filters(form) or (guard and guard.omits_small_groups):
             _check_overflow(form, request)
     except (UnsupportedError, InvalidContractError) as error:
@@ -85,7 +85,5 @@ def _check_overflow(form: SafeForm, request: FormRequest) -> None:
     """The sums of omitted groups are computed too, and loaded rows could make one overflow."""
     for argument in form.summed_arguments:
         (origin,) = form.rows.find_origins(argument)
-        scale = int(argument.type.rstrip(")").partition(",")[2] or 0)
-        digit_count = (count_integer_digits(argument.type) or 0) + scale
-        if digit_count > _SUMMAND_DIGIT_COUNT_MAX and _has_interested_rows(origin.scan, request):
+        if can_overflow_sum(argument.type) and _has_interested_rows(origin.scan, request):
             raise UnsafeFormError(f"it omits groups, and a sum of {origin} can overflow")

@@ -2,7 +2,7 @@
 
 They measure each group before HAVING and LIMIT, and do not count the rows of members that get the
 result. Each returns one row: the smallest size, the smallest size under `strict_groups`, and the
-greatest number of times that a join repeats a summed row. NULL passes.
+greatest number of times that a join repeats a summed or counted value. NULL passes.
 """
 
 from collections.abc import Callable, Sequence
@@ -30,6 +30,7 @@ from consentry.planner.group_sizes import (
 )
 from consentry.planner.group_sources import SIZE_TYPE
 from consentry.planner.lineage import is_correlation_key
+from consentry.planner.relation_sql import can_format_relation
 from consentry.planner.relations import (
     OWNER_COLUMN,
     ROW_ID_COLUMN,
@@ -46,6 +47,7 @@ from consentry.planner.relations import (
     rewrite_relations,
 )
 from consentry.planner.safe_forms import SafeForm, analyze_form
+from consentry.planner.separate_sums import separate_sums
 
 CHECK_COLUMN_NAMES = ("size", "strict_size", "repetition_count")
 
@@ -74,6 +76,23 @@ def omit_small_groups(root: Relation, guard: GroupGuard) -> Relation:
     groups = _measure_form(form, guard)
     visible = Project((groups,), groups.columns[: len(form.aggregate.types)])
     return replace_relations(root, {form.aggregate: visible})
+
+
+def rewrite_sums(root: Relation, guard: GroupGuard) -> Relation:
+    """Return `root` with `separate_sums` applied. Raises `UnsupportedError` if it cannot be."""
+    form = analyze_form(root, guard.tables)
+    calls = separate_sums(form, guard)
+    if calls == form.calls:
+        return root
+    groups = Aggregate((form.rows.relation,), form.keys, calls)
+    rewritten = replace_relations(root, {form.aggregate: groups})
+    has_step = any(isinstance(relation, Saved) for relation in list_relations([root]))
+    if has_step or not can_format_relation(rewritten, len(root.types)):
+        raise UnsupportedError(
+            "it sums floating-point or wide numbers with those of the requester or a recipient, "
+            "and also saves a step or uses a lambda, a row value or COLLATE"
+        )
+    return rewritten
 
 
 def list_size_filters(form: SafeForm) -> list[Expression]:
@@ -156,6 +175,12 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
     arguments: dict[Scan, list[Expression]] = {s: [] for s in rows.scans if form.is_guarded(s)}
     for argument in form.summed_arguments:
         arguments.setdefault(rows.find_origins(argument)[0].scan, []).append(argument)
+    # Repeating one row would show whether its value is NULL. A join shows that for its own keys.
+    counted_scans = {
+        column.scan
+        for column in form.list_counted_columns(is_distinct=False)
+        if column not in form.selectors and not (column.is_subject or column.is_owner)
+    }
     sizes, strict_sizes, repetitions = [], [], []
     for scan, summed in arguments.items():
         values = [create_generated("BOOLEAN", "{} IS NOT NULL", item) for item in summed]
@@ -166,7 +191,7 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
             is_nonzero = create_generated("BOOLEAN", "CAST({} AS DOUBLE) != 0", item)
             count = _count_scan(form, guard, scan, is_nonzero)
             strict_sizes.append(create_generated(SIZE_TYPE, "(2 * {} - 1)", count))
-        if summed and len(rows.scans) > 1:
+        if (summed or scan in counted_scans) and len(rows.scans) > 1:
             row_id = rows.find_column(scan, ROW_ID_COLUMN.name)
             template = "count({}) OVER (PARTITION BY {})"
             repetitions.append(create_generated(SIZE_TYPE, template, row_id, row_id))
@@ -182,7 +207,7 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
         key if key.kind == "column" else create_generated(key.type, "TRY({})", key)
         for key in form.keys
     )
-    groups = Aggregate((source,), keys, form.calls + measures)
+    groups = Aggregate((source,), keys, separate_sums(form, guard) + measures)
     if not guard.omits_small_groups:
         return groups
     template = f"({{}} >= {_THRESHOLD} OR {_THRESHOLD} <= 1)"

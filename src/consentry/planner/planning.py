@@ -6,6 +6,7 @@ return wrong rows, it is generated from its relations.
 """
 
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 from msgspec import structs
@@ -34,6 +35,7 @@ from consentry.planner.group_checks import (
     FAILING_CHECK,
     create_group_checks,
     omit_small_groups,
+    rewrite_sums,
 )
 from consentry.planner.group_sizes import append_size, create_size_query, measure_groups
 from consentry.planner.inference.reductions import reduce_fragments
@@ -237,7 +239,11 @@ def _create_draft(
         root, size = measure_groups(unmeasured, shares_ties=has_size_query)
     else:
         checks = _create_checks(unmeasured, guard)
-        unmeasured = _omit_groups(query, guard) if guard.omits_small_groups else unmeasured
+        if guard.omits_small_groups:
+            unmeasured = _omit_groups(query, guard)
+        else:
+            with suppress(UnsupportedError):  # No rule approves such a query
+                unmeasured = rewrite_sums(unmeasured, guard)
         root, size = unmeasured, None
     has_generated_steps = all(can_format_relation(s, len(s.types)) for s in _list_saved(root))
     if not has_generated_steps:  # A step that runs as written has no hidden columns

@@ -44,7 +44,7 @@ from consentry.planner.total_expressions import (
 )
 
 _COUNTS = ("count", "count_star")
-_SUMS = ("sum", "avg", "mean")
+SUM_NAMES = ("sum", "avg", "mean")
 _RANGE_COMPARISONS = ("=", "<", "<=", ">", ">=")
 _SCAN_COUNT_MAX = 16
 
@@ -111,11 +111,24 @@ class SafeForm:
 
     @property
     def summed_arguments(self) -> list[Expression]:
-        calls = (call for call in self.calls if call.name in _SUMS)
-        return list(dict.fromkeys(call.children[0].children[0] for call in calls))
+        calls = (call for call in self.calls if call.name in SUM_NAMES)
+        return list(dict.fromkeys(map(get_argument, calls)))
+
+    def list_counted_columns(self, *, is_distinct: bool) -> list[ScanColumn]:
+        """Return the arguments of `count(DISTINCT)`, or else those of plain `count`."""
+        return [
+            origin
+            for call in self.calls
+            if call.name == "count" and is_distinct_call(call) == is_distinct
+            for origin in self.rows.find_origins(call)
+        ]
 
     def is_guarded(self, scan: Scan) -> bool:
         return (scan.table.owner, scan.table.table) in self.guarded_tables
+
+
+def get_argument(call: Expression) -> Expression:
+    return call.children[CallClause.ARGUMENTS].children[0]
 
 
 def analyze_form(root: Relation, guarded_tables: Collection[TableKey]) -> SafeForm:
@@ -268,7 +281,7 @@ def _check_total(form: SafeForm, expression: Expression, role: str, digit_count:
 
 
 def _check_call(call: Expression) -> None:
-    if call.kind != "aggregate" or call.name not in _COUNTS + _SUMS:
+    if call.kind != "aggregate" or call.name not in _COUNTS + SUM_NAMES:
         raise UnsafeFormError(f"it uses {call.name or 'an aggregate'}, not count, sum or avg")
     if any(clause.children for clause in call.children[CallClause.ARGUMENT_ORDER :]):
         raise UnsafeFormError(f"{call.name.removesuffix('_star')} has a FILTER or ORDER BY clause")
@@ -282,5 +295,5 @@ def _check_call(call: Expression) -> None:
             "FLOAT",
             "DOUBLE",
         )
-        if call.name in _SUMS and (is_distinct_call(call) or not is_number):
+        if call.name in SUM_NAMES and (is_distinct_call(call) or not is_number):
             raise UnsafeFormError(f"{call.name} has DISTINCT, or an argument that is no number")

@@ -33,6 +33,7 @@ _INTEGER_DIGIT_COUNTS = dict(zip(INTEGER_TYPES, (3, 3, 5, 5, 10, 10, 19, 20, 39,
 _TIME_TYPES = ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 # A sum of 10^9 values of 19 digits has at most this many digits.
 SUM_DIGIT_COUNT = 28
+_SUMMAND_DIGIT_COUNT_MAX = 20
 
 
 def find_partial_operation(expression: Expression, digit_count_max: int = 39) -> Expression | None:
@@ -61,6 +62,11 @@ def count_integer_digits(type_name: str) -> int | None:
     if match := _DECIMAL.fullmatch(type_name):
         return int(match[1]) - int(match[2])
     return _INTEGER_DIGIT_COUNTS.get(type_name)
+
+
+def can_overflow_sum(type_name: str) -> bool:
+    digit_count = (count_integer_digits(type_name) or 0) + _get_scale(type_name)
+    return digit_count > _SUMMAND_DIGIT_COUNT_MAX
 
 
 def _is_total_operation(expression: Expression, digit_count_max: int) -> bool:

@@ -49,7 +49,7 @@ def _run_group_check(session: Session, sql: str, size_min: int, is_strict: bool)
         )
     if is_strict and (row["repetition_count"] or 0) > 1:
         raise _create_refusal(
-            "a join repeats a row that the query sums or averages, which gives that row a weight. "
+            "a join repeats a row whose value the query aggregates, which gives that row a weight. "
             "Join on a unique key of the other table, or filter with IN (SELECT ...)"
         )
 
