@@ -102,7 +102,7 @@ def test_stored_result_is_fetched_under_the_uses_of_the_new_planner(
 
 @pytest.mark.parametrize("has_group_size", [False, True])
 def test_approval_of_an_earlier_format_is_evaluated_again(monkeypatch, has_group_size):
-    """Format 2 has no `group_guard`, so its plan does not check the groups as the owner requires."""
+    """Format 2 has no `group_guard`, so its plan lacks the checks that the owner requires."""
 
     async def run_scenario():
         async with start_workload(0) as workload:
