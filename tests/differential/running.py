@@ -14,7 +14,7 @@ from tests.differential.in_process import InProcessTarget
 from tests.integration.consent.helpers import create_policy, list_releases, wait_until
 
 _ESCROW = "bank_04"
-# Escrows that divide most inputs from small and from large tables into a few partitions
+# Escrows that divide most inputs from small and from large tables into buckets
 _PARTITION_BYTES = {"bank_02": 800, "bank_03": 60_000}
 _LARGE_PART_BYTES = 50_000
 _RULE = {"name": "all", "when": "true", "action": "approve", "allow_join_keys": True}
@@ -94,7 +94,7 @@ class AllianceTarget:
             return []
         is_large = any(name in statement.sql for name in self._large_tables)
         run, table = self._run_contract(statement, escrows=[list(_PARTITION_BYTES)[is_large]])
-        is_partitioned = any("partition" in r.details for r in list_releases(self._alliance, run))
+        is_partitioned = any("buckets" in r.details for r in list_releases(self._alliance, run))
         return [Run(table, is_mode_used=is_partitioned)]
 
     def run_with_keys(self, statement, key_name):

@@ -1,4 +1,4 @@
-"""Partitioned runs and shared join keys, against lost nodes and revocations."""
+"""Runs with stages and shared join keys, against lost nodes and revocations."""
 
 import time
 from contextlib import ExitStack
@@ -36,27 +36,26 @@ def module_users(module_users):
     return module_users
 
 
-def list_partition_holders(users, proposal):
+def list_bucket_receivers(users, proposal):
     releases = list_records(users, OTHER_OWNER, proposal, "release")
-    return sorted({item.details["receiver"] for item in releases if "partition" in item.details})
+    return sorted({item.details["receiver"] for item in releases if "buckets" in item.details})
 
 
-def start_held_partition(testbed, users, stack):
-    """Return a partitioned run, and a node whose partition waits in the middle of a stream."""
+def start_held_bucket(testbed, users, stack):
+    """Return a run with stages, and a node whose bucket waits in the middle of a stream."""
     started_at = time.time()
-    # The first attempt, which finds the inputs too large, needs only one stream of each table.
     stack.enter_context(hold_transfers(testbed, OTHER_OWNER))
     proposal = submit_analysis(users, "wires_outer")
-    holder, *_ = wait_until(lambda: list_partition_holders(users, proposal), "a partition")
+    holder, *_ = wait_until(lambda: list_bucket_receivers(users, proposal), "a bucket")
     wait_for_transfer(testbed, OTHER_OWNER, started_at, [holder])
     return proposal, holder
 
 
 @pytest.mark.parametrize("template", ["wires_inner", "wires_outer"])
-def test_large_join_is_partitioned_over_the_nodes_of_the_escrow(users, template):
+def test_large_join_is_spread_over_the_nodes_of_the_escrow(users, template):
     proposal = submit_analysis(users, template, function="add_nonce", purpose="fraud_2")
     assert len(assert_delivered(users, proposal)["nonces"]) == 1  # The function ran once
-    assert len(list_partition_holders(users, proposal)) > 1
+    assert len(list_bucket_receivers(users, proposal)) > 1
 
 
 @pytest.mark.parametrize("condition", ["false_row_limit", "false_group_size"])
@@ -66,19 +65,19 @@ def test_conditions_apply_to_the_merged_result(users, condition):
 
 
 @pytest.mark.parametrize("fault", ["stop_nodes", "pause_nodes", "isolate_nodes"])
-def test_lost_partition_is_repeated_on_the_pinned_snapshots(testbed, users, fault):
+def test_lost_bucket_is_repeated_on_the_pinned_snapshots(testbed, users, fault):
     expected = assert_delivered(users, submit_analysis(users, "wires_outer"))
     with ExitStack() as faults:
         with ExitStack() as hold:
-            proposal, holder = start_held_partition(testbed, users, hold)
+            proposal, holder = start_held_bucket(testbed, users, hold)
             users.append_batch(OTHER_OWNER)
             faults.enter_context(getattr(testbed, fault)([holder]))
         assert assert_delivered(users, proposal) == expected
 
 
-def test_revocation_stops_every_partition_while_one_of_their_nodes_is_paused(testbed, users):
+def test_revocation_stops_every_stage_while_one_of_their_nodes_is_paused(testbed, users):
     with ExitStack() as pause, ExitStack() as hold:
-        proposal, holder = start_held_partition(testbed, users, hold)
+        proposal, holder = start_held_bucket(testbed, users, hold)
         pause.enter_context(testbed.pause_nodes([holder]))
         acknowledged_at = revoke_contract(users, proposal)
     assert_refused(users, proposal)

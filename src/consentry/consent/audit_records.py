@@ -88,6 +88,7 @@ def _read_release(record: Record) -> _Fields:
         "row_filter": release.row_filter,
         "snapshot_id": release.snapshot_id,
         "stream_id": release.stream_id,
+        "buckets": release.buckets,
         "partition": release.partition,
         "recipient": release.recipient,
     }

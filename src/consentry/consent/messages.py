@@ -2,20 +2,23 @@
 
 from typing import Annotated, ClassVar
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
+from consentry.consent.streams import StreamRequest
 from consentry.engine.interface import JoinKeys
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Attempt, FenceReceipt
 from consentry.model.identity import NodeId
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
+from consentry.model.stages import FragmentLayout
 from consentry.model.storage import Catalog
 from consentry.model.views import ExpectedDecision, Holding
 from consentry.transport.interface import Lane, Request
 
 CATALOG_LIFETIME_SECONDS = 30.0
 ATTEMPT_COUNT_MAX = 256  # Per request
+BUCKET_COUNT_MAX = 160  # A stage's output has up to the square of this many pieces
 _INPUT_COUNT_MAX = 1024
 
 _AttemptId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -135,19 +138,41 @@ class Stripe(Struct, frozen=True, array_like=True):
 
 
 class InputRequest(Struct, frozen=True):
-    fragment_name: str  # Under a partition's permits, the name of a `PartitionInput`
+    fragment_name: str
     stripe: Stripe = Stripe()
     keys: JoinKeys | None = None  # For the target of a `KeyFlow`
 
 
-class ReleaseRequest(Struct, frozen=True):
+class BucketRequest(Struct, frozen=True):
+    """Selects rows by a hash that the owner derives itself. It can only narrow a release."""
+
+    layout: FragmentLayout
+    bucket_count: Annotated[int, Meta(ge=1, le=BUCKET_COUNT_MAX)]
+    buckets: Annotated[tuple[int, ...], Meta(min_length=1, max_length=BUCKET_COUNT_MAX)]
+    engine_version: Annotated[str, Meta(max_length=64)]
+
+    def __post_init__(self) -> None:
+        if len(set(self.buckets) & set(range(self.bucket_count))) != len(self.buckets):
+            raise ValueError(f"buckets={self.buckets} must differ and be below {self.bucket_count}")
+
+    def __str__(self) -> str:
+        return f"{', '.join(str(bucket + 1) for bucket in self.buckets)} of {self.bucket_count}"
+
+
+class ReleaseRequest(StreamRequest, frozen=True):
     """Holder to owner, on a data connection. One stream answers it."""
 
     permit_set: bytes  # An encoded `PermitSet`
     inputs: Annotated[tuple[InputRequest, ...], Meta(min_length=1, max_length=_INPUT_COUNT_MAX)]
     # If set, the owner may answer with estimates. It does so for more rows than this Arrow size.
     unannounced_bytes_max: int | None = None
-    tags: dict[str, bytes] = {}  # By issuer: its `PermitGrant.tags` entry for this owner
+    # By issuer: its `PermitGrant.tags` entry for this owner
+    tags: dict[str, bytes] = field(default_factory=dict)
+    buckets: BucketRequest | None = None  # Of the only input. The stream has one input per bucket
+
+    def __post_init__(self) -> None:
+        if self.buckets and (len(self.inputs) > 1 or self.unannounced_bytes_max is not None):
+            raise ValueError("a request for buckets has one input, and gets no estimate")
 
 
 class ReturnPermits(Request[None], frozen=True):

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from consentry.consent.hold import Hold
+from consentry.consent.streams import StreamRouter
 from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
@@ -49,6 +50,10 @@ class Resources:
     @cached_property
     def hold(self) -> Hold:
         return Hold(self.environment, self.transport, self.ledger)
+
+    @cached_property
+    def streams(self) -> StreamRouter:
+        return StreamRouter(self.engine)
 
     def create_record(
         self, key: str, value: object, *, group: str = "", topic: str = "", subject: str = ""

@@ -11,7 +11,7 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Workspace
 from consentry.escrow.messages import ExecuteRun
-from consentry.model.consent import Partition, Snapshots
+from consentry.model.consent import Snapshots
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
 from consentry.model.plan import ContainedPlan
@@ -32,7 +32,7 @@ class Execution:
     entry: SignedContract
     held: HeldAttempt
     workspace: Workspace
-    plan: ContainedPlan  # Partitions and reuse are variants of it, over the same fragments
+    plan: ContainedPlan  # Stages and reuse are variants of it, over the same fragments
 
     @property
     def conditions(self) -> Conditions:
@@ -58,7 +58,6 @@ class AttemptRunner:
         operation: Callable[[Execution], Awaitable[ResultT]],
         *,
         origin_ids: Sequence[str] = (),
-        partition: Partition | None = None,
     ) -> ResultT:
         """Run `operation` under fresh permits, then wipe its workspace and return the permits."""
         resources = self._resources
@@ -98,7 +97,6 @@ class AttemptRunner:
             escrow=resources.member,
             origin_ids=tuple(origin_ids),
             snapshots=request.snapshots,
-            partition=partition,
         )
         task = resources.tasks.start(execute())
         try:

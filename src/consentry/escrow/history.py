@@ -6,7 +6,6 @@ The lookups read only the local replica. A missed record costs one repetition on
 from consentry.consent.resources import Resources
 from consentry.escrow.objects import get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.consent import PartitionScheme
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, ErrorInfo, RefusedError
 from consentry.model.identity import NodeId
@@ -18,7 +17,6 @@ class RunHistory:
     def __init__(self, resources: Resources, contract_id: str, run_id: str) -> None:
         self._resources = resources
         self._failure_key = f"failure/{contract_id}/{run_id}"
-        self._scheme_key = f"partition_scheme/{contract_id}/{run_id}"
         self._result_prefix = f"computed/{contract_id}/{run_id}/"
         self._placement_prefix = f"placement/{contract_id}/{run_id}/"
 
@@ -53,16 +51,6 @@ class RunHistory:
         if self.get_placement() != node:
             record = self._create_next_record(self._placement_prefix, node)
             await self._resources.ledger.append([record])
-
-    def get_scheme(self) -> PartitionScheme | None:
-        record = self._resources.ledger.get_local(self._scheme_key)
-        return decode(record.value, PartitionScheme) if record else None
-
-    async def pin_scheme(self, proposal: PartitionScheme) -> PartitionScheme:
-        """Return the run's one scheme, which is `proposal` unless another was decided first."""
-        record = self._resources.create_record(self._scheme_key, proposal)
-        (chosen,) = await self._resources.ledger.decide([record])
-        return decode(chosen.value, PartitionScheme)
 
     def _create_next_record(self, prefix: str, value: object) -> Record:
         last = self._resources.ledger.get_last_local(prefix)

@@ -1,32 +1,31 @@
-"""Computes and stores a run's result, in one attempt or as partitions and a merging attempt."""
+"""Computes and stores a run's result, as one job or as stages and a final job."""
 
 import logging
+from collections import Counter
 from collections.abc import Mapping, Sequence
-from functools import partial
 
 from consentry.consent.attempts import notify_driver
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import AnnounceResult
-from consentry.consent.partitions import resolve_scheme
 from consentry.consent.resources import Resources
-from consentry.engine.interface import Job, JobOutput, StagedInput
+from consentry.engine.interface import Job, JobOutput, Relation, StagedInput
 from consentry.escrow.admission import Admission, Reservation, format_requester
-from consentry.escrow.attempts import AttemptRunner, AttemptStoppedError, Execution
+from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import StoredResult
-from consentry.escrow.partitioning import OversizedInputError, check_input_size
-from consentry.escrow.partitions import Partitions, verify_outputs
 from consentry.escrow.retention import Retention
+from consentry.escrow.stages.coordination import compute_stages
+from consentry.escrow.stages.scheme import Scheme, create_scheme
+from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.staging import Stager
-from consentry.model.consent import PartitionScheme
-from consentry.model.errors import ConflictError, RefusedError
+from consentry.escrow.stripes import OwnerEstimate
+from consentry.model.errors import ConflictError
 from consentry.model.flows import Flows
 from consentry.model.plan import Plan
 from consentry.model.runs import ResultReference
-from consentry.model.storage import Blob
 from consentry.model.tasks import gather_or_cancel
 from consentry.protocol.releasing import are_origins_permitted
 from consentry.runtime.timings import enter_phase
@@ -45,7 +44,7 @@ class Jobs:
         admission: Admission,
         runner: AttemptRunner,
         stager: Stager,
-        partitions: Partitions,
+        sessions: Sessions,
         intermediates: Intermediates,
         retention: Retention,
     ) -> None:
@@ -54,55 +53,46 @@ class Jobs:
         self._admission = admission
         self._runner = runner
         self._stager = stager
-        self._partitions = partitions
+        self._sessions = sessions
         self._intermediates = intermediates
         self._retention = retention
 
     async def compute_result(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
     ) -> ResultReference:
-        run_whole = partial(self._run_whole, entry, request, reuse, history)
-        scheme = None if reuse else history.get_scheme()
-        if scheme is None:
-            try:
-                return await run_whole(may_partition=True)
-            except OversizedInputError as error:
-                scheme = await history.pin_scheme(error.scheme)
-        if request.delegation is not None:
-            raise AttemptStoppedError("partitions need the snapshots, which the driver then brings")
-        await history.record_placement()
-        delete_outputs = partial(
-            self._retention.delete_partial_outputs, entry.contract_id, request.run_id
-        )
         try:
-            result = await self._run_partitioned(entry, request, scheme)
-        except RefusedError:  # After any other error, the next request finds the outputs
-            self._resources.tasks.start(delete_outputs())
-            raise
+            return await self._run_attempt(entry, request, reuse, history, may_use_stages=True)
         except ConflictError as error:  # Some node runs another version
-            _logger.warning("cannot partition the run: %s", error, extra={"run_id": request.run_id})
-            result = await run_whole(may_partition=False)
-        self._resources.tasks.start(delete_outputs())
-        return result
+            _logger.warning("cannot use stages: %s", error, extra={"run_id": request.run_id})
+            return await self._run_attempt(entry, request, reuse, history, may_use_stages=False)
 
-    async def _run_whole(
+    async def _run_attempt(
         self,
         entry: SignedContract,
         request: ExecuteRun,
         candidate: Reuse | None,
         history: RunHistory,
         *,
-        may_partition: bool,
+        may_use_stages: bool,
     ) -> ResultReference:
         async def execute(execution: Execution) -> ResultReference:
             reuse, permits = candidate, execution.held.permits
             if reuse is not None and not are_origins_permitted(reuse.origins, permits):
                 reuse = None
             plan = reuse.plan if reuse else execution.plan.plan
-            inputs = await self._stage_whole(
-                execution, plan, reservation, history, may_partition and reuse is None
+            inputs, scheme = await self._stage_inputs(
+                execution, plan, reservation, history, may_use_stages and reuse is None
             )
-            return await self._finish_job(execution, reservation, plan, inputs=inputs, reuse=reuse)
+            if scheme is None:
+                return await self._finish_job(execution, reservation, plan, inputs, reuse=reuse)
+            inputs = await compute_stages(
+                self._resources, self._sessions, execution, request, scheme, inputs
+            )
+            stages = map(scheme.plan.get_stage, scheme.plan.final_inputs)
+            relations = [Relation(stage.name, stage.columns) for stage in stages]
+            return await self._finish_job(
+                execution, reservation, scheme.plan.final, inputs, relations
+            )
 
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
         with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
@@ -116,61 +106,59 @@ class Jobs:
             if plan.get_fragments(owner):
                 self._resources.engine.preconnect(request.get_first_node(owner), 1)
 
-    async def _stage_whole(
+    async def _stage_inputs(
         self,
         execution: Execution,
         plan: Plan,
         reservation: Reservation,
         history: RunHistory,
-        may_partition: bool,
-    ) -> list[StagedInput]:
-        resources = self._resources
+        may_use_stages: bool,
+    ) -> tuple[list[StagedInput], Scheme | None]:
+        """Return the rows that this node pulls whole, and the scheme that covers the others."""
+        resources, limit_bytes, scheme = self._resources, self._admission.partition_bytes, None
         enter_phase("transfer")
 
-        async def admit_inputs(fragment_bytes: Mapping[str, int]) -> None:
-            if may_partition and not flows:
-                node_count = len(resources.environment.roster.get_member(resources.member).nodes)
-                limit_bytes = self._admission.partition_bytes
-                await check_input_size(
-                    resources.engine, execution, fragment_bytes, node_count, limit_bytes
+        async def admit_inputs(
+            fragment_bytes: Mapping[str, int], estimates: Sequence[OwnerEstimate]
+        ) -> set[tuple[str, str]]:
+            nonlocal scheme
+            # Join keys need their whole source, and would travel with every bucket's request.
+            if may_use_stages and not flows:
+                scheme = await create_scheme(
+                    resources, execution, fragment_bytes, estimates, limit_bytes
                 )
             await reservation.reserve_disk(sum(fragment_bytes.values()))
-            if sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
+            if scheme is not None or sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
                 await history.record_placement()
+            return (
+                {(item.owner, item.fragment_name) for item in scheme.sources} if scheme else set()
+            )
 
         if flows := list_key_flows(execution, plan):
             # The audit trail needs the contract behind a release, even if no result follows.
             await resources.ledger.append([self._contracts.create_record(execution.entry)])
             memory_bytes = self._admission.job_bytes_min
-            return await self._stager.stage_with_keys(
+            inputs = await self._stager.stage_with_keys(
                 execution, plan.fragments, flows, admit_inputs, memory_bytes
             )
-        return await self._stager.stage_fragments(execution, plan.fragments, admit_inputs)
-
-    async def _run_partitioned(
-        self, entry: SignedContract, request: ExecuteRun, scheme: PartitionScheme
-    ) -> ResultReference:
-        plan = await resolve_scheme(self._resources.engine, entry.contract, scheme)
-        enter_phase("compute")
-        outputs = await self._partitions.compute_partitions(request, scheme)
-
-        async def merge_outputs(execution: Execution) -> ResultReference:
-            verify_outputs(execution, scheme, outputs)
-            partials = [output.blob for output in outputs]
-            return await self._finish_job(execution, reservation, plan.merge, partials=partials)
-
-        with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
-            await reservation.admit_attempt()
-            return await self._runner.run_attempt(entry, request, merge_outputs)
+        else:
+            inputs = await self._stager.stage_fragments(execution, plan.fragments, admit_inputs)
+        if may_use_stages and scheme is None:
+            staged_bytes: Counter[str] = Counter()
+            for item in inputs:
+                staged_bytes[item.fragment_name] += item.part.byte_count
+            # These rows have crossed this node's link already, so only its memory merits stages.
+            limit_bytes = self._admission.large_bytes // 2
+            scheme = await create_scheme(resources, execution, staged_bytes, (), limit_bytes)
+        return inputs, scheme
 
     async def _finish_job(
         self,
         execution: Execution,
         reservation: Reservation,
         plan: Plan,
-        *,
-        inputs: Sequence[StagedInput] = (),
-        partials: Sequence[Blob] = (),
+        inputs: Sequence[StagedInput],
+        relations: Sequence[Relation] = (),
         reuse: Reuse | None = None,
     ) -> ResultReference:
         """Run `plan` with the contract's function and conditions, and store the result."""
@@ -178,7 +166,7 @@ class Jobs:
         saved = {name: item.blob for name, item in reuse.intermediates.items()} if reuse else {}
         memory_bytes = await reservation.reserve_memory(
             sum(item.part.byte_count for item in inputs)
-            + sum(blob.byte_count for blob in (*saved.values(), *partials))
+            + sum(blob.byte_count for blob in saved.values())
         )
         job = Job(
             plan=plan,
@@ -188,7 +176,7 @@ class Jobs:
             inputs=tuple(inputs),
             intermediates=saved,
             memory_bytes=memory_bytes,
-            partials=tuple(partials),
+            relations=tuple(relations),
             requester=format_requester(contract),
         )
         output = await execution.workspace.compute(job)
@@ -219,10 +207,11 @@ class Jobs:
             row_count=output.row_count,
             epoch=resources.hold.epoch,
         )
+        plan = reuse.plan if reuse else execution.plan.plan
         records = [
             *result.create_records(),
             self._contracts.create_record(entry),
-            *self._intermediates.create_records(entry, snapshots, reuse, job.plan, output.steps),
+            *self._intermediates.create_records(entry, snapshots, reuse, plan, output.steps),
         ]
         reference = ResultReference(
             resources.member,

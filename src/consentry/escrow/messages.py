@@ -6,8 +6,7 @@ from typing import ClassVar
 from msgspec import Struct
 
 from consentry.consent.messages import Delegation
-from consentry.escrow.objects import PartialOutput
-from consentry.model.consent import Partition, Snapshots
+from consentry.model.consent import Snapshots
 from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
 from consentry.model.runs import ResultReference
@@ -100,19 +99,6 @@ class AwaitJob(Request[ExecutionReply | None], frozen=True):
     is_internal: ClassVar[bool] = True
     contract_id: str
     run_id: str
-
-
-class PartitionReply(Struct, frozen=True):
-    output: PartialOutput | None = None
-    waiting_for: str = ""  # Without an output: the member that the node could not reach
-
-
-class ExecutePartition(Request[PartitionReply], frozen=True):
-    """From the node that coordinates a partitioned run to the one that computes a partition."""
-
-    is_internal: ClassVar[bool] = True
-    run: ExecuteRun
-    partition: Partition
 
 
 class PreviewReuse(Request[tuple[str, ...]], frozen=True):

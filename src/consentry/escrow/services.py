@@ -13,9 +13,9 @@ from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.jobs import Jobs
 from consentry.escrow.join_keys import KeySender
 from consentry.escrow.load_reports import LoadReports
-from consentry.escrow.partitions import Partitions
 from consentry.escrow.results import ResultSender
 from consentry.escrow.retention import Retention
+from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.staging import Stager
 
 
@@ -33,16 +33,12 @@ def start_escrow(
     stager = Stager(resources, attempts, KeySender(resources, releases), admission.partition_bytes)
     intermediates = Intermediates(resources, contracts.plans, limits.intermediate_bytes)
     retention = Retention(resources, intermediates)
-    partitions = Partitions(
-        resources, contracts, admission, cancellations, runner, stager, retention
-    )
-    jobs = Jobs(
-        resources, contracts, admission, runner, stager, partitions, intermediates, retention
-    )
+    sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner)
+    jobs = Jobs(resources, contracts, admission, runner, stager, sessions, intermediates, retention)
     executions = Executions(resources, contracts, policies, cancellations, jobs, intermediates)
     executions.start()
     LoadReports(resources, policies, admission, executions, intermediates).start()
     cancellations.start()
-    partitions.start()
+    sessions.start()
     ResultSender(resources, attempts, releases).start()
     retention.start()

@@ -2,8 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from functools import partial
 
 from consentry.consent.attempts import Attempts, MemberUnavailableError
@@ -13,7 +12,12 @@ from consentry.engine.interface import InputEstimate, StagedInput, StagedPart, S
 from consentry.escrow.attempts import Execution
 from consentry.escrow.join_keys import KeySender, KeySet, collect_key_set
 from consentry.escrow.stream_hedging import pull_from_replicas
-from consentry.escrow.stripes import check_estimates, divide_requests, get_stream_count_max
+from consentry.escrow.stripes import (
+    OwnerEstimate,
+    check_estimates,
+    divide_requests,
+    get_stream_count_max,
+)
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
@@ -22,21 +26,37 @@ from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import rank_from_node
 
 _LARGE_STREAM_BYTES_MIN = 16 << 20
+_SHARE_COUNT_MAX = 16  # A smaller share of the limit would cost small runs a second round
 _UNANNOUNCED_BYTES_MAX = 64 << 20
 
-# Receives the expected Arrow size of each fragment, over all owners.
-EstimateObserver = Callable[[Mapping[str, int]], Awaitable[None]]
+# Receives the expected Arrow size of each fragment over all owners, and the estimates of the rows
+# that are not staged yet. Returns the (owner, fragment name) pairs that it will pull itself.
+EstimateObserver = Callable[
+    [Mapping[str, int], Sequence[OwnerEstimate]], Awaitable[Collection[tuple[str, str]]]
+]
 
 
-@dataclass(frozen=True, slots=True)
-class _OwnerEstimate:
-    owner: str
-    inputs: Sequence[InputRequest]
-    estimates: Sequence[InputEstimate]
+async def pull_from_owner(
+    resources: Resources,
+    nodes: Sequence[NodeId],
+    pull: Callable[[NodeId, asyncio.Event], Awaitable[StagedStream]],
+    offset: int = 0,
+) -> StagedStream:
+    """Like `pull_from_replicas`, with the errors on which a run's driver acts."""
 
-    @property
-    def byte_count(self) -> int:
-        return sum(item.size_class for item in self.estimates)
+    async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream | DiskWriteError:
+        try:
+            return await pull(node, stalled)
+        except DiskWriteError as error:  # Returned, so that no other replica is tried
+            return error
+
+    try:
+        stream = await pull_from_replicas(resources, nodes, pull_from_node, offset)
+    except UnavailableError as error:
+        raise MemberUnavailableError(str(error), nodes[0].member) from None
+    if isinstance(stream, DiskWriteError):
+        raise stream
+    return stream
 
 
 class Stager:
@@ -109,14 +129,14 @@ class _Staging:
     async def stage_fragments(
         self, fragments: Sequence[Fragment], large_bytes: int, observer: EstimateObserver | None
     ) -> list[StagedInput]:
-        share_bytes = large_bytes // len(self._parts)
+        share_bytes = large_bytes // min(len(self._parts), _SHARE_COUNT_MAX)
         answers = await gather_or_cancel(
             self._stage_small_inputs(owner, fragments, share_bytes) for owner in self._parts
         )
         if large := [answer for answer in answers if answer is not None]:
             fragment_bytes = self._sum_fragment_bytes(large)
-            if observer is not None:
-                await observer(fragment_bytes)
+            omitted = await observer(fragment_bytes, large) if observer else ()
+            large = [rest for item in large if (rest := item.omit_inputs(omitted)).inputs]
             total_bytes = fragment_bytes.total()
             await gather_or_cancel(
                 self._pull_stripes(item, get_stream_count_max(item.byte_count, total_bytes))
@@ -130,7 +150,7 @@ class _Staging:
 
     async def _stage_small_inputs(
         self, owner: str, fragments: Sequence[Fragment], byte_count_max: int
-    ) -> _OwnerEstimate | None:
+    ) -> OwnerEstimate | None:
         """Return the owner's estimate, without its rows, if it exceeds `byte_count_max`."""
         inputs = [
             InputRequest(item.name, keys=key_set.keys if key_set else None)
@@ -143,13 +163,13 @@ class _Staging:
         unannounced_bytes_max = min(byte_count_max, _UNANNOUNCED_BYTES_MAX)
         if not (estimates := await self._pull_stream(owner, inputs, unannounced_bytes_max)):
             return None
-        answer = _OwnerEstimate(owner, inputs, estimates)
+        answer = OwnerEstimate(owner, inputs, estimates)
         if answer.byte_count > byte_count_max:
             return answer
         await self._pull_stripes(answer, self._count_nodes(owner))
         return None
 
-    def _sum_fragment_bytes(self, large: Sequence[_OwnerEstimate]) -> Counter[str]:
+    def _sum_fragment_bytes(self, large: Sequence[OwnerEstimate]) -> Counter[str]:
         fragment_bytes: Counter[str] = Counter()
         for parts in self._parts.values():
             for (name, _), part in parts.items():
@@ -159,7 +179,7 @@ class _Staging:
                 fragment_bytes[request.fragment_name] += estimate.size_class
         return fragment_bytes
 
-    async def _pull_stripes(self, answer: _OwnerEstimate, stream_count_max: int) -> None:
+    async def _pull_stripes(self, answer: OwnerEstimate, stream_count_max: int) -> None:
         streams = divide_requests(answer.inputs, answer.estimates, stream_count_max)
         is_large = answer.byte_count >= _LARGE_STREAM_BYTES_MIN * len(streams)
         # Runs with few stripes must not all meet on the same replicas.
@@ -185,29 +205,19 @@ class _Staging:
         )
         key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
 
-        async def pull_from_node(
-            node: NodeId, stalled: asyncio.Event
-        ) -> StagedStream | DiskWriteError:
+        async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
             pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large, stalled)
-            try:
-                if key_sets:
-                    stream = await self._key_sender.send_keys(execution, key_sets, node, pull)
-                else:
-                    stream = await pull()
-            except DiskWriteError as error:  # Returned, so that no other replica is tried
-                return error
+            if key_sets:
+                stream = await self._key_sender.send_keys(execution, key_sets, node, pull)
+            else:
+                stream = await pull()
             if stream.estimates and unannounced_bytes_max is None:
                 raise UnavailableError(f"{node} sent an estimate instead of a stripe")
             check_estimates(stream.estimates, self._count_nodes(owner))
             return stream
 
         nodes = rank_from_node(transport, execution.held.approvers[owner])
-        try:
-            stream = await pull_from_replicas(self._resources, nodes, pull_from_node, node_offset)
-        except UnavailableError as error:
-            raise MemberUnavailableError(str(error), owner) from None
-        if isinstance(stream, DiskWriteError):
-            raise stream
+        stream = await pull_from_owner(self._resources, nodes, pull_from_node, node_offset)
         for item, part in zip(inputs, stream.parts, strict=False):
             self._parts[owner][item.fragment_name, item.stripe.start] = part
         return stream.estimates

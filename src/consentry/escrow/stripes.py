@@ -2,7 +2,8 @@
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -13,6 +14,23 @@ from consentry.model.errors import UnavailableError
 # Far more streams overflow the queue of the node's link, which then loses control messages.
 _STREAM_COUNT_TARGET = 32
 _SIZE_CLASS_MAX = 1 << 50
+
+
+@dataclass(frozen=True, slots=True)
+class OwnerEstimate:
+    owner: str
+    inputs: Sequence[InputRequest]
+    estimates: Sequence[InputEstimate]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(item.size_class for item in self.estimates)
+
+    def omit_inputs(self, omitted: Collection[tuple[str, str]]) -> "OwnerEstimate":
+        """`omitted` has pairs of an owner and a fragment name."""
+        pairs = zip(self.inputs, self.estimates, strict=True)
+        kept = [pair for pair in pairs if (self.owner, pair[0].fragment_name) not in omitted]
+        return OwnerEstimate(self.owner, [pair[0] for pair in kept], [pair[1] for pair in kept])
 
 
 def check_estimates(estimates: Sequence[InputEstimate], node_count: int) -> None:
@@ -34,7 +52,7 @@ def divide_requests(
     inputs: Sequence[InputRequest], estimates: Sequence[InputEstimate], stream_count_max: int
 ) -> list[list[InputRequest]]:
     """Return the inputs of each stream. Together they have every stripe of `inputs` once."""
-    stripes = [_list_stripes(item.stripe_starts, stream_count_max) for item in estimates]
+    stripes = [list_stripes(item.stripe_starts, stream_count_max) for item in estimates]
     streams: list[list[InputRequest]] = [[] for _ in range(max(map(len, stripes)))]
     stream_cycle = itertools.cycle(streams)
     for request, input_stripes in zip(inputs, stripes, strict=True):
@@ -43,7 +61,7 @@ def divide_requests(
     return streams
 
 
-def _list_stripes(starts: Sequence[int], count_max: int) -> list[Stripe]:
+def list_stripes(starts: Sequence[int], count_max: int) -> list[Stripe]:
     all_starts = (0, *starts)
     count = min(len(all_starts), count_max)
     chosen = [all_starts[index * len(all_starts) // count] for index in range(count)]

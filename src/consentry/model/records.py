@@ -23,7 +23,6 @@ id, if any, as their subject.
 | `failure/<contract>/<run>`               | `ErrorInfo` of a failed computation          |
 | `computed/<contract>/<run>/<n>`          | `ResultReference` of a stored result         |
 | `placement/<contract>/<run>/<n>`         | `NodeId` that started the run as a large job |
-| `partition_scheme/<contract>/<run>`      | `PartitionScheme`                            |
 | `delivered/<contract>/<run>`             | Id of the one result that may be delivered   |
 | `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
@@ -191,7 +190,8 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     row_filter: str | None = None
     snapshot_id: str | None = None
     stream_id: str | None = None  # Equal in the records of the fragments that share a stream
-    partition: str | None = None  # Such as "2 of 5"
+    buckets: str | None = None  # Such as "2, 7 of 10", if the stream has only these hash buckets
+    partition: str | None = None  # Such as "2 of 5". Only in records of releases up to 0.3.0
     recipient: str | None = None  # Delivery only: "<member>/<user>"
 
     def list_index_terms(self) -> list[str]:

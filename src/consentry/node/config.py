@@ -42,7 +42,7 @@ class NodeLimits(Struct, frozen=True, kw_only=True):
     thread_count: int = field(default_factory=_get_core_count)  # Per job
     job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
     intermediate_bytes: int = 20 * 1024**3
-    partition_bytes: int = 8 * 1024**3  # Arrow size of the inputs above which a run is partitioned
+    partition_bytes: int = 256 * 1024**2  # Arrow size of the inputs above which a run has stages
     job_disk_bytes: int = JOB_DISK_BYTES
     result_bytes: int = RESULT_BYTES
     job_timeout_seconds: int = JOB_TIMEOUT_SECONDS

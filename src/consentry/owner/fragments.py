@@ -14,7 +14,7 @@ from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.model.tasks import gather_or_cancel
-from consentry.owner.scans import create_release_scan
+from consentry.owner.scans import add_bucket_hash, create_release_scan
 from consentry.owner.stripes import estimate_inputs
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
 from consentry.transport.dispatch import DECODE_ERRORS
@@ -27,12 +27,11 @@ class FragmentSender:
         self._releases = releases
 
     def start(self) -> None:
-        self._resources.engine.serve_streams(self._handle_stream)
+        self._resources.streams.register(ReleaseRequest, self._handle_stream)
 
-    async def _handle_stream(self, stream: OutgoingStream, payload: bytes) -> None:
+    async def _handle_stream(self, stream: OutgoingStream, request: ReleaseRequest) -> None:
         resources = self._resources
         try:
-            request = decode(payload, ReleaseRequest)
             permit_set = decode(request.permit_set, PermitSet)
             attempt = permit_set.attempt
             contract = (await self._contracts.get_contract(attempt.contract_id)).contract
@@ -50,11 +49,14 @@ class FragmentSender:
         is_unmeasured = all(item.allows_single_values for item in conditions)
         released = plan.plan.apply_unmeasured_sql() if is_unmeasured else plan.plan
         scans = await gather_or_cancel(
-            create_release_scan(resources, contract, released, snapshots, attempt.partition, item)
+            create_release_scan(resources, contract, released, snapshots, item)
             for item in request.inputs
         )
         with resources.tables.repair_on_corruption([part for item in scans for part in item.parts]):
-            scans = await gather_or_cancel(map(resources.engine.estimate_scan, scans))
+            if (buckets := request.buckets) is None:
+                scans = await gather_or_cancel(map(resources.engine.estimate_scan, scans))
+            else:
+                scans = [await add_bucket_hash(resources, contract, scans[0], buckets)]
             estimates = None
             if request.unannounced_bytes_max is not None:
                 node_count = len(resources.environment.roster.get_member(resources.member).nodes)
@@ -73,12 +75,17 @@ class FragmentSender:
                     row_filter=scan.fragment.row_filter,
                     snapshot_id=snapshots[scan.fragment.table],
                     stream_id=stream_id,
-                    partition=str(attempt.partition) if attempt.partition else None,
+                    buckets=str(buckets) if buckets else None,
                 )
                 for scan in scans
             ]
             async with self._log_releases(stream, records, permit_set, guard):
-                await (stream.send_estimates(estimates) if estimates else stream.send(scans))
+                if buckets:
+                    await stream.send_buckets(scans[0], buckets.buckets, attempt.run_id)
+                elif estimates:
+                    await stream.send_estimates(estimates)
+                else:
+                    await stream.send(scans)
 
     @asynccontextmanager
     async def _log_releases(

@@ -4,15 +4,14 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from consentry.consent.messages import InputRequest
-from consentry.consent.partitions import resolve_scheme
+from consentry.consent.messages import BucketRequest, InputRequest
 from consentry.consent.preconditions import create_scan
 from consentry.consent.resources import Resources
-from consentry.engine.interface import JoinKeys, KeyFilter, RowPartition, Scan
-from consentry.model.consent import Partition
+from consentry.engine.interface import BucketHash, JoinKeys, KeyFilter, Scan
 from consentry.model.contract import Contract
-from consentry.model.errors import InvalidRequestError, PermissionDeniedError
+from consentry.model.errors import PermissionDeniedError
 from consentry.model.plan import Fragment, Plan
+from consentry.model.stages import format_fragment_hash
 
 
 async def create_release_scan(
@@ -20,17 +19,12 @@ async def create_release_scan(
     contract: Contract,
     plan: Plan,
     snapshots: Mapping[str, str],
-    partition: Partition | None,
     request: InputRequest,
 ) -> Scan:
-    """`snapshots` are this member's, by table. `partition` is the one that the permits name."""
-    if partition is not None:
-        name = request.fragment_name
-        scan = await _create_partition_scan(resources, contract, plan, snapshots, partition, name)
-    else:
-        fragment = _get_own_fragment(plan, resources.member, request.fragment_name)
-        scan = await create_scan(resources, contract, fragment, snapshots[fragment.table])
-        scan = _apply_keys(plan, scan, request.keys) if request.keys else scan
+    """`snapshots` are this member's, by table."""
+    fragment = _get_own_fragment(plan, resources.member, request.fragment_name)
+    scan = await create_scan(resources, contract, fragment, snapshots[fragment.table])
+    scan = _apply_keys(plan, scan, request.keys) if request.keys else scan
     return replace(scan, parts=scan.parts[request.stripe.start : request.stripe.end])
 
 
@@ -45,31 +39,14 @@ def _apply_keys(plan: Plan, scan: Scan, keys: JoinKeys) -> Scan:
     raise PermissionDeniedError(f"the contract sends no join keys for {scan.fragment.name!r}")
 
 
-async def _create_partition_scan(
-    resources: Resources,
-    contract: Contract,
-    plan: Plan,
-    snapshots: Mapping[str, str],
-    partition: Partition,
-    input_name: str,
+async def add_bucket_hash(
+    resources: Resources, contract: Contract, scan: Scan, request: BucketRequest
 ) -> Scan:
-    # The escrow names the plan only by its digest, so none of its SQL runs here.
-    inputs = (await resolve_scheme(resources.engine, contract, partition.scheme)).inputs
-    source = next((item for item in inputs if item.name == input_name), None)
-    if source is None:
-        raise InvalidRequestError(f"the partition plan has no input {input_name!r}")
-    fragment = _get_own_fragment(plan, resources.member, source.fragment_name)
-    count, slice_index, slice_count = partition.scheme.count, 0, 1
-    if source.distribution == "split":
-        # The offset spreads the tables that have fewer parts than there are partitions.
-        slice_index = (partition.index + contract.owners.index(resources.member)) % count
-        slice_count = count
-    scan = await create_scan(
-        resources, contract, fragment, snapshots[fragment.table], slice_index, slice_count
-    )
-    if source.hash_sql is None:
-        return scan
-    return replace(scan, partition=RowPartition(source.hash_sql, partition.index, count))
+    """The escrow names the hash keys only by their indexes, so none of its SQL runs here."""
+    all_keys = await resources.engine.find_hash_keys(contract.computation)
+    keys = next(item for item in all_keys if item.fragment_name == scan.fragment.name)
+    sql = format_fragment_hash(keys, request.layout)
+    return replace(scan, bucket_hash=BucketHash(sql, request.bucket_count, request.engine_version))
 
 
 def _get_own_fragment(plan: Plan, member: str, name: str) -> Fragment:

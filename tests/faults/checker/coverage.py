@@ -18,7 +18,7 @@ def count_features(history):
             "reuses for another purpose": any(
                 o.terms["purpose"] != terms["purpose"] for o in origins
             ),
-            "partitioned": any("partition" in item["details"] for item in analysis.releases),
+            "partitioned": any("buckets" in item["details"] for item in analysis.releases),
             "with join keys": analysis.key_releases,
             "with prunable parts": terms["template"] == "archive",
             "functions": terms["function"],

@@ -322,7 +322,7 @@ def test_fragment_outside_the_contract(holder, contract, attempt, permits, asser
 
 
 def test_malformed_release_request(holder, assert_rejected):
-    assert_rejected(holder.pull(b"\xc1"), InvalidRequestError, "malformed release request")
+    assert_rejected(holder.pull(b"\xc1"), InvalidRequestError, "malformed stream request")
 
 
 def test_escrow_reports_its_load_only_to_members_that_it_hosts(

@@ -121,19 +121,25 @@ class Alliance(World):
         # An owner stripes a table of several parts over its nodes.
         self.storages = {name: MemberStorage(random.choice([1, 1, 3])) for name in node_counts}
         self.limits = EscrowLimits(8 << 30, random.choice([1, 4]), 1 << 30, 8 << 30)
-        # Arrow sizes of each owner's tables. With two owners, they exceed the low partition limit.
+        # Arrow sizes of each owner's tables
         self.staged_bytes = dict(zip(TABLES, (1200, random.choice([60, 1200])), strict=True))
+        self.size_factors = {}  # By owner, where its tables have other sizes
         self.engine_versions = {}  # By node, where it differs from the usual one
         self.slow_work_probability = random.choice([0.0, 0.1, 0.3])
         self.derived = {}  # By blob id
         self.key_sets = {}  # By the text that stands for the keys
         self.counts = Counter()
+        self.released_slices = Counter()  # By complete streams
         self.checker = Checker(self)
         self.event_listeners = []
 
-    def lower_partition_limit(self):
-        """Call this before the nodes boot."""
-        self.limits = replace(self.limits, partition_bytes=1500)
+    def enlarge_tables(self, owners):
+        """Make runs have stages. Call this before the nodes boot."""
+        factor = 1 << self.random.choice([15, 17])  # With the first, a request has several buckets
+        self.limits = replace(self.limits, partition_bytes=1500 * factor)
+        self.staged_bytes = {table: size * factor for table, size in self.staged_bytes.items()}
+        if self.random.random() < 0.4:  # The second owner sends its rows in the first round
+            self.size_factors = dict(zip(owners, (2, 1 / 64), strict=True))
 
     def draw_work_delay(self):
         is_slow = self.random.random() < self.slow_work_probability

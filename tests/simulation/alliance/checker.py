@@ -9,7 +9,7 @@ from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.records import ScopeRecord
 from tests.simulation.alliance.consents import NEVER, MemberConsents
-from tests.simulation.alliance.data import get_result_id, is_exact_cover
+from tests.simulation.alliance.data import Derived, get_result_id, is_exact_cover
 from tests.simulation.alliance.planner import create_plan, list_releasable_fragments
 
 
@@ -138,22 +138,41 @@ class Checker:
             if step >= start_step
             and (attempt.kind, attempt.holder) == ("execution", holder)
             and self.contracts[attempt.contract_id].parameters == parameters
-            and attempt.partition is None
             and (not run_ids or attempt.run_id in run_ids)
         )
         attempt = next(attempts, None)
         self._require(attempt is not None, "P5", f"{holder} computes without asking for permits")
         return attempt
 
-    def observe_computation(self, derived, sources, partials, machine, start_step):
+    def observe_exchange(self, stream):
+        """Rows of a stage, on which no condition was checked, leave a node of the escrow."""
+        sender, peer = stream.sender.node, stream.peer
+        self._world.counts["exchanged batches"] += 1
+        self._require(
+            sender.member == peer.member, "P1", f"{sender} sends a stage's rows to {peer}"
+        )
+
+    def observe_task(self, attempt, stage, inputs, machine):
+        """`inputs` are the staged rows, by input name."""
+        flow = f"a task of {stage.name} of {attempt.run_id}"
+        self._world.counts["tasks"] += 1
+        self._check_permits(attempt, machine.node, flow)
+        shares = set()
+        for item in stage.inputs:
+            slices = [piece for rows in inputs[item.name] for piece in rows.slices]
+            if item.distribution == "broadcast":
+                derived = Derived(attempt.contract_id, attempt.run_id, tuple(slices), (), 0)
+                self.check_complete(derived, flow, {piece.table for piece in slices} or ["?"])
+            elif item.distribution == "hash":
+                shares.add(frozenset(piece.hash_share for piece in slices))
+        self._require(len(shares) <= 1, "P4", f"{flow} joins different buckets: {shares}")
+
+    def observe_computation(self, derived, sources, inputs, machine, start_step):
         contract, escrow = self.contracts[derived.contract_id], machine.node.member
         flow = f"computation of {derived.run_id}"
-        if not derived.is_partial:
-            self.check_complete(derived, flow, [item.table for item in contract.computation.tables])
-        is_own = all(item.run_id == derived.run_id for item in partials)
-        self._require(is_own, "P4", f"{flow} merges an output of another run")
-        self._world.counts["partitions"] += derived.is_partial
-        self._world.counts["merges"] += bool(partials)
+        self.check_complete(derived, flow, [item.table for item in contract.computation.tables])
+        is_own = all(rows.attempt.run_id == derived.run_id for rows in inputs)
+        self._require(is_own, "P4", f"{flow} reads rows of another run")
         self._check_run_limit(derived.contract_id, derived.run_id)
         self._world.counts["computations"] += 1
         self._world.counts["computations with reuse"] += bool(sources)
@@ -214,7 +233,6 @@ class Checker:
         result_id = get_result_id(response.data)
         derived = self._world.derived[result_id]
         contract, flow = self.contracts[derived.contract_id], f"result chunk to {caller}"
-        self._require(not derived.is_partial, "P4", f"{flow} is the output of one partition")
         if response.stream_key not in self._deliveries:
             attempt = request.permit_set.attempt
             self._deliveries[response.stream_key] = attempt.attempt_id
@@ -323,8 +341,6 @@ class Checker:
             actual[item.owner, item.table].append(item)
         expected_keys = {(owner, table) for owner in contract.owners for table in tables}
         self._require(set(actual) == expected_keys, "P4", f"{flow} reads {sorted(actual)}")
-        functions = {item.hash_share[0] for item in derived.slices}
-        self._require(len(functions) <= 1, "P4", f"{flow} mixes the hash functions {functions}")
         for (owner, table), slices in actual.items():
             pinned = self._pins.get((derived.contract_id, derived.run_id, owner), {}).get(table)
             is_allowed = is_exact_cover(slices, pinned) or owner == self.dishonest_member

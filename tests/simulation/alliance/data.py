@@ -1,6 +1,6 @@
 """Simulated data has no rows: each value records where it came from."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from consentry.model.contract import Function
 
@@ -11,14 +11,14 @@ FAILING_FUNCTION = Function("fail", "def fail(context): raise ValueError")
 
 @dataclass(frozen=True, order=True)
 class Slice:
-    """One of a snapshot's Parquet parts, or a partition's share of it."""
+    """One of a snapshot's Parquet parts, or its rows in one hash bucket."""
 
     owner: str
     table: str
     snapshot_id: str
     index: int
     count: int
-    hash_share: tuple[str, int, int] = ("", 0, 1)  # Function, index and count of a hash partition
+    hash_share: tuple[str, int, int] = ("", 0, 1)  # Function, index and count of the bucket
 
     @property
     def path(self):
@@ -31,8 +31,16 @@ class Slice:
 
 
 @dataclass(frozen=True)
+class Rows:
+    """A staged part. A task passes the slices of its inputs on to its output."""
+
+    attempt: object  # Under which they were released
+    slices: tuple[Slice, ...]
+
+
+@dataclass(frozen=True)
 class Derived:
-    """A result, an intermediate, a partial output or a set of join keys."""
+    """A result, an intermediate or a set of join keys."""
 
     contract_id: str
     run_id: str
@@ -40,8 +48,11 @@ class Derived:
     origin_ids: tuple[str, ...]  # The contracts of the intermediates that it read, transitively
     row_count: int
     created_at: float | None = None  # The loop time at which it was stored
-    is_partial: bool = False
     created_step: int = 0  # Join keys only
+
+
+def select_bucket(slices, function, bucket, bucket_count):
+    return [replace(item, hash_share=(function, bucket, bucket_count)) for item in slices]
 
 
 def is_exact_cover(slices, snapshot_id):

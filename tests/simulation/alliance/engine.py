@@ -1,6 +1,9 @@
 """An `Engine` whose computations combine provenance instead of rows."""
 
 import asyncio
+import math
+import zlib
+from collections import defaultdict
 from dataclasses import replace
 
 from msgspec import structs
@@ -18,13 +21,16 @@ from tests.simulation.alliance.data import (
     FAILING_FUNCTION,
     RESULT_CHUNK_COUNT,
     Derived,
+    Rows,
     create_chunk,
+    select_bucket,
 )
-from tests.simulation.alliance.streams import Stream, list_slices
+from tests.simulation.alliance.streams import Stream, check_engine_version, list_slices
 
 
 def _get_bytes(world, item):
-    return world.staged_bytes[item.table] / (item.count * item.hash_share[2])
+    table_bytes = world.staged_bytes[item.table] * world.size_factors.get(item.owner, 1)
+    return table_bytes / (item.count * item.hash_share[2])
 
 
 class FakeWorkspace:
@@ -35,7 +41,7 @@ class FakeWorkspace:
         self._world = machine.world
         self._start_step = self._world.loop.step_count
         self.streams = []
-        self._slices = {}
+        self._parts = {}  # Lists of `Rows`, by part id
         self._is_closed = False
 
     async def pull(self, node, request, input_count=1, is_large=False, stalled=None):
@@ -49,10 +55,55 @@ class FakeWorkspace:
             raise
         return StagedStream(tuple(map(self._stage_part, inputs)), estimates)
 
-    def _stage_part(self, slices):
+    def _stage_part(self, rows):
         part_id = self.machine.environment.create_id()
-        self._slices[part_id] = slices
-        return StagedPart(part_id, int(sum(_get_bytes(self._world, item) for item in slices)))
+        self._parts[part_id] = rows
+        slices = [piece for item in rows for piece in item.slices]
+        return StagedPart(part_id, math.ceil(sum(_get_bytes(self._world, s) for s in slices)))
+
+    async def send_parts(self, stream, groups, priority):
+        self._verify_open()
+        self.streams.append(stream)
+        await stream.send_parts([self._list_rows(group) for group in groups])
+
+    def delete_parts(self, parts):
+        for part in parts:
+            self._parts.pop(part.part_id, None)
+
+    async def compute_task(self, job, task):
+        """The task of bucket 0 accounts for the rows of a broadcast."""
+        self._verify_open()
+        world, stage = self._world, task.stage
+        check_engine_version(self.machine, task.engine_version)
+        world.report_event("task", self.machine)
+        inputs = {
+            item.name: self._list_rows(s.part for s in job.inputs if s.fragment_name == item.name)
+            for item in stage.inputs
+        }
+        all_rows = [rows for items in inputs.values() for rows in items]
+        world.checker.observe_task(self._get_attempt(job, all_rows), stage, inputs, self.machine)
+        outputs = defaultdict(list)
+        for item in stage.inputs:
+            if item.distribution != "broadcast" or task.first_bucket == 0:
+                for rows in inputs[item.name]:
+                    for bucket, piece in self._route_slices(task, rows.slices):
+                        outputs[bucket].append(Rows(rows.attempt, (piece,)))
+        await world.sleep_in_worker()
+        self._verify_open()
+        return {bucket: self._stage_part(rows) for bucket, rows in outputs.items()}
+
+    def _route_slices(self, task, slices):
+        stage, count = task.stage, task.bucket_count
+        for item in slices:
+            if stage.hash_sql is None:
+                yield task.first_bucket, item
+            elif stage.name.startswith("_fragment"):  # Rows that their owner did not hash
+                for bucket in range(count):
+                    yield bucket, *select_bucket([item], stage.hash_sql, bucket, count)
+            elif stage.is_deterministic:
+                yield zlib.crc32(repr(item).encode()) % count, item
+            else:
+                yield self._world.random.randrange(count), item
 
     async def collect_keys(self, job):
         self._verify_open()
@@ -76,24 +127,16 @@ class FakeWorkspace:
         if not all(map(engine.has_intermediate, job.intermediates.values())):
             raise UnavailableError("an intermediate is gone")
         sources = [world.derived[blob.blob_id] for blob in job.intermediates.values()]
-        partials = [world.derived[blob.blob_id] for blob in job.partials]
+        inputs = self._list_rows(staged.part for staged in job.inputs)
         slices = self._list_slices(job)
-        slices += [item for source in (*sources, *partials) for item in source.slices]
+        slices += [item for source in sources for item in source.slices]
         origin_ids = [key for source in sources for key in (*source.origin_ids, source.contract_id)]
         row_count = planner.get_row_count(job.plan)
-        if self.streams:
-            attempt = self.streams[0].attempt
-        else:
-            node, run_ids = self.machine.node, [item.run_id for item in partials]
-            attempt = world.checker.find_attempt(node, job.parameters, self._start_step, run_ids)
+        attempt = self._get_attempt(job, inputs)
         derived = Derived(
             attempt.contract_id, attempt.run_id, tuple(slices), tuple(origin_ids), row_count
         )
-        if job.is_partial:
-            derived = self._create_partial(derived, job.plan, attempt.partition.index)
-        world.checker.observe_computation(
-            derived, sources, partials, self.machine, self._start_step
-        )
+        world.checker.observe_computation(derived, sources, inputs, self.machine, self._start_step)
         await world.sleep_in_worker()
         self._verify_open()
         if job.function == FAILING_FUNCTION:
@@ -113,16 +156,22 @@ class FakeWorkspace:
         for stream in self.streams:
             stream.reset()
 
-    def _list_slices(self, job):
-        return [item for staged in job.inputs for item in self._slices[staged.part.part_id]]
+    def _get_attempt(self, job, inputs):
+        if pull := next((stream for stream in self.streams if not stream.is_exchange), None):
+            return pull.attempt
+        run_ids = [rows.attempt.run_id for rows in inputs]
+        checker, node = self._world.checker, self.machine.node
+        return checker.find_attempt(node, job.parameters, self._start_step, run_ids)
 
-    def _create_partial(self, derived, plan, partition_index):
-        """Every partition needs all rows of a broadcast table. The first accounts for them."""
-        tables = planner.list_broadcast_tables(plan)
-        copies = [item for item in derived.slices if item.table in tables]
-        self._world.checker.check_complete(replace(derived, slices=copies), "a broadcast", tables)
-        slices = [item for item in derived.slices if partition_index == 0 or item not in copies]
-        return replace(derived, slices=tuple(slices), is_partial=True)
+    def _list_rows(self, parts):
+        try:
+            return [rows for part in parts for rows in self._parts[part.part_id]]
+        except KeyError:
+            raise UnavailableError("a staged part was deleted") from None
+
+    def _list_slices(self, job):
+        inputs = self._list_rows(staged.part for staged in job.inputs)
+        return [item for rows in inputs for item in rows.slices]
 
     def _store(self, derived):
         blob = Blob(self.machine.environment.create_id(), 1, "")
@@ -154,10 +203,13 @@ class FakeEngine:
         await self._machine.world.sleep_in_worker()
         return planner.create_reuse_plan(request)
 
-    async def create_partition_plans(self, request, measures_groups):
+    async def create_stage_plan(self, request):
         await self._machine.world.sleep_in_worker()
         version = self._machine.world.engine_versions.get(self._machine.node, "1")
-        return planner.create_partition_plans(request, version)
+        return planner.create_stage_plan(request, version)
+
+    async def find_hash_keys(self, request):
+        return planner.find_hash_keys(request)
 
     async def find_form_defect(self, request):
         return None

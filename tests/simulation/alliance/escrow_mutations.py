@@ -11,10 +11,11 @@ _RESULTS = "escrow.results:ResultSender"
 _RELEASING = "protocol.releasing"
 _VERIFY = f"{_RELEASING}:verify_release"
 _USABLE = "escrow.intermediates:_Source.is_usable"
-_PARTITION_SCAN = "owner.scans:_create_partition_scan"
+_GRAPH = "escrow.stages.graph:TaskGraph"
+_MERGE = "protocol.merging:verify_inputs"
 _KEYS = "escrow.join_keys:KeySender._release_keys"
 _UNGUARDED_RELEASE = Edit(_VERIFY, "in release.own_scopes", "in ()")
-_UNVERIFIED_MERGE = Edit("escrow.partitions:verify_outputs", "actual != expected", "False")
+_UNVERIFIED_COVER = Edit(_MERGE, "buckets != sorted(expected_buckets)", "False")
 
 
 def group_mutations(scenario, **edits_by_name):
@@ -79,9 +80,9 @@ MUTATIONS = {
         scenarios.duplicate_drivers_and_break_streams,
         broken_stream_skipped=[
             Edit(
-                "escrow.staging:_Staging._pull_stream",
-                "raise MemberUnavailableError(str(error), owner) from None",
-                "return ()",
+                "escrow.staging:pull_from_owner",
+                "raise MemberUnavailableError(str(error), nodes[0].member) from None",
+                "return StagedStream(())",
             )
         ],
     ),
@@ -91,7 +92,7 @@ MUTATIONS = {
             Edit("escrow.stripes:divide_requests", "in input_stripes", "in input_stripes[:2]")
         ],
         stripes_overlap=[
-            Edit("escrow.stripes:_list_stripes", "Stripe(start, end)", "Stripe(start)")
+            Edit("escrow.stripes:list_stripes", "Stripe(start, end)", "Stripe(start)")
         ],
     ),
     **group_mutations(
@@ -131,7 +132,7 @@ MUTATIONS = {
         scenarios.revoke_origin,
         reuse_without_origin_permits=[
             Edit(
-                "escrow.jobs:Jobs._run_whole",
+                "escrow.jobs:Jobs._run_attempt",
                 "not are_origins_permitted(reuse.origins, permits)",
                 "False",
             )
@@ -168,35 +169,49 @@ MUTATIONS = {
         later_chunks_ignore_fence=[Edit(f"{_RESULTS}._handle_read", "if fences:", "if False:")],
     ),
     **group_mutations(
-        flow_scenarios.lose_node_during_partitions,
-        lost_partition_skipped=[
+        flow_scenarios.lose_node_during_stages,
+        missing_bucket_skipped=[
+            Edit(f"{_GRAPH}._has_input", "return all(", "return any("),
             Edit(
-                "escrow.scheduling:PartitionSchedule._accept_failures",
-                "self._pending.append(index)",
-                "self._count -= 1",
+                f"{_GRAPH}._select_outputs",
+                "for b in producers",
+                "for b in producers if b in self._outputs[item.source_name]",
             ),
-            _UNVERIFIED_MERGE,
+            _UNVERIFIED_COVER,
         ],
-        hash_partition_not_applied=[Edit(_PARTITION_SCAN, "source.hash_sql is None", "True")],
-        split_partition_not_applied=[
-            Edit(_PARTITION_SCAN, 'source.distribution == "split"', "False")
+        output_of_grouped_task_repeated=[
+            Edit(f"{_GRAPH}._select_outputs", "{o.output_id: o for o in", "{object(): o for o in"),
+            _UNVERIFIED_COVER,
         ],
-    ),
-    **group_mutations(
-        flow_scenarios.overlap_partitioned_runs,
-        output_of_another_run_merged=[
-            Edit("escrow.partitions:Partitions._find_output", "output.run_id,", "run_id,"),
-            _UNVERIFIED_MERGE,
+        two_executions_of_a_task_mixed=[
+            Edit("protocol.merging:has_conflict", "return any(", "return False and any(")
         ],
-    ),
-    **group_mutations(
-        flow_scenarios.partition_with_another_engine_version,
-        hash_function_not_pinned=[
+        task_reads_every_bucket=[Edit(f"{_GRAPH}._select_outputs", "p.bucket in buckets", "True")],
+        source_skipped=[
             Edit(
-                "consent.partitions:resolve_scheme",
-                "compute_digest(plan) ==",
-                "plan.engine_version != '1' or compute_digest(plan) ==",
+                "escrow.stages.loading:BucketLoader.load_bucket",
+                "== task.name]",
+                "== task.name][1:]",
             )
+        ],
+        first_round_rows_dropped=[
+            Edit(
+                "escrow.stages.session:Session._divide_staged_rows",
+                "in self._staged_inputs",
+                "in ()",
+            )
+        ],
+    ),
+    **group_mutations(
+        flow_scenarios.overlap_runs_with_stages,
+        output_of_another_run_merged=[
+            Edit("escrow.stages.scheme:Scheme.compute_id", "digest(self)", "digest(self.plan)")
+        ],
+    ),
+    **group_mutations(
+        flow_scenarios.fetch_pieces_as_requester,
+        stage_rows_leave_the_escrow=[
+            Edit("protocol.merging:check_exchange", "receiver.member != sender.member", "False")
         ],
     ),
     **group_mutations(

@@ -1,6 +1,9 @@
-"""Scenarios for striped and partitioned runs, and for flows of join keys."""
+"""Scenarios for runs with stripes or stages, and for flows of join keys."""
+
+from contextlib import suppress
 
 from consentry.consent.messages import StopAttempts
+from consentry.model.errors import ConsentryError
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance.consents import RULE_NAME
 from tests.simulation.alliance.data import TABLES
@@ -33,9 +36,9 @@ async def lose_owner_node_during_stripes(seed):
         await workload.run_analysis(_draw_draft(workload))
 
 
-async def lose_node_during_partitions(seed):
+async def lose_node_during_stages(seed):
     """An escrow node, which may be the coordinating one, crashes or pauses for long."""
-    async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+    async with start_workload(seed, [ESCROW], has_stages=True) as workload:
         world, random = workload.world, workload.random
 
         def disable_node(machines):
@@ -44,28 +47,31 @@ async def lose_node_during_partitions(seed):
                 workload, machine, 12
             )
 
-        workload.add_trigger("compute", random.randint(1, 3), disable_node)
-        workload.add_trigger("compute", 1, workload.load_table)
-        await workload.run_analysis(_draw_draft(workload))
-        assert world.counts["merges"] > 0
+        workload.add_trigger(
+            random.choice(["task", "exchange"]), random.randint(1, 12), disable_node
+        )
+        workload.add_trigger("task", 1, workload.load_table)
+        analyst = await workload.run_analysis(_draw_draft(workload))
+        assert analyst.status.state == "ready"
+        assert world.counts["tasks"] > 0
 
 
-async def overlap_partitioned_runs(seed):
-    """Two runs of one contract have the same scheme and different snapshots."""
-    async with start_workload(seed, [ESCROW] if seed % 2 else [], is_partitioned=True) as workload:
+async def overlap_runs_with_stages(seed):
+    """Two runs of one contract have the same stages and different snapshots."""
+    async with start_workload(seed, [ESCROW] if seed % 2 else [], has_stages=True) as workload:
         workload.world.slow_work_probability = 0.3
 
         def repeat_run(machines):
             workload.load_table(machines)
             workload.start(workload.repeat_run(next(iter(workload.world.checker.contracts))))
 
-        workload.add_trigger("compute", 1, repeat_run)
+        workload.add_trigger("task", 1, repeat_run)
         await workload.run_analysis(_draw_draft(workload, max_runs=2))
 
 
-async def partition_with_another_engine_version(seed):
+async def hash_with_another_engine_version(seed):
     """One node would hash differently. The run must be computed without it, or whole."""
-    async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+    async with start_workload(seed, [ESCROW], has_stages=True) as workload:
         world = workload.world
         machines = world.list_machines(OWNERS[0] if seed % 2 else ESCROW)
         world.engine_versions[workload.random.choice(machines).node] = "2"
@@ -73,11 +79,29 @@ async def partition_with_another_engine_version(seed):
         assert analyst.status.state == "ready"
 
 
-async def revoke_during_partitions(seed):
-    async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
+async def revoke_during_stages(seed):
+    async with start_workload(seed, [ESCROW], has_stages=True) as workload:
         workload.world.slow_work_probability = workload.random.choice([0.0, 0.5])
-        revoke_at(workload, ["Permit", "send", "batch"], count=workload.random.randint(4, 12))
+        revoke_at(
+            workload,
+            ["Permit", "send", "batch", "task", "exchange"],
+            count=workload.random.randint(4, 12),
+        )
         workload.start(workload.run_analysis(_draw_draft(workload)))
+
+
+async def fetch_pieces_as_requester(seed):
+    """Another member repeats a request that the escrow's nodes send to each other."""
+    async with start_workload(seed, [ESCROW], has_stages=True) as workload:
+        [requester] = workload.world.list_machines(REQUESTER)
+
+        async def repeat_request(sender):
+            for stream in [item for item in sender.engine.streams if item.is_exchange]:
+                with suppress(ConsentryError):
+                    await requester.engine.create_workspace().pull(sender.node, stream.request)
+
+        workload.add_trigger("exchange", 1, lambda nodes: workload.start(repeat_request(nodes[0])))
+        await workload.run_analysis(_draw_draft(workload))
 
 
 async def revoke_keys_without_holder(seed):
@@ -132,8 +156,9 @@ async def share_keys(seed):
 FLOW_SCENARIOS = (
     revoke_keys_without_holder,
     share_keys,
-    lose_node_during_partitions,
-    overlap_partitioned_runs,
-    partition_with_another_engine_version,
-    revoke_during_partitions,
+    lose_node_during_stages,
+    overlap_runs_with_stages,
+    hash_with_another_engine_version,
+    revoke_during_stages,
+    fetch_pieces_as_requester,
 )

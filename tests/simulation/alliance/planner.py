@@ -10,13 +10,12 @@ from consentry.model.plan import (
     ColumnUsage,
     Fragment,
     KeyFlow,
-    PartitionInput,
-    PartitionPlan,
     Plan,
     Query,
     ReusedStep,
     Step,
 )
+from consentry.model.stages import FragmentKeys, FragmentLayout, Stage, StageInput, StagePlan
 
 COLUMNS = (Column("account_id", "BIGINT"),)
 _KEY_FLOW = KeyFlow(
@@ -52,32 +51,28 @@ def create_plan(request):
     )
 
 
+def find_hash_keys(request):
+    return tuple(FragmentKeys(item.name, ("key",), ()) for item in create_plan(request).fragments)
+
+
 @cache
-def create_partition_plans(request, engine_version):
-    """Hash every table, or split the first and broadcast the others."""
-    plan = create_plan(request)
-    if plan.steps or plan.key_flows:
-        return ()
-    merge = replace(plan, fragments=(replace(plan.fragments[0], name="_partials"),))
-
-    def create_candidate(distributions):
-        inputs = tuple(
-            PartitionInput(f"_{kind}{item.name}", item.name, kind, hash_sql)
-            for item, kind in zip(plan.fragments, distributions, strict=False)
-            for hash_sql in [f"hash_{engine_version}" if kind == "hash" else None]
-        )
-        fragments = (replace(plan.get_fragment(i.fragment_name), name=i.name) for i in inputs)
-        return PartitionPlan(
-            inputs, replace(plan, fragments=tuple(fragments)), merge, engine_version
-        )
-
-    return create_candidate(["hash", "hash"]), replace(
-        create_candidate(["split", "broadcast"]), cost_factor=0.7
+def create_stage_plan(request, engine_version):
+    """Join in one stage, by hash or with a broadcast. A join by hash has two more exchanges."""
+    plan, sizes = create_plan(request.request), [size for _, size in request.fragment_bytes]
+    is_broadcast = 8 * sizes[-1] < sizes[0]
+    distributions = ["split", "broadcast"] if is_broadcast else ["hash", "hash"]
+    inputs = tuple(
+        StageInput(item.name, item.name, kind)
+        for item, kind in zip(plan.fragments, distributions, strict=False)
     )
-
-
-def list_broadcast_tables(plan):
-    return [item.table for item in plan.fragments if item.name.startswith("_broadcast")]
+    stages = [Stage("_join", inputs, "", COLUMNS, None if is_broadcast else "hash")]
+    if not is_broadcast:
+        joined, sampled = (StageInput(name, name, "hash") for name in ("_join", "_sample"))
+        stages.append(Stage("_sample", (joined,), "", COLUMNS, "hash", is_deterministic=False))
+        stages.append(Stage("_group", (sampled,), "", COLUMNS))
+    layouts = tuple(FragmentLayout(item.name, () if is_broadcast else (0,)) for item in inputs)
+    final = replace(plan, fragments=())
+    return StagePlan(layouts, tuple(stages), final, (stages[-1].name,), (), engine_version)
 
 
 def list_releasable_fragments(plan):

@@ -33,12 +33,12 @@ SCOPE = Scope("purpose", "fraud")
 
 
 @contextlib.asynccontextmanager
-async def start_workload(seed, replicated_members=(), is_partitioned=False):
+async def start_workload(seed, replicated_members=(), has_stages=False):
     node_counts = {member: 3 if member in replicated_members else 1 for member in MEMBERS}
     with use_hash_signatures():
         workload = Workload(Alliance(seed, node_counts))
-        if is_partitioned:
-            workload.world.lower_partition_limit()
+        if has_stages:
+            workload.world.enlarge_tables(OWNERS)
         await workload.set_up()
         yield workload
         await finish_workload(workload)

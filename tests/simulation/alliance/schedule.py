@@ -52,7 +52,7 @@ async def run_schedule(seed):
         world = Alliance(seed, node_counts)
         world.loop.trace(node_counts)
         if random.random() < 0.3:
-            world.lower_partition_limit()
+            world.enlarge_tables(OWNERS)
             if random.random() < 0.2:
                 world.engine_versions[random.choice(list(world.machines))] = "2"
         workload = Workload(world)

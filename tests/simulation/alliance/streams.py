@@ -1,13 +1,12 @@
 """A data connection. Written batches wait in the kernel, which sends them even during a pause."""
 
 import asyncio
-from dataclasses import replace
 
 from consentry.consent.messages import ReleaseRequest
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
 from consentry.model.records import PermitSet
-from tests.simulation.alliance.data import Slice
+from tests.simulation.alliance.data import Rows, Slice, select_bucket
 from tests.simulation.loop import NO_PROCESS
 from tests.simulation.network import BROKEN_CONNECTION_SECONDS
 
@@ -15,11 +14,12 @@ _RETRANSMISSION_SECONDS = 0.5
 
 
 def list_slices(scan):
-    slices = [Slice.parse(part.path) for part in scan.parts]
-    if (partition := scan.partition) is None:
-        return slices
-    share = partition.hash_sql, partition.index, partition.count
-    return [replace(item, hash_share=share) for item in slices]
+    return [Slice.parse(part.path) for part in scan.parts]
+
+
+def check_engine_version(machine, engine_version):
+    if machine.world.engine_versions.get(machine.node, "1") != engine_version:
+        raise ConflictError("the node has another engine version")
 
 
 class Stream:
@@ -29,6 +29,7 @@ class Stream:
         self.world = world = receiver.world
         self.receiver, self.sender = receiver, sender
         self.request = request
+        self.is_exchange = decode(request, dict)["type"] == "FetchPieces"
         self.peer = receiver.node
         self.byte_count = 0
         self.start_step, self.start_time = world.loop.step_count, world.loop.now
@@ -59,7 +60,26 @@ class Stream:
 
     async def send(self, scans):
         self.inputs = [(scan.fragment, list_slices(scan)) for scan in scans]
-        await self._send_outcome(([slices for _, slices in self.inputs], ()))
+        await self._send_inputs()
+
+    async def send_buckets(self, scan, buckets, run_id):
+        bucket_hash = scan.bucket_hash
+        check_engine_version(self.sender, bucket_hash.engine_version)
+        self.inputs = [
+            (scan.fragment, select_bucket(list_slices(scan), bucket_hash.sql, bucket, count))
+            for bucket in buckets
+            for count in [bucket_hash.bucket_count]
+        ]
+        await self._send_inputs()
+
+    async def send_parts(self, groups):
+        self.world.report_event("exchange", self.sender, self.receiver)
+        await self._send_outcome((groups, ()))
+
+    async def _send_inputs(self):
+        attempt = self.attempt
+        await self._send_outcome(([[Rows(attempt, tuple(s))] for _, s in self.inputs], ()))
+        self.world.released_slices.update(item for _, slices in self.inputs for item in slices)
 
     async def send_estimates(self, estimates):
         await self._send_outcome(([], tuple(estimates)))
@@ -100,7 +120,7 @@ class Stream:
 
     def _accept(self, engine, is_intact):
         if is_intact:
-            for item in decode(self.request, ReleaseRequest).inputs:
+            for item in () if self.is_exchange else decode(self.request, ReleaseRequest).inputs:
                 if item.keys is not None:
                     self.world.checker.observe_key_release(self, item.keys)
             engine.streams[self] = None
@@ -117,7 +137,9 @@ class Stream:
         del engine.streams[self]
 
     def _release(self, departed, is_intact):
-        if is_intact:
+        if is_intact and self.is_exchange:
+            self.world.checker.observe_exchange(self)
+        elif is_intact:
             self.world.checker.observe_release(self)
             self.has_released = True
             self.world.report_event("batch", self.sender, self.receiver)

@@ -14,8 +14,8 @@ from tests.simulation.alliance.workload import OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
 
-@pytest.mark.parametrize("is_partitioned", [False, True], ids=["whole", "partitioned"])
-def test_queued_work_of_a_cancelled_run_never_starts(is_partitioned, monkeypatch):
+@pytest.mark.parametrize("has_stages", [False, True], ids=["whole", "stages"])
+def test_queued_work_of_a_cancelled_run_never_starts(has_stages, monkeypatch):
     computations = slow_computations(monkeypatch, 100)
     run_attempt, cancelled_ids, late_run_ids = AttemptRunner.run_attempt, set(), []
 
@@ -28,7 +28,7 @@ def test_queued_work_of_a_cancelled_run_never_starts(is_partitioned, monkeypatch
     monkeypatch.setattr(admission, "_SMALL_ATTEMPT_COUNT", 4)
 
     async def run_scenario():
-        async with start_workload(0, is_partitioned=is_partitioned) as workload:
+        async with start_workload(0, has_stages=has_stages) as workload:
             analysts = [Analyst(workload.world, REQUESTER) for _ in range(20)]
             for analyst in analysts:
                 await analyst.submit(workload.create_draft())

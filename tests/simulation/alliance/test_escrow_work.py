@@ -1,4 +1,4 @@
-"""An escrow runs no unchecked SQL, repeats no finished work and keeps no spent partial output."""
+"""An escrow runs no unchecked SQL, and repeats no finished work."""
 
 import asyncio
 from unittest import mock
@@ -6,17 +6,14 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from consentry.escrow import retention
-from consentry.escrow.objects import PARTIAL_OUTPUT_GROUP
 from consentry.model.contract import Conditions, ReuseDraft
 from consentry.model.errors import DiskWriteError, RefusalReason
 from consentry.protocol import issuing
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import SCOPE, pause_machine, start_workload
+from tests.simulation.alliance.scenarios import pause_machine, start_workload
 from tests.simulation.alliance.test_disclosure import call_escrow, record_execution_requests
 from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
-from tests.simulation.alliance.users import Analyst
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
@@ -42,11 +39,6 @@ def slow_computations(monkeypatch, seconds):
 
     monkeypatch.setattr(FakeWorkspace, "compute", compute_slowly)
     return started
-
-
-def list_partial_outputs(world):
-    machines = [machine for machine in world.list_machines(ESCROW) if machine.is_serving]
-    return [item for m in machines for item in m.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)]
 
 
 def test_requester_cannot_repeat_a_successful_computation():
@@ -88,14 +80,14 @@ def test_escrow_checks_the_sql_of_a_requester_that_is_its_only_approver(altered_
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("is_partitioned", [False, True])
-def test_false_silence_does_not_repeat_a_large_job(seed, is_partitioned, monkeypatch):
+@pytest.mark.parametrize("has_stages", [False, True])
+def test_false_silence_does_not_repeat_a_large_job(seed, has_stages, monkeypatch):
     started = slow_computations(monkeypatch, 20)
 
     async def run_scenario():
-        async with start_workload(seed, [ESCROW], is_partitioned) as workload:
+        async with start_workload(seed, [ESCROW], has_stages) as workload:
             world = workload.world
-            if not is_partitioned:
+            if not has_stages:
                 world.staged_bytes = dict.fromkeys(world.staged_bytes, 1 << 29)
             requests = record_execution_requests(world)
             run = workload.start(finish_run(workload))
@@ -111,54 +103,22 @@ def test_false_silence_does_not_repeat_a_large_job(seed, is_partitioned, monkeyp
             assert len(requests) > request_count
 
     run_simulation(run_scenario())
-    assert len(started) == (3 + 1 if is_partitioned else 1)
+    assert len(started) == 1
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_only_the_partition_of_a_lost_node_is_repeated(seed, monkeypatch):
-    started = slow_computations(monkeypatch, 10)
-
-    async def run_scenario():
-        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
-            run = workload.start(finish_run(workload))
-            await asyncio.sleep(8)
-            workload.world.list_machines(ESCROW)[seed % 3].crash()
-            assert (await run).state == "ready"
-
-    run_simulation(run_scenario())
-    assert [job.is_partial for _, job in started] == [True] * (3 + 1) + [False]
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_partition_of_a_paused_node_counts_if_it_beats_its_repetition(seed, monkeypatch):
-    started = slow_computations(monkeypatch, 30)
-
-    async def run_scenario():
-        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
-            world = workload.world
-            run = workload.start(finish_run(workload))
-            await asyncio.sleep(20)
-            pause_machine(workload, world.list_machines(ESCROW)[seed % 3], 7)
-            await asyncio.sleep(20)
-            assert any(job.partials for _, job in started)
-            assert (await run).state == "ready"
-
-    run_simulation(run_scenario())
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("is_partitioned", [False, True])
-def test_run_is_refused_when_staging_fills_every_disk(seed, is_partitioned, monkeypatch):
+@pytest.mark.parametrize("has_stages", [False, True])
+def test_run_is_refused_when_staging_fills_every_disk(seed, has_stages, monkeypatch):
     pull = FakeWorkspace.pull
 
     async def fill_disk(workspace, *arguments):
         part = await pull(workspace, *arguments)
-        if not is_partitioned or workspace.streams[0].attempt.partition:
+        if not has_stages or b"bucket_count" in arguments[1]:
             raise DiskWriteError("no space left")
         return part
 
     async def run_scenario():
-        async with start_workload(seed, [ESCROW, *OWNERS], is_partitioned) as workload:
+        async with start_workload(seed, [ESCROW, *OWNERS], has_stages) as workload:
             status = await finish_run(workload)
             assert status.reason is RefusalReason.EXECUTION_FAILED
             assert "disk space" in status.message
@@ -189,64 +149,5 @@ def test_recomputation_on_a_full_disk_is_not_repeated_for_a_silent_holder(seed, 
             status = await run
             assert status.reason is RefusalReason.EXECUTION_FAILED
             assert "disk space" in status.message
-
-    run_simulation(run_scenario())
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_partial_outputs_are_deleted_after_the_merge(seed):
-    async def run_scenario():
-        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
-            world = workload.world
-            await finish_run(workload)
-            await asyncio.sleep(5)
-            partial_ids = {key for key, item in world.derived.items() if item.is_partial}
-            assert partial_ids == world.storages[ESCROW].deleted_blob_ids != set()
-            assert list_partial_outputs(world) == []
-
-    run_simulation(run_scenario())
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_revocation_deletes_the_partial_outputs_of_an_abandoned_run(seed, monkeypatch):
-    started = slow_computations(monkeypatch, 10)
-
-    async def run_scenario():
-        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
-            world = workload.world
-            [driver] = world.list_machines(REQUESTER)
-            await submit_at_node(workload, driver)
-            await asyncio.sleep(18)
-            merging_machine, merge = started[-1]
-            assert merge.partials
-            driver.crash()
-            merging_machine.crash()
-            assert list_partial_outputs(world)
-            await workload.officers[OWNERS[0]].revoke(SCOPE)
-            await asyncio.sleep(10)
-            assert {blob.blob_id for blob in merge.partials} == world.storages[
-                ESCROW
-            ].deleted_blob_ids
-
-    run_simulation(run_scenario())
-
-
-@pytest.mark.parametrize("seed", SEEDS[:2])
-def test_partial_outputs_of_a_cancelled_run_are_deleted(seed, monkeypatch):
-    monkeypatch.setattr(retention, "EXECUTION_TIMEOUT_SECONDS", 150)
-    slow_computations(monkeypatch, 10)
-
-    async def run_scenario():
-        async with start_workload(seed, [ESCROW], is_partitioned=True) as workload:
-            world = workload.world
-            analyst = Analyst(world, REQUESTER)
-            await analyst.submit(workload.create_draft())
-            while not list_partial_outputs(world):
-                await asyncio.sleep(0.5)
-            await analyst.cancel()
-            await asyncio.sleep(100)
-            assert list_partial_outputs(world)
-            await asyncio.sleep(150)
-            assert list_partial_outputs(world) == []
 
     run_simulation(run_scenario())

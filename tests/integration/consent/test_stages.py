@@ -6,13 +6,11 @@ import pytest
 
 from tests.integration.consent.helpers import (
     OWNERS,
-    TOTALS_SQL,
     assert_pooled_result,
     assert_refused,
     create_contract,
     create_policy,
     list_releases,
-    wait_until,
 )
 
 SELF_JOIN_SQL = """
@@ -51,41 +49,58 @@ def alliance(create_module_alliance):
     )
 
 
-def list_partitions(alliance, run, bank):
-    records = list_releases(alliance, run, [bank])
-    return {item.details["partition"] for item in records if "partition" in item.details}
+def list_buckets(alliance, run, bank):
+    """Return the number and the bucket count of each bucket that `bank` released."""
+    details = [item.details for item in list_releases(alliance, run, [bank])]
+    texts = [item["buckets"].split(" of ") for item in details if "buckets" in item]
+    return [(int(number), int(count)) for numbers, count in texts for number in numbers.split(",")]
 
 
 @pytest.mark.parametrize(
     "sql", [SELF_JOIN_SQL, ACCOUNT_JOIN_SQL, ROWS_SQL], ids=["self", "accounts", "rows"]
 )
-def test_partitioned_result_equals_pooled_result(alliance, analyst, pooled, sql):
+def test_staged_result_equals_pooled_result(alliance, analyst, pooled, sql):
     run = assert_pooled_result(analyst, pooled, create_contract(sql=sql))
 
-    for owner in OWNERS:
-        partitions = list_partitions(alliance, run, owner)
-        assert len(partitions) >= 3
-        assert partitions == {f"{n + 1} of {len(partitions)}" for n in range(len(partitions))}
+    counts = Counter(list_buckets(alliance, run, OWNERS[0]))
+    assert len(counts) >= 3
+    assert set(counts) == {(index + 1, len(counts)) for index in range(len(counts))}
+    assert set(counts.values()) <= {1, 2}  # Once for each fragment
     receivers = Counter(item.details["receiver"] for item in list_releases(alliance, run))
     assert len(receivers) == 3
 
 
-def test_small_release_of_large_tables_is_not_partitioned(alliance, analyst, pooled):
-    run = assert_pooled_result(analyst, pooled, create_contract(sql=TOTALS_SQL))
+def test_small_input_has_no_stages(alliance, analyst, pooled):
+    sql = "SELECT count(*) FROM alliance.watchlist a JOIN alliance.watchlist b USING (account_id)"
+    run = assert_pooled_result(analyst, pooled, create_contract(sql=sql, parameters={}))
 
-    assert list_partitions(alliance, run, OWNERS[0]) == set()
+    assert list_buckets(alliance, run, OWNERS[0]) == []
 
 
-def test_partial_outputs_are_deleted_after_the_merge(alliance, analyst, pooled):
-    run = assert_pooled_result(analyst, pooled, create_contract(sql=ACCOUNT_JOIN_SQL))
-    officer = alliance.connect(OWNERS[0], "officer")
+@pytest.mark.parametrize(
+    "aggregate",
+    [
+        "median(t.amount)",
+        "stddev(t.amount)",
+        "count(DISTINCT t.account_id), count(DISTINCT t.amount), count(DISTINCT a.customer_name)",
+        "max(t.amount ORDER BY t.transaction_id), mode(t.channel)",
+    ],
+)
+def test_any_aggregate_has_stages(alliance, analyst, pooled, aggregate):
+    sql = ACCOUNT_JOIN_SQL.replace("avg(t.amount * a.risk_score)", aggregate)
+    run = assert_pooled_result(analyst, pooled, create_contract(sql=sql))
 
-    def list_kinds():
-        return [
-            item.kind for item in officer.list_holdings() if item.contract_id == run.contract_id
-        ]
+    assert list_buckets(alliance, run, OWNERS[0])
 
-    wait_until(lambda: list_kinds() == ["result"])
+
+def test_step_of_a_run_with_stages_is_saved_and_reused(alliance, analyst, pooled):
+    sql = f"WITH joined AS ({ROWS_SQL}) SELECT count(customer_name), sum(amount) FROM joined"
+    contract = create_contract(sql=sql, purpose="fraud_saving")
+    origin = assert_pooled_result(analyst, pooled, {**contract, "reuse": {"save": ["joined"]}})
+    later = assert_pooled_result(analyst, pooled, contract)
+
+    assert list_buckets(alliance, origin, OWNERS[0])
+    assert later.get_status().reused_intermediates
 
 
 def test_conditions_apply_to_the_merged_result(alliance, analyst, pooled):
@@ -98,10 +113,10 @@ def test_conditions_apply_to_the_merged_result(alliance, analyst, pooled):
     refused = analyst.submit({**contract, "conditions": {"max_result_rows": row_count - 1}})
 
     assert_refused(refused, "postcondition_failed")
-    assert list_partitions(alliance, refused, OWNERS[0])
+    assert list_buckets(alliance, refused, OWNERS[0])
 
 
-def test_group_size_counts_the_rows_of_all_partitions(alliance, analyst, pooled):
+def test_group_size_counts_the_rows_of_all_buckets(alliance, analyst, pooled):
     contract = create_contract(sql=SELF_JOIN_SQL)
     size = min(pooled.run_contract(contract)["pair_count"].to_pylist())
 
@@ -110,15 +125,15 @@ def test_group_size_counts_the_rows_of_all_partitions(alliance, analyst, pooled)
     )
     refused = analyst.submit({**contract, "conditions": {"min_group_size": size + 1}})
 
-    assert list_partitions(alliance, run, OWNERS[0])
+    assert list_buckets(alliance, run, OWNERS[0])
     assert_refused(refused, "postcondition_failed")
 
 
-def test_partitions_of_a_dead_node_run_elsewhere(alliance, analyst, pooled):
+def test_buckets_of_a_dead_node_run_elsewhere(alliance, analyst, pooled):
     alliance.kill_node("bank_04", 1)
     try:
         run = assert_pooled_result(analyst, pooled, create_contract(sql=SELF_JOIN_SQL))
     finally:
         alliance.restart_node("bank_04", 1)
 
-    assert len(list_partitions(alliance, run, OWNERS[0])) >= 3
+    assert len(list_buckets(alliance, run, OWNERS[0])) >= 3

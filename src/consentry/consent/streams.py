@@ -1,0 +1,45 @@
+"""Routes each request on a data connection by its type."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+from msgspec import Struct
+
+from consentry.engine.interface import Engine, OutgoingStream
+from consentry.model.encoding import decode
+from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.transport.dispatch import DECODE_ERRORS
+
+RequestT = TypeVar("RequestT", bound="StreamRequest")
+
+
+class StreamRequest(Struct, frozen=True, tag=True):
+    """Base class of the requests. The class name is the field `type` on the wire."""
+
+
+class _Header(Struct):
+    type: str
+
+
+class StreamRouter:
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self._handlers: dict[str, tuple[Any, Callable[[OutgoingStream, Any], Awaitable[None]]]] = {}
+
+    def register(
+        self,
+        request_type: type[RequestT],
+        handler: Callable[[OutgoingStream, RequestT], Awaitable[None]],
+    ) -> None:
+        self._handlers[request_type.__name__] = request_type, handler
+        self._engine.serve_streams(self._handle_stream)
+
+    async def _handle_stream(self, stream: OutgoingStream, payload: bytes) -> None:
+        try:
+            if (name := decode(payload, _Header).type) not in self._handlers:
+                raise UnavailableError("the node does not serve this type of stream")
+            request_type, handler = self._handlers[name]
+            request = decode(payload, request_type)
+        except DECODE_ERRORS as error:
+            raise InvalidRequestError(f"malformed stream request: {error}") from None
+        await handler(stream, request)

@@ -1,0 +1,182 @@
+"""Starts the tasks of a run on the escrow's nodes, and moves those of a node that fails."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from consentry.consent.resources import Resources
+from consentry.engine.interface import StagedInput
+from consentry.escrow.attempts import Execution
+from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
+from consentry.escrow.stages.graph import TaskGraph
+from consentry.escrow.stages.messages import (
+    DeleteOutputs,
+    EndSession,
+    JoinReply,
+    JoinRun,
+    Location,
+    RenewSession,
+    RunTask,
+    Task,
+    TaskOutput,
+)
+from consentry.escrow.stages.pieces import LostInputError
+from consentry.escrow.stages.scheme import Scheme, list_final_inputs
+from consentry.escrow.stages.session import Session
+from consentry.escrow.stages.sessions import Sessions
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.runtime.timings import enter_phase
+
+_JOIN_TIMEOUT_SECONDS = 1.5  # The run goes ahead without a slower node
+_RENEWAL_INTERVAL_SECONDS = 0.5
+_RENEWAL_TIMEOUT_SECONDS = 4.0  # A large run saturates the node's link
+
+_logger = logging.getLogger(__name__)
+
+
+async def compute_stages(
+    resources: Resources,
+    sessions: Sessions,
+    execution: Execution,
+    request: ExecuteRun,
+    scheme: Scheme,
+    staged_inputs: Sequence[StagedInput],
+) -> list[StagedInput]:
+    """Return the inputs of the final job, in the workspace of `execution`."""
+    node_indexes = {member: node.index for member, node in execution.held.approvers.items()}
+    run = replace(request, snapshots=scheme.snapshots, node_indexes=node_indexes, delegation=None)
+    nodes = sorted(resources.transport.rank_nodes(resources.member), key=lambda node: node.index)
+    # If this node worked for an earlier coordinating node, that session has its outputs.
+    has_lease = sessions.has_lease(scheme)
+
+    async def join_node(node: NodeId) -> JoinReply | None:
+        if node == home.location.node and not has_lease:
+            return JoinReply(home.location, ())
+        try:
+            return await resources.transport.call(node, JoinRun(run, scheme), _JOIN_TIMEOUT_SECONDS)
+        except UnavailableError:
+            return None
+
+    async with sessions.open_session(execution, scheme, staged_inputs) as home:
+        replies = [reply for reply in await gather_or_cancel(map(join_node, nodes)) if reply]
+        coordinator = _Coordinator(resources, scheme, home, replies)
+        outputs = await wait_for_first(
+            [coordinator.collect_final_outputs(), sessions.watch_approvers(execution)]
+        )
+        return await home.collect_inputs(list_final_inputs(scheme.plan), outputs, (), [])
+
+
+class _Coordinator:
+    def __init__(
+        self, resources: Resources, scheme: Scheme, home: Session, replies: Sequence[JoinReply]
+    ) -> None:
+        self._resources = resources
+        self._scheme = scheme
+        self._home = home
+        self._replies = replies
+        self._graph = TaskGraph(scheme, home.location, [reply.location for reply in replies])
+        self._final_names = {item.source_name for item in list_final_inputs(scheme.plan)}
+        self._calls: dict[asyncio.Task[TaskOutput], tuple[Location, Task]] = {}
+        self._watches: dict[Location, asyncio.Task[None]] = {}
+
+    async def collect_final_outputs(self) -> list[tuple[TaskOutput, ...]]:
+        may_resume = False
+        try:
+            self._adopt_sessions()
+            while (outputs := self._graph.get_final_inputs()) is None:
+                self._start_tasks()
+                running = [*self._calls, *self._watches.values()]
+                await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                self._accept_outcomes()
+            return outputs
+        except UnavailableError:
+            may_resume = True  # The run's next attempt takes the sessions over
+            raise
+        finally:
+            for task in (*self._calls, *self._watches.values()):
+                task.cancel()
+            for location in () if may_resume else self._watches:
+                self._resources.send_hint(location.node, EndSession(location.session_id))
+
+    def _adopt_sessions(self) -> None:
+        tasks = self._resources.tasks
+        for reply in self._replies:
+            if (location := reply.location) != self._home.location:
+                self._watches[location] = tasks.start(self._renew_session(location))
+            for output in reply.outputs:
+                if output.name not in self._final_names:
+                    self._graph.add_output(output)
+                else:
+                    task = Task(output.name, output.buckets)
+                    self._graph.start_task(task)
+                    self._calls[tasks.start(self._home.store.copy_output(output))] = location, task
+
+    async def _renew_session(self, location: Location) -> None:
+        """Raise `UnavailableError` once the session has ended, or its node is silent."""
+        request = RenewSession(location.session_id)
+        while True:
+            await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
+            await self._resources.transport.call(location.node, request, _RENEWAL_TIMEOUT_SECONDS)
+
+    def _start_tasks(self) -> None:
+        for location, task in self._graph.start_tasks():
+            call = self._resources.tasks.start(self._run_task(location, task))
+            self._calls[call] = location, task
+        spent: defaultdict[Location, list[str]] = defaultdict(list)
+        for output in self._graph.take_spent_outputs():
+            spent[output.location].append(output.output_id)
+        for output_id in spent.pop(self._home.location, ()):
+            self._home.store.delete_output(output_id)
+        for location, output_ids in spent.items():
+            request = DeleteOutputs(location.session_id, tuple(output_ids))
+            self._resources.send_hint(location.node, request)
+        is_loading = any(not self._scheme.find_stage(task.name) for _, task in self._calls.values())
+        enter_phase("transfer" if is_loading else "compute")
+
+    async def _run_task(self, location: Location, task: Task) -> TaskOutput:
+        if location == self._home.location:
+            return await self._home.run_task(task)
+        request = RunTask(location.session_id, task)
+        reply = await self._resources.transport.call(
+            location.node, request, EXECUTION_TIMEOUT_SECONDS
+        )
+        if reply.output is None:
+            raise LostInputError(f"{location.node} cannot fetch an input", reply.lost_location)
+        if task.name in self._final_names:  # From here on, the loss of its node costs nothing
+            return await self._home.store.copy_output(reply.output)
+        return reply.output
+
+    def _accept_outcomes(self) -> None:
+        failures: dict[Location | None, BaseException | None] = {}
+        for call in [call for call in self._calls if call.done()]:
+            (location, task), output = self._calls.pop(call), None
+            try:
+                output = call.result()
+            except LostInputError as error:
+                # The run cannot do without this node, so it does without one that cannot reach it.
+                is_home = error.location == self._home.location
+                failures[location if is_home else error.location] = error
+            except UnavailableError as error:
+                if location == self._home.location:
+                    raise
+                failures[location] = error
+            self._graph.end_task(task, output)
+        failures |= {key: watch.exception() for key, watch in self._watches.items() if watch.done()}
+        for failed_location, cause in failures.items():
+            if failed_location in self._watches:
+                self._remove_worker(failed_location, cause)
+
+    def _remove_worker(self, location: Location, cause: BaseException | None) -> None:
+        extra = {"run_id": self._scheme.run_id}
+        _logger.warning("moving the tasks of %s: %s", location.node, cause, extra=extra)
+        self._watches.pop(location).cancel()
+        self._resources.send_hint(location.node, EndSession(location.session_id))
+        for call in [call for call, item in self._calls.items() if item[0] == location]:
+            call.cancel()
+            self._graph.end_task(self._calls.pop(call)[1], None)
+        self._graph.remove_worker(location)

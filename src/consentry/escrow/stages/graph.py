@@ -1,0 +1,215 @@
+"""Decides which tasks of a run can start, and which must be repeated after a loss. It has no I/O.
+
+Work is derived from the final job backwards: a bucket is needed while a needed consumer has no
+output. So a lost output is computed again only if a consumer has not finished reading it.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from consentry.escrow.stages.messages import Location, Task, TaskOutput
+from consentry.escrow.stages.scheme import STAGED_ROWS, Scheme, is_read_by_bucket, list_final_inputs
+from consentry.model.stages import Stage, StageInput
+from consentry.protocol.merging import has_conflict
+
+# For each stage and node. Few transfers at a time make the buckets arrive in order.
+_LOADING_BUCKET_COUNT_MAX = 4
+_STAGED_BUCKET_COUNT_MAX = 16  # Bounds the disk space of buckets that wait for a worker
+
+Assignment = tuple[Location, Task]
+
+
+def format_task_key(name: str, bucket: int) -> str:
+    return f"{name}/{bucket}"
+
+
+class TaskGraph:
+    def __init__(self, scheme: Scheme, home: Location, workers: Sequence[Location]) -> None:
+        """`home` holds the staged rows, and runs each single task and the final job."""
+        self._scheme = scheme
+        self._home = home
+        self._workers = list(workers)
+        self._locations = [workers[bucket % len(workers)] for bucket in range(scheme.bucket_count)]
+        # Both by the name of a stage or fragment, and then by the bucket that a task consumes
+        self._outputs: defaultdict[str, dict[int, TaskOutput]] = defaultdict(dict)
+        self._running: defaultdict[str, set[int]] = defaultdict(set)
+        self._execution_ids: dict[str, str] = {}
+        self._spent: list[TaskOutput] = []
+        self._final_inputs = list_final_inputs(scheme.plan)
+        inputs = [item for stage in scheme.plan.stages for item in stage.inputs]
+        reader_counts = Counter(item.source_name for item in (*inputs, *self._final_inputs))
+        # To load a nondeterministic bucket again for one reader would repeat its other readers.
+        self._transient_names = [
+            name
+            for name in dict.fromkeys(source.fragment_name for source in scheme.sources)
+            if reader_counts[name] == 1 or scheme.is_deterministic(name)
+        ]
+
+    def get_final_inputs(self) -> list[tuple[TaskOutput, ...]] | None:
+        """Return the outputs for each of `list_final_inputs`, once all exist."""
+        if not all(self._has_input(item, ()) for item in self._final_inputs):
+            return None
+        return [self._select_outputs(item, ()) for item in self._final_inputs]
+
+    def start_tasks(self) -> list[Assignment]:
+        """Return the tasks that can start now. Each counts as running until `end_task`."""
+        needed = self._find_needed_buckets()
+        self._drop_spent_buckets(needed)
+        assignments = []
+        for assignment in self._iter_assignments(needed):
+            self.start_task(assignment[1])
+            assignments.append(assignment)
+        return assignments
+
+    def start_task(self, task: Task) -> None:
+        self._running[task.name].update(task.buckets)
+
+    def end_task(self, task: Task, output: TaskOutput | None) -> None:
+        self._running[task.name].difference_update(task.buckets)
+        if output is None:
+            return
+        keys = [format_task_key(task.name, bucket) for bucket in task.buckets]
+        execution_ids = {
+            key: output.execution_ids[key] for key in keys if key in output.execution_ids
+        }
+        if has_conflict(
+            self._execution_ids, execution_ids
+        ):  # The consumers of the lost output must run again
+            self._spent += self._remove_outputs(
+                lambda item: has_conflict(execution_ids, item.execution_ids)
+            )
+            self._execution_ids |= execution_ids
+        self.add_output(output)
+
+    def add_output(self, output: TaskOutput) -> None:
+        """Accept `output`, unless it repeats a bucket or derives from a replaced output."""
+        outputs = self._outputs[output.name]
+        if output.location not in (self._home, *self._workers):
+            return
+        if has_conflict(self._execution_ids, output.execution_ids) or not outputs.keys().isdisjoint(
+            output.buckets
+        ):
+            self._spent.append(output)
+            return
+        self._execution_ids |= output.execution_ids
+        outputs |= dict.fromkeys(output.buckets, output)
+
+    def remove_worker(self, location: Location) -> None:
+        """Forget the outputs at `location`, and spread its buckets over the other workers."""
+        self._workers = [item for item in self._workers if item != location] or [self._home]
+        self._remove_outputs(lambda output: output.location == location)
+        buckets = [bucket for bucket, item in enumerate(self._locations) if item == location]
+        for index, bucket in enumerate(buckets):
+            self._locations[bucket] = self._workers[index % len(self._workers)]
+
+    def take_spent_outputs(self) -> list[TaskOutput]:
+        spent, self._spent = self._spent, []
+        return spent
+
+    def _remove_outputs(self, is_selected: Callable[[TaskOutput], bool]) -> list[TaskOutput]:
+        removed = {}
+        for outputs in self._outputs.values():
+            for bucket in [bucket for bucket, output in outputs.items() if is_selected(output)]:
+                output = outputs.pop(bucket)
+                removed[output.output_id] = output
+        return list(removed.values())
+
+    def _find_needed_buckets(self) -> dict[str, set[int]]:
+        """Return the task buckets whose output a consumer has yet to read."""
+        needed: defaultdict[str, set[int]] = defaultdict(set)
+        for item in self._final_inputs:
+            needed[item.source_name].update(self._scheme.list_producer_buckets(item, ()))
+        for stage in reversed(self._scheme.plan.stages):
+            missing = sorted(needed[stage.name] - self._outputs[stage.name].keys())
+            for item in stage.inputs if missing else ():
+                needed[item.source_name].update(self._scheme.list_producer_buckets(item, missing))
+        return needed
+
+    def _drop_spent_buckets(self, needed: dict[str, set[int]]) -> None:
+        """Stages' outputs stay, since after a loss they spare the owners another release."""
+        for name in self._transient_names:
+            outputs = self._outputs[name]
+            for bucket in sorted(outputs.keys() - needed[name] - {STAGED_ROWS}):
+                self._spent.append(outputs.pop(bucket))
+
+    def _iter_assignments(self, needed: dict[str, set[int]]) -> Iterator[Assignment]:
+        for fragment in self._scheme.fragments:
+            if STAGED_ROWS in self._list_pending(fragment.name, needed):
+                yield self._home, Task(fragment.name, (STAGED_ROWS,))
+        for stage in self._scheme.plan.stages:
+            if pending := self._list_pending(stage.name, needed):
+                yield from self._iter_loads(stage, pending, needed)
+                yield from self._iter_stage_tasks(stage, pending)
+
+    def _list_pending(self, name: str, needed: dict[str, set[int]]) -> list[int]:
+        return sorted(needed[name] - self._outputs[name].keys() - self._running[name])
+
+    def _iter_loads(
+        self, stage: Stage, pending: list[int], needed: dict[str, set[int]]
+    ) -> Iterator[Assignment]:
+        """Yield the loads of the next buckets for which `stage` waits."""
+        for item in stage.inputs:
+            name = item.source_name
+            if self._scheme.find_stage(name) is not None:
+                continue
+            buckets = set(self._scheme.list_producer_buckets(item, pending)) - {STAGED_ROWS}
+            is_bounded = item.distribution != "broadcast"
+            held = buckets | self._running[stage.name] if is_bounded else set()
+            staged_counts = Counter(self._locations[b] for b in held & self._outputs[name].keys())
+            loading_counts = Counter(self._locations[b] for b in buckets & self._running[name])
+            unloaded = [bucket for bucket in self._list_pending(name, needed) if bucket in buckets]
+            for index, bucket in enumerate(unloaded):
+                location = self._locations[bucket]
+                loading_count = loading_counts[location]
+                is_full = loading_count + staged_counts[location] >= _STAGED_BUCKET_COUNT_MAX
+                # After a loss, the stage's first bucket may be behind those that are staged.
+                is_first = all(self._locations[b] != location for b in pending if b < bucket)
+                if loading_count < _LOADING_BUCKET_COUNT_MAX and (is_first or not is_full):
+                    loading_counts[location] += 1
+                    later = [b for b in unloaded[index + 1 :] if self._locations[b] == location]
+                    yield location, Task(name, (bucket,), later_buckets=tuple(later))
+
+    def _iter_stage_tasks(self, stage: Stage, pending: list[int]) -> Iterator[Assignment]:
+        # An output without a hash is in its task's bucket, which must not depend on the grouping.
+        is_fixed = stage.hash_sql is None and is_read_by_bucket(self._scheme.plan, stage.name)
+        groups: dict[Location, list[list[int]]] = defaultdict(list)
+        group_bytes: Counter[Location] = Counter()
+        ready = [b for b in pending if all(self._has_input(item, (b,)) for item in stage.inputs)]
+        bucket_bytes = self._sum_bucket_bytes(stage) if len(ready) > 1 else Counter()
+        for bucket in ready:
+            location = self._home if stage.is_single else self._locations[bucket]
+            group_bytes[location] += bucket_bytes[bucket]
+            is_full = 2 * group_bytes[location] > self._scheme.bucket_bytes
+            if is_fixed or is_full or not groups[location]:
+                groups[location].append([])
+                group_bytes[location] = bucket_bytes[bucket]
+            groups[location][-1].append(bucket)
+        for location, bucket_lists in groups.items():
+            for buckets in bucket_lists:
+                inputs = tuple(self._select_outputs(item, buckets) for item in stage.inputs)
+                yield location, Task(stage.name, tuple(buckets), inputs)
+
+    def _sum_bucket_bytes(self, stage: Stage) -> Counter[int]:
+        byte_counts: Counter[int] = Counter()
+        for item in stage.inputs:
+            outputs = {o.output_id: o for o in self._outputs[item.source_name].values()}
+            for output in outputs.values() if item.distribution != "broadcast" else ():
+                for piece in output.pieces:
+                    byte_counts[piece.bucket] += piece.byte_count
+        return byte_counts
+
+    def _has_input(self, item: StageInput, buckets: Sequence[int]) -> bool:
+        outputs = self._outputs[item.source_name]
+        return all(b in outputs for b in self._scheme.list_producer_buckets(item, buckets))
+
+    def _select_outputs(self, item: StageInput, buckets: Sequence[int]) -> tuple[TaskOutput, ...]:
+        producers = self._scheme.list_producer_buckets(item, buckets)
+        outputs = {o.output_id: o for o in (self._outputs[item.source_name][b] for b in producers)}
+        if item.distribution == "broadcast":
+            return tuple(outputs.values())
+        return tuple(
+            replace(output, pieces=tuple(p for p in output.pieces if p.bucket in buckets))
+            for output in outputs.values()
+        )

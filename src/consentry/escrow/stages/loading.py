@@ -1,0 +1,85 @@
+"""Pulls one node's buckets from the owners, in order and several at a time from a small source."""
+
+import asyncio
+from functools import partial
+
+from consentry.consent.messages import BucketRequest, InputRequest, ReleaseRequest
+from consentry.consent.resources import Resources
+from consentry.engine.interface import StagedPart, StagedStream
+from consentry.escrow.attempts import Execution
+from consentry.escrow.stages.messages import Task
+from consentry.escrow.stages.scheme import Scheme, Source
+from consentry.escrow.staging import pull_from_owner
+from consentry.model.encoding import encode
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.tasks import TaskSet, gather_or_cancel
+
+# Of Arrow data. Each request costs the owner a ledger write, and its buckets arrive together.
+_REQUEST_BYTES = 16 << 20
+
+
+class BucketLoader:
+    def __init__(
+        self, resources: Resources, execution: Execution, scheme: Scheme, tasks: TaskSet
+    ) -> None:
+        self._resources = resources
+        self._execution = execution
+        self._scheme = scheme
+        self._tasks = tasks
+        self._permit_set = encode(execution.held.permit_set)
+        # By source and bucket. None once a task has taken the bucket.
+        self._pulls: dict[tuple[Source, int], asyncio.Task[dict[int, StagedPart]] | None] = {}
+        self._node_indexes = {source: source.node_index for source in scheme.sources}
+
+    async def load_bucket(self, task: Task) -> list[tuple[str, StagedPart]]:
+        """Return one verified part, with its owner, for each source of the task's fragment."""
+        sources = [item for item in self._scheme.sources if item.fragment_name == task.name]
+        (bucket,) = task.buckets
+        pulls = [self._take_pull(source, bucket, task.later_buckets) for source in sources]
+        parts = await gather_or_cancel(map(asyncio.shield, pulls))
+        return [(source.owner, item[bucket]) for source, item in zip(sources, parts, strict=True)]
+
+    def _take_pull(
+        self, source: Source, bucket: int, later_buckets: tuple[int, ...]
+    ) -> asyncio.Task[dict[int, StagedPart]]:
+        if (pull := self._pulls.get((source, bucket))) is None:
+            count = max(_REQUEST_BYTES * self._scheme.bucket_count // max(source.byte_count, 1), 1)
+            later = [item for item in later_buckets if (source, item) not in self._pulls]
+            buckets = (bucket, *later[: count - 1])
+            pull = self._tasks.start(self._pull_buckets(source, buckets))
+            self._pulls |= {(source, item): pull for item in buckets}
+        self._pulls[source, bucket] = None
+        return pull
+
+    async def _pull_buckets(
+        self, source: Source, buckets: tuple[int, ...]
+    ) -> dict[int, StagedPart]:
+        scheme, execution, transport = self._scheme, self._execution, self._resources.transport
+        layout = scheme.get_layout(source.fragment_name)
+        request = ReleaseRequest(
+            self._permit_set,
+            (InputRequest(source.fragment_name, source.stripe),),
+            tags=execution.held.get_tags(source.owner),
+            buckets=BucketRequest(layout, scheme.bucket_count, buckets, scheme.plan.engine_version),
+        )
+        # In the same order on every node, so that one other replica scans for a failed one.
+        nodes = transport.rank_nodes(source.owner)
+        nodes = sorted(nodes, key=lambda n: (n.index - self._node_indexes[source]) % len(nodes))
+        pull = partial(self._pull_from_node, source, encode(request), len(buckets))
+        stream = await pull_from_owner(self._resources, nodes, pull)
+        return dict(zip(buckets, stream.parts, strict=True))
+
+    async def _pull_from_node(
+        self,
+        source: Source,
+        payload: bytes,
+        bucket_count: int,
+        node: NodeId,
+        stalled: asyncio.Event,
+    ) -> StagedStream:
+        stream = await self._execution.workspace.pull(node, payload, bucket_count, True, stalled)
+        if stream.estimates:
+            raise UnavailableError(f"{node} sent an estimate instead of buckets")
+        self._node_indexes[source] = node.index
+        return stream

@@ -1,0 +1,170 @@
+"""Decides whether a run has stages, into how many buckets its rows go, and who sends them."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+
+from consentry.consent.messages import BUCKET_COUNT_MAX, Stripe
+from consentry.consent.resources import Resources
+from consentry.engine.interface import Relation
+from consentry.escrow.attempts import Execution
+from consentry.escrow.stripes import OwnerEstimate, get_stream_count_max, list_stripes
+from consentry.model.consent import Snapshots
+from consentry.model.encoding import compute_digest
+from consentry.model.plan import Fragment
+from consentry.model.stages import FragmentLayout, Stage, StageInput, StagePlan, StageRequest
+
+# The one "bucket" of the task that divides the rows which the coordinating node has staged
+STAGED_ROWS = -1
+
+_BUCKET_BYTES_MAX = 128 << 20
+_BUCKETS_PER_LIMIT = 2
+# An input below this share of a bucket is pulled in one stream instead of one for each node.
+_SOURCES_PER_BUCKET_MAX = 32
+
+
+class Source(Struct, frozen=True):
+    """A stripe of an owner's fragment, from which each node pulls its own buckets."""
+
+    fragment_name: str
+    owner: str
+    stripe: Stripe
+    byte_count: int  # Estimated
+    node_index: int  # The replica that every node asks first, so that only it scans the stripe
+
+
+class Scheme(Struct, frozen=True):
+    """Everything that determines the output of a task."""
+
+    contract_id: str
+    run_id: str
+    snapshots: Snapshots
+    fragments: tuple[Fragment, ...]
+    plan: StagePlan
+    min_group_size: int | None
+    bucket_count: int
+    bucket_bytes: int  # The size up to which one task takes several buckets
+    byte_count: int  # Estimated, of all fragments
+    sources: tuple[Source, ...]  # The coordinating node stages all other rows
+
+    def compute_id(self) -> str:
+        return compute_digest(self)
+
+    def find_stage(self, name: str) -> Stage | None:
+        return next((stage for stage in self.plan.stages if stage.name == name), None)
+
+    def get_fragment(self, name: str) -> Fragment:
+        return next(fragment for fragment in self.fragments if fragment.name == name)
+
+    def get_layout(self, name: str) -> FragmentLayout:
+        return next(layout for layout in self.plan.layouts if layout.fragment_name == name)
+
+    def get_relation(self, item: StageInput) -> Relation:
+        if (stage := self.find_stage(item.source_name)) is not None:
+            return Relation(item.name, stage.columns)
+        return Relation.from_fragment(self.get_fragment(item.source_name), item.name)
+
+    def list_task_buckets(self, name: str) -> Sequence[int]:
+        """Return the buckets that the tasks of a stage or fragment consume together."""
+        if (stage := self.find_stage(name)) is not None:
+            return range(1 if stage.is_single else self.bucket_count)
+        has_sources = any(source.fragment_name == name for source in self.sources)
+        return range(STAGED_ROWS, self.bucket_count if has_sources else 0)
+
+    def list_producer_buckets(self, item: StageInput, buckets: Sequence[int]) -> Sequence[int]:
+        """Return the task buckets of `item`'s source whose outputs can have rows of `buckets`."""
+        stage, candidates = (
+            self.find_stage(item.source_name),
+            self.list_task_buckets(item.source_name),
+        )
+        if item.distribution == "broadcast" or (stage is not None and stage.hash_sql is not None):
+            return candidates
+        return [bucket for bucket in (STAGED_ROWS, *buckets) if bucket in candidates]
+
+    def is_deterministic(self, name: str) -> bool:
+        if (stage := self.find_stage(name)) is not None:
+            return stage.is_deterministic
+        # Another scan may group the table's parts differently.
+        fragment = self.get_fragment(name)
+        is_reduced = fragment.aggregates or fragment.unmeasured_sql
+        return not (is_reduced or name in self.plan.numbered_fragments)
+
+
+def list_final_inputs(plan: StagePlan) -> list[StageInput]:
+    names = [*(fragment.name for fragment in plan.final.fragments), *plan.final_inputs]
+    return [StageInput(name, name, "broadcast") for name in names]
+
+
+def is_read_by_bucket(plan: StagePlan, name: str) -> bool:
+    inputs = (item for stage in plan.stages for item in stage.inputs)
+    return any(item.source_name == name and item.distribution != "broadcast" for item in inputs)
+
+
+def choose_bucket_count(byte_count: int, node_count: int, bucket_bytes: int) -> int:
+    """Return a power of two times `node_count`. Owners see it, so it is coarse."""
+    count = node_count
+    while count * bucket_bytes < byte_count and 2 * count <= BUCKET_COUNT_MAX:
+        count *= 2
+    return count
+
+
+async def create_scheme(
+    resources: Resources,
+    execution: Execution,
+    fragment_bytes: Mapping[str, int],
+    estimates: Sequence[OwnerEstimate],
+    limit_bytes: int,
+) -> Scheme | None:
+    """Return None if the run is one job. `estimates` are of the rows that are not staged yet."""
+    byte_count = sum(fragment_bytes.values())
+    if byte_count <= limit_bytes:
+        return None
+    roster, fragments = resources.environment.roster, execution.plan.plan.fragments
+    bucket_bytes = min(limit_bytes // _BUCKETS_PER_LIMIT, _BUCKET_BYTES_MAX)
+    node_count = len(roster.get_member(resources.member).nodes)
+    bucket_count = choose_bucket_count(byte_count, node_count, bucket_bytes)
+    size_classes = tuple(
+        (item.name, 1 << round(math.log2(max(fragment_bytes.get(item.name, 0), 1))))
+        for item in fragments
+    )
+    measures_groups = not execution.conditions.allows_single_values
+    computation = execution.entry.contract.computation
+    request = StageRequest(computation, size_classes, bucket_count, measures_groups)
+    if (plan := await resources.engine.create_stage_plan(request)) is None:
+        return None
+    get_fragment = execution.plan.plan.get_fragment
+    run_id, sources = execution.held.attempt.run_id, []
+    for answer in estimates:
+        replica_count = len(roster.get_member(answer.owner).nodes)
+        # Runs and fragments with few stripes must not all meet on the same replicas.
+        node_index = int(compute_digest((run_id, answer.owner))[:8], 16)
+        for item, estimate in zip(answer.inputs, answer.estimates, strict=True):
+            name, size = item.fragment_name, estimate.size_class
+            is_small = size * _SOURCES_PER_BUCKET_MAX < bucket_bytes
+            if item.keys or is_small or not _is_distributed(plan, get_fragment(name)):
+                continue
+            stripes = list_stripes(estimate.stripe_starts, get_stream_count_max(size, byte_count))
+            for stripe in stripes:
+                node_index = (node_index + 1) % replica_count
+                sources.append(Source(name, answer.owner, stripe, size // len(stripes), node_index))
+    return Scheme(
+        execution.entry.contract_id,
+        run_id,
+        execution.snapshots,
+        fragments,
+        plan,
+        execution.conditions.min_group_size,
+        bucket_count,
+        bucket_bytes,
+        byte_count,
+        tuple(sources),
+    )
+
+
+def _is_distributed(plan: StagePlan, fragment: Fragment) -> bool:
+    # The coordinating node needs all rows of a fragment that the final job reads.
+    is_final = any(item.name == fragment.name for item in plan.final.fragments)
+    # Two scans may keep different rows under a LIMIT, so their buckets cannot be combined.
+    is_limited = "LIMIT" in (fragment.unmeasured_sql or "")
+    return is_read_by_bucket(plan, fragment.name) and not is_final and not is_limited

@@ -1,0 +1,192 @@
+"""Runs one node's tasks of a run, all under one attempt."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Hashable, Sequence
+
+from msgspec.structs import replace
+
+from consentry.consent.resources import Resources
+from consentry.engine.interface import Job, Relation, StagedInput, StagedPart, StageTask
+from consentry.escrow.admission import Admission, format_requester
+from consentry.escrow.attempts import Execution
+from consentry.escrow.stages.graph import format_task_key
+from consentry.escrow.stages.loading import BucketLoader
+from consentry.escrow.stages.messages import Location, Task, TaskOutput
+from consentry.escrow.stages.pieces import PieceParts, PieceStore
+from consentry.escrow.stages.scheme import STAGED_ROWS, Scheme, is_read_by_bucket
+from consentry.model.contract import Conditions
+from consentry.model.errors import UnavailableError
+from consentry.model.plan import Plan
+from consentry.model.sql import quote_identifier
+from consentry.model.stages import Stage, StageInput, format_fragment_hash
+from consentry.model.tasks import TaskSet, gather_or_cancel
+from consentry.protocol.merging import verify_inputs
+from consentry.runtime.priority import Priority
+from consentry.runtime.timings import Stopwatch
+
+_FETCHING_TASK_COUNT = 3  # So that one task computes while the inputs of the next arrive
+_ROW_POSITION_BITS = 40
+
+
+class Session:
+    def __init__(
+        self,
+        resources: Resources,
+        admission: Admission,
+        execution: Execution,
+        scheme: Scheme,
+        location: Location,
+        staged_inputs: Sequence[StagedInput] = (),
+    ) -> None:
+        """`staged_inputs` are the rows that the coordinating node has pulled whole."""
+        self.location = location
+        self.priority = Priority(format_requester(execution.entry.contract), scheme.byte_count)
+        self._resources = resources
+        self._admission = admission
+        self._execution = execution
+        self._scheme = scheme
+        self._scheme_id = scheme.compute_id()
+        self._staged_inputs = staged_inputs
+        self._tasks = TaskSet()
+        self._loader = BucketLoader(resources, execution, scheme, self._tasks)
+        self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
+        self._computations: dict[Hashable, asyncio.Task[TaskOutput]] = {}
+        self.store = PieceStore(resources, location, execution.workspace, self._tasks)
+
+    async def close(self) -> None:
+        await self._tasks.stop()
+
+    async def run_task(self, task: Task) -> TaskOutput:
+        """Raises `LostInputError` if another node does not send an input."""
+        execution_ids = {
+            key: value
+            for outputs in task.inputs
+            for output in outputs
+            for key, value in output.execution_ids.items()
+        }
+        # The successor of a coordinating node asks for tasks that are still running.
+        key = task.name, task.buckets, frozenset(execution_ids.items())
+        if (computation := self._computations.get(key)) is None:
+            computation = self._tasks.start(self._compute_output(task, execution_ids))
+            self._computations[key] = computation
+            computation.add_done_callback(lambda _: self._computations.pop(key))
+        await asyncio.wait([computation])
+        if computation.cancelled():
+            raise UnavailableError(f"the attempt at {self.location.node} has ended")
+        return computation.result()
+
+    async def collect_inputs(
+        self,
+        items: Sequence[StageInput],
+        outputs: Sequence[Sequence[TaskOutput]],
+        buckets: Sequence[int],
+        copies: list[StagedPart],
+    ) -> list[StagedInput]:
+        """Return the rows of `buckets`, once `outputs` are proved to have each of them once."""
+        expected = [self._scheme.list_producer_buckets(item, buckets) for item in items]
+        verify_inputs(self._scheme_id, zip(outputs, expected, strict=True))
+        pieces = await gather_or_cancel(
+            self.store.collect_pieces(item_outputs, item.distribution == "broadcast", copies)
+            for item, item_outputs in zip(items, outputs, strict=True)
+        )
+        return [
+            StagedInput(item.name, owner or self._resources.member, part, None if index else row_id)
+            for item, item_pieces in zip(items, pieces, strict=True)
+            for (_, bucket, owner), parts in item_pieces
+            for row_id in [self._get_first_row_id(bucket, owner)]
+            for index, part in enumerate(parts)
+        ]
+
+    def _get_first_row_id(self, bucket: int, owner: str) -> int:
+        """A fragment has at most one piece for each bucket and owner."""
+        owners = self._execution.entry.contract.owners
+        return (bucket * len(owners) + owners.index(owner)) << _ROW_POSITION_BITS if owner else 0
+
+    async def _compute_output(self, task: Task, execution_ids: dict[str, str]) -> TaskOutput:
+        with Stopwatch("compute").activate():  # One task's waits are not the run's phase
+            if (stage := self._scheme.find_stage(task.name)) is not None:
+                parts = await self._compute_stage(stage, task)
+            elif task.buckets == (STAGED_ROWS,):
+                parts = await self._divide_staged_rows(task.name)
+            else:
+                parts = await self._load_bucket(task)
+        output_id = self._resources.environment.create_id()
+        if not self._scheme.is_deterministic(task.name):
+            execution_ids |= {format_task_key(task.name, item): output_id for item in task.buckets}
+        output = TaskOutput(
+            self._scheme_id, task.name, task.buckets, execution_ids, output_id, self.location, ()
+        )
+        return self.store.add_output(output, parts)
+
+    async def _load_bucket(self, task: Task) -> PieceParts:
+        parts = defaultdict(list)
+        for owner, part in await self._loader.load_bucket(task):
+            parts[task.buckets[0], owner].append(part)
+        return parts
+
+    async def _compute_stage(self, stage: Stage, task: Task) -> PieceParts:
+        copies: list[StagedPart] = []
+        try:
+            async with self._fetch_slots:
+                inputs = await self.collect_inputs(stage.inputs, task.inputs, task.buckets, copies)
+            relations = tuple(map(self._scheme.get_relation, stage.inputs))
+            parts = await self._run_stage(stage, task.buckets[0], relations, inputs)
+        finally:
+            self._execution.workspace.delete_parts(copies)
+        return {(bucket, ""): [part] for bucket, part in parts.items()}
+
+    async def _divide_staged_rows(self, name: str) -> PieceParts:
+        """Hash the rows as their owners would have, so that they need not be released again."""
+        by_owner = defaultdict(list)
+        for item in self._staged_inputs:
+            if item.fragment_name == name and item.part.byte_count:
+                by_owner[item.owner].append(item)
+        if not is_read_by_bucket(self._scheme.plan, name):
+            return {(0, owner): [item.part for item in items] for owner, items in by_owner.items()}
+        computation = self._execution.entry.contract.computation
+        all_keys = await self._resources.engine.find_hash_keys(computation)
+        keys = next(item for item in all_keys if item.fragment_name == name)
+        columns = self._scheme.get_fragment(name).columns
+        stage = Stage(
+            name,
+            (StageInput(name, name, "split"),),
+            f"FROM {quote_identifier(name)}",
+            columns,
+            format_fragment_hash(keys, self._scheme.get_layout(name)),
+        )
+        relations = (Relation(name, columns),)
+        outputs = await gather_or_cancel(
+            self._run_stage(stage, 0, relations, items) for items in by_owner.values()
+        )
+        return {
+            (bucket, owner): [part]
+            for owner, parts in zip(by_owner, outputs, strict=True)
+            for bucket, part in parts.items()
+        }
+
+    async def _run_stage(
+        self,
+        stage: Stage,
+        first_bucket: int,
+        relations: tuple[Relation, ...],
+        inputs: Sequence[StagedInput],
+    ) -> dict[int, StagedPart]:
+        scheme, requester = self._scheme, self.priority.requester
+        with self._admission.create_reservation(requester) as reservation:
+            job = Job(
+                plan=Plan((), (), ()),
+                parameters=self._execution.entry.contract.parameters,
+                function=None,
+                conditions=Conditions(min_group_size=scheme.min_group_size),  # Only bound
+                inputs=tuple(inputs),
+                intermediates={},
+                memory_bytes=0,
+                requester=requester,
+                relations=relations,
+                run_bytes=scheme.byte_count,
+            )
+            input_bytes = sum(item.part.byte_count for item in inputs)
+            job = replace(job, memory_bytes=await reservation.reserve_memory(input_bytes))
+            task = StageTask(stage, first_bucket, scheme.bucket_count, scheme.plan.engine_version)
+            return await self._execution.workspace.compute_task(job, task)

@@ -1,0 +1,116 @@
+"""What a run with stages releases and repeats, with and without faults."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from consentry.escrow.stages.session import Session
+from tests.simulation.alliance.engine import FakeWorkspace
+from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from tests.simulation.alliance.test_escrow_work import finish_run
+from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.runner import run_simulation
+
+SEEDS = range(12)
+
+
+def slow_tasks(monkeypatch, seconds):
+    """Return the list of the machine and the stage name of each task that has started."""
+    compute_task, started = FakeWorkspace.compute_task, []
+
+    async def compute_slowly(workspace, job, task):
+        started.append((workspace.machine, task.stage.name))
+        await asyncio.sleep(seconds)
+        return await compute_task(workspace, job, task)
+
+    monkeypatch.setattr(FakeWorkspace, "compute_task", compute_slowly)
+    return started
+
+
+def record_joined_buckets(monkeypatch):
+    """Return the list of the node and the bucket of each finished task of the first stage."""
+    compute_stage, finished = Session._compute_stage, []
+
+    async def record_task(session, stage, task):
+        parts = await compute_stage(session, stage, task)
+        if stage.name == "_join":
+            finished.extend((session.location.node, bucket) for bucket in task.buckets)
+        return parts
+
+    monkeypatch.setattr(Session, "_compute_stage", record_task)
+    return finished
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(100):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_each_row_leaves_its_owner_once_under_one_attempt_per_node(seed):
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW, *OWNERS], has_stages=True) as workload:
+            world, attempts = workload.world, set()
+            world.network.request_observers.append(
+                lambda caller, callee, request: attempts.add(
+                    (caller, request.attempt.nonce) if hasattr(request, "attempt") else None
+                )
+            )
+            assert (await finish_run(workload)).state == "ready"
+            shares = Counter()
+            for item, count in world.released_slices.items():
+                shares[item.path] += count / item.hash_share[2]
+            assert list(shares.values()) == pytest.approx([1] * len(shares))
+            holders = [item[0] for item in attempts if item and item[0].member == ESCROW]
+            assert sorted(holders) == [machine.node for machine in world.list_machines(ESCROW)]
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_lost_node_costs_only_its_own_buckets(seed, monkeypatch):
+    """The lost node is the coordinating one for a third of the seeds."""
+    slow_tasks(monkeypatch, 3)
+    finished = record_joined_buckets(monkeypatch)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], has_stages=True) as workload:
+            run = workload.start(finish_run(workload))
+            await wait_until(lambda: finished)
+            lost = workload.world.list_machines(ESCROW)[seed % 3]
+            lost.crash()
+            assert (await run).state == "ready"
+            counts = Counter(bucket for node, bucket in finished if node != lost.node)
+            assert set(counts.values()) == {1}
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS[:4])
+@pytest.mark.parametrize("action", ["cancel", "revoke"])
+def test_every_node_stops_its_tasks(seed, action, monkeypatch):
+    started, closed = slow_tasks(monkeypatch, 10), set()
+    close = FakeWorkspace.close
+    monkeypatch.setattr(FakeWorkspace, "close", lambda w: closed.add(w.machine) or close(w))
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], has_stages=True) as workload:
+            world, analyst = workload.world, Analyst(workload.world, REQUESTER)
+            await analyst.submit(workload.create_draft())
+            await wait_until(lambda: len({machine for machine, _ in started}) == 3)
+            officer = workload.officers[OWNERS[0]]
+            await (analyst.cancel() if action == "cancel" else officer.revoke(SCOPE))
+            await asyncio.sleep(1)
+            assert closed == set(world.list_machines(ESCROW))
+            counts = len(started), world.counts["tasks"], world.counts["exchanged batches"]
+            await asyncio.sleep(60)
+            assert (
+                len(started),
+                world.counts["tasks"],
+                world.counts["exchanged batches"],
+            ) == counts
+
+    run_simulation(run_scenario())
