@@ -237,7 +237,12 @@ class History:
         ]
         self._entries["audit"] = sorted(records, key=lambda record: record["start"])
         for read in self._entries["read_transfers"]:
-            self._entries["transfer"] = read["transfers"]
+            # The nodes of an escrow exchange the rows of stages, which is no release.
+            self._entries["transfer"] = [
+                item
+                for item in read["transfers"]
+                if item["sender"].partition("/")[0] != item["receiver"].partition("/")[0]
+            ]
 
     def _index_analyses(self):
         for entry in self._entries["submit"]:
