@@ -51,7 +51,8 @@ except in `join`. The passes ran in this order after one start: `warm_up,wave,wa
 | Steady 1 | 2.8, 19 | 7.0, 23 | 22, 31 | 20 GB | 2,760 s | 9% |
 | Steady 2 | 2.8, 13 | 6.7, 24 | 23, 30 | 22 GB | 2,750 s | 9% |
 
-- All 1,100 were delivered. All 300 results of wave 1 were compared with pooled DuckDB's, and none differed.
+- All 1,100 were delivered. 486 results were compared with pooled DuckDB's, and none differed: all of wave 1 and of the joins,
+  and every fifth of the other passes.
 - The held-out small analyses had a p99 of 153, 102 and 145 s, and the others 144, 100 and 158 s.
 - Pooled DuckDB needed 3,230 CPU-seconds for wave 1, on another and busy machine: on average 3.7 for a small analysis, 21 for a medium and
   60 for a large one. The nodes used 2.3 times that, and the hosts with their tunnels 2.9 times.
