@@ -1,5 +1,7 @@
 """Seeded fault injection within the fault model: at most a minority of disks is rolled back."""
 
+from functools import partial
+
 from consentry.ledger.messages import LedgerBatch
 from tests.simulation.loop import NO_PROCESS
 from tests.simulation.network import NetworkFaults
@@ -22,6 +24,9 @@ class FaultInjector:
             self._roll_back,
             self._partition,
             self._cut_link,
+            self._cut_member_link,
+            self._drop_data_port,
+            self._slow_down,
             self._fill_disk,
             self._fail_sync,
             self._jump_clock,
@@ -52,6 +57,7 @@ class FaultInjector:
         world.network.faults = NetworkFaults()
         world.network.get_extra_delay = None
         world.network.cut_links.clear()
+        world.network.dropped_data_ports.clear()
         for machine in world.machines.values():
             machine.disk.is_full = False
             self._restart_after_failed_sync(machine)
@@ -125,6 +131,29 @@ class FaultInjector:
         other = self._random.choice(list(self._world.machines))
         if other != machine.node:
             self._cut_links([(machine.node, other)])
+
+    def _cut_member_link(self, machine):
+        """One node, or its whole member, cannot reach one other member."""
+        world, member = self._world, machine.node.member
+        other = self._random.choice(list(world.machines)).member
+        if other != member:
+            side = self._random.choice([[machine], world.list_machines(member)])
+            links = [(a.node, b.node) for a in side for b in world.list_machines(other)]
+            self._cut_links(links + [link[::-1] for link in links])
+
+    def _drop_data_port(self, machine):
+        """To its peers, a node with hung stream workers looks the same."""
+        ports = self._world.network.dropped_data_ports
+        self._world.loop.trace("drop data port", machine.node)
+        ports.add(machine.node)
+        self._undo_later(ports.discard, machine.node)
+
+    def _slow_down(self, machine):
+        """The node runs for 10 ms in every 100."""
+        call_later = partial(self._world.loop.call_later, context=NO_PROCESS)
+        for index in range(self._random.randint(1, 1 + int(10 * self._duration_max))):
+            call_later(0.1 * index, lambda: self._is_stopped or machine.pause())
+            call_later(0.1 * index + 0.09, machine.resume)
 
     def _cut_links(self, links):
         network = self._world.network

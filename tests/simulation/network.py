@@ -11,6 +11,7 @@ from consentry.transport.dispatch import Dispatcher, decode_response, encode_mes
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Lane, Peer
 from tests.simulation.loop import NO_PROCESS
 
+UNREACHABLE_SECONDS = 0.5
 SUSPICION_SECONDS = 0.15
 # The time after which the calls on a silently broken connection fail, whatever their timeout.
 BROKEN_CONNECTION_SECONDS = 20.0
@@ -165,6 +166,7 @@ class SimulatedTransport:
         self.dispatcher = Dispatcher(environment.member)
         self._network = network
         self._roster = environment.roster
+        self._silence_times = {}
         network.transports[self.node] = self
 
     def register(self, request_type, handler):
@@ -211,6 +213,13 @@ class SimulatedTransport:
 
     def is_suspected(self, node):
         return self._network.is_silent(self.node, node)
+
+    def are_unreachable(self, nodes, extra_seconds=0.0):
+        now, key = self._network.loop.now, frozenset(nodes)
+        if not all(map(self.is_suspected, nodes)):
+            self._silence_times.pop(key, None)
+            return False
+        return now - self._silence_times.setdefault(key, now) > UNREACHABLE_SECONDS + extra_seconds
 
     def preconnect(self, node, lane):
         """A simulated connection opens without delay."""

@@ -23,15 +23,17 @@ from consentry.consent.resources import Resources
 from consentry.model.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
 from consentry.model.errors import ConsentryError, PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.overload import get_confirmation_seconds
 from consentry.model.records import PermitSet
 from consentry.model.signing import Signed, decode_document
-from consentry.model.tasks import gather_or_cancel
-from consentry.transport.hedging import call_from_node
+from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.transport.hedging import call_from_node, rank_from_node
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
 
 # A permit request may include counting rows for a precondition.
 _PERMIT_TIMEOUT_SECONDS = 120.0
 _PROPOSAL_TIMEOUT_SECONDS = 10.0
+_WATCH_INTERVAL_SECONDS = 0.1
 _RETURN_DELAY_SECONDS = 1.0
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
 
@@ -113,7 +115,8 @@ class Attempts:
     ) -> None:
         """Ask `members`, by default all approvers. The first refusal or failure ends the wait."""
         members = held.approvers if members is None else members
-        await gather_or_cancel(self._acquire_permit(held, held.approvers[name]) for name in members)
+        approvers = [held.approvers[name] for name in members]
+        await self._ask_approvers(held, approvers, partial(self._acquire_permit, held))
 
     async def propose_attempt(
         self, held: HeldAttempt, contract: Signed, delegation: Delegation
@@ -141,9 +144,36 @@ class Attempts:
                 replies[member] = grant.approval
                 held.approvers[member] = NodeId(member, grant.approval.node_index)
 
-        await gather_or_cancel(map(propose_to_approver, list(held.approvers.values())))
+        await self._ask_approvers(held, list(held.approvers.values()), propose_to_approver)
         held.driver = NodeId(requester, delegation.driver_index)
         notify_driver(resources, held, ReportApprovals(held.attempt.run_id, replies))
+
+    async def _ask_approvers(
+        self,
+        held: HeldAttempt,
+        approvers: Sequence[NodeId],
+        ask_approver: Callable[[NodeId], Awaitable[object]],
+    ) -> None:
+        """Give up on a member of which no node answers, since another holder may reach it."""
+        transport = self._resources.transport
+
+        def check_approver(node: NodeId, extra_seconds: float = 0.0) -> None:
+            if transport.are_unreachable(rank_from_node(transport, node), extra_seconds):
+                raise MemberUnavailableError(f"no node of {node.member} answers", node.member)
+
+        async def watch_approvers() -> NoReturn:
+            waited_seconds = 0.0
+            while True:
+                await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
+                waited_seconds += _WATCH_INTERVAL_SECONDS
+                for node in approvers:
+                    if node.member not in held.grants:
+                        check_approver(node, get_confirmation_seconds(waited_seconds))
+
+        # Checked first, so that repeated attempts leave no permits open at the other approvers.
+        for node in filter(transport.is_suspected, approvers):
+            check_approver(node)
+        await wait_for_first([gather_or_cancel(map(ask_approver, approvers)), watch_approvers()])
 
     async def _acquire_permit(
         self,

@@ -57,11 +57,11 @@ class Channel:
         age = now - self._send_times[0] if self._send_times else 0.0
         return age if age > LATE_SECONDS + load_seconds else 0.0
 
-    def is_overdue(self, now: float) -> bool:
+    def is_overdue(self, now: float, load_seconds: float) -> bool:
         """Return whether a batch is unanswered for long, or since the previous one failed."""
         if not self._send_times:
             return False
-        return not self._is_usable or now - self._send_times[0] > _OVERDUE_SECONDS
+        return not self._is_usable or now - self._send_times[0] > _OVERDUE_SECONDS + load_seconds
 
     def add_copies(self, records: Sequence[Record]) -> None:
         """Queue records that need no acknowledgment. Anti-entropy repairs what is dropped."""

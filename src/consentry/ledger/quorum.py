@@ -54,8 +54,8 @@ class Quorum:
             self._expedited_count -= 1
 
     def has_lost_majority(self) -> bool:
-        now = self._loop.time()
-        overdue_count = sum(channel.is_overdue(now) for channel in self._channels)
+        now, load_seconds = self._loop.time(), self._get_load_seconds()
+        overdue_count = sum(channel.is_overdue(now, load_seconds) for channel in self._channels)
         return self._node_count - overdue_count < self.majority
 
     def are_fast_voters_responsive(self) -> bool:

@@ -66,9 +66,7 @@ def get_confirmation_seconds(elapsed_seconds: float) -> float:
 
 
 async def confirm_silence(
-    wait_until_silent: Callable[[], Awaitable[None]],
-    recheck_timeout_seconds: float | None = None,
-    seconds_min: float = 0.0,
+    wait_until_silent: Callable[[], Awaitable[None]], recheck_timeout_seconds: float | None = None
 ) -> None:
     """Wait for a silence that lasts, so that a false alarm does not duplicate much work.
 
@@ -79,9 +77,7 @@ async def confirm_silence(
     started_at = loop.time()
     while True:
         await wait_until_silent()
-        deadline = loop.time() + max(
-            get_confirmation_seconds(loop.time() - started_at), seconds_min
-        )
+        deadline = loop.time() + get_confirmation_seconds(loop.time() - started_at)
         with suppress(TimeoutError):
             while (remaining_seconds := deadline - loop.time()) > _TIMER_RESOLUTION_SECONDS:
                 await asyncio.sleep(min(remaining_seconds, _RECHECK_INTERVAL_SECONDS))

@@ -365,5 +365,5 @@ class Coordinator:
         # Not silence detection, whose false alarms under load would duplicate many drivers.
         with suppress(UnavailableError):
             await self._resources.transport.call(node, Ping(), timeout_seconds)
-            return True
+            return not self._resources.transport.is_suspected(node)  # It may be impaired
         return False

@@ -190,18 +190,16 @@ class Driver:
         if self._may_delegate(entry, others) and (result := await self._delegate(entry, others)):
             return result
         backoff = Backoff(self._resources.environment.random)
-        stall_count = 0
         while True:
             self.progress.stopwatch.enter_phase("approval")
             await collector.collect_approvals(entry, others)
             if not self.has_called_escrow:
                 self.progress.window_entry.report_approval()
-            reply = await self._execute(entry, stall_count)
+            reply = await self._execute(entry)
             if reply.result is not None:
                 return reply.result
             self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
             self.progress.window_entry.remove()
-            stall_count += 1
             await backoff.sleep()
             # Approvals are asked for again after a stall, since a revocation may be its cause.
             await collector.collect_own_approval(entry)
@@ -239,7 +237,7 @@ class Driver:
         self._delegated_approvers = others
         self.progress.wait_for_approvals(others)
         delegation = Delegation(collector.approvals[environment.member][0], environment.node.index)
-        reply = await wait_for_first([self._execute(entry, 0, delegation), collect_after_delay()])
+        reply = await wait_for_first([self._execute(entry, delegation), collect_after_delay()])
         self._delegated_approvers = ()
         if reply.result is not None:
             await collect_unreported()  # The outcome keeps every approval as evidence.
@@ -279,19 +277,17 @@ class Driver:
             if self._placement.is_loaded:
                 self._router.report_load()
         self.progress.stopwatch.enter_phase("dispatch")
-        return self._placement.rank_nodes(resources.transport, self._list_escrows(entry))
+        nodes = self._placement.rank_nodes(resources.transport, self._list_escrows(entry))
+        return self._router.cut_links.rank_nodes(nodes, entry.contract.approvers)
 
     async def _execute(
-        self, entry: SignedContract, stall_count: int, delegation: Delegation | None = None
+        self, entry: SignedContract, delegation: Delegation | None = None
     ) -> ExecutionReply:
         transport, collector, contract = self._resources.transport, self.collector, entry.contract
         nodes = await self._rank_escrow_nodes(entry)
         if self._full_nodes.issuperset(nodes):
             message = "no escrow node has enough free disk space for the job; read fewer rows"
             raise RefusedError(RefusalReason.EXECUTION_FAILED, nodes[0].member, message)
-        # The first node may be the one that cannot reach an approver.
-        start = stall_count // 2 % len(nodes)
-        nodes = nodes[start:] + nodes[:start]
         owners = () if delegation else contract.owners
         snapshots = {owner: collector.approvals[owner][1].snapshots for owner in owners}
         unasked = [name for name in contract.approvers if name not in collector.node_indexes]
@@ -319,7 +315,7 @@ class Driver:
                 delegation=delegation,
             )
             try:
-                return await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
+                reply = await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
             except DiskWriteError:
                 self._full_nodes.add(node)
                 raise
@@ -333,6 +329,10 @@ class Driver:
             except ConsentryError as error:
                 message = f"escrow {escrow} could not run the contract: {error}"
                 raise RefusedError(RefusalReason.EXECUTION_FAILED, escrow, message) from None
+            self._router.cut_links.record_failure(
+                node, set(reply.waiting_for) & set(contract.approvers)
+            )
+            return reply
 
         try:
             reply = await hedge(transport, nodes, execute_on_node)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from consentry.consent.resources import Resources
 from consentry.model.identity import NodeId
+from consentry.runs.cut_links import CutLinks
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT
 
@@ -24,6 +25,7 @@ class Router:
         self._resources = resources
         self._busy_until: dict[str, float] = {}
         self._loaded_until = 0.0
+        self.cut_links = CutLinks()
         self._is_rule_approval: dict[str, bool] = {}  # By approver
 
     def report_answer(self, member: str, *, is_rule_approval: bool) -> None:

@@ -23,6 +23,7 @@ _REPEAT_PING_INTERVAL_SECONDS = 0.06
 _PING_INTERVAL_PER_WATCH_SECOND = 0.25
 _RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
 _LIGHT_LOAD_SLACK_SECONDS = 0.04  # Added slack up to which a first ping is not delayed
+_UNREACHABLE_SECONDS_MIN = 0.35
 _POLL_DELAY_SECONDS = 0.001
 # A suspected peer that sends something is not probed for this long. It exceeds a recheck of
 # `confirm_silence`, which therefore starts again even if every pong is late.
@@ -104,6 +105,24 @@ class FailureDetector:
         """Ping a suspected peer, unless a ping is unanswered or it has just failed or reported."""
         if monotonic() - self._failure_time > _RECOVERY_PROBE_INTERVAL_SECONDS:
             self._ensure_ping()
+
+    @property
+    def receive_time(self) -> float:
+        return self._receive_time
+
+    def measure_silence(self) -> float:
+        """Return for how long a ping is overdue. Sends one unless the peer was just heard."""
+        now = monotonic()
+        if now - max(self._receive_time, self._failure_time) > _RECOVERY_PROBE_INTERVAL_SECONDS:
+            self._ensure_ping()
+        if self._ping_time is None:
+            return 0.0
+        return now - max(self._ping_time, self._receive_time) - self._round_trip_seconds
+
+    def is_unreachable(self, extra_seconds: float) -> bool:
+        """Many silences do not lengthen this timeout: they are what it has to recognize."""
+        timeout_seconds = _UNREACHABLE_SECONDS_MIN + 4 * self._get_slack(monotonic())
+        return self.measure_silence() > timeout_seconds + extra_seconds
 
     def record_receive(self) -> None:
         self._receive_time = monotonic()

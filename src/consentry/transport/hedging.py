@@ -8,8 +8,8 @@ from typing import Generic, TypeVar
 
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.overload import confirm_silence
-from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.model.overload import confirm_silence, get_confirmation_seconds
+from consentry.model.tasks import wait_for_first
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, Transport
 
 ResultT = TypeVar("ResultT")
@@ -20,7 +20,7 @@ WATCH_DELAY_SECONDS = 0.01
 _RECHECK_TIMEOUT_SECONDS = 0.25
 _FIRST_RETRY_SECONDS = 0.05
 _RETRY_SECONDS_MAX = 1.0
-_UNREACHABLE_SECONDS_MIN = 0.4
+_UNREACHABLE_POLL_SECONDS = 0.1
 
 NodeWatch = Callable[[NodeId], Awaitable[object]]
 
@@ -142,16 +142,14 @@ async def hedge(
         state.cancel()
 
 
-async def wait_until_unreachable(
-    transport: Transport, nodes: Sequence[NodeId], seconds_min: float = _UNREACHABLE_SECONDS_MIN
-) -> None:
-    """Return once all of `nodes` have been silent together for at least `seconds_min`."""
-
-    async def wait_until_silent() -> None:
-        await transport.wait_until_silent(nodes[0])  # Spares the others a ping while it answers
-        await gather_or_cancel(map(transport.wait_until_silent, nodes))
-
-    await confirm_silence(wait_until_silent, _RECHECK_TIMEOUT_SECONDS, seconds_min)
+async def wait_until_unreachable(transport: Transport, nodes: Sequence[NodeId]) -> None:
+    """Return once none of `nodes` answers. The silence must last longer after a long wait."""
+    loop = asyncio.get_running_loop()
+    started_at = loop.time()
+    while True:
+        await asyncio.sleep(_UNREACHABLE_POLL_SECONDS)
+        if transport.are_unreachable(nodes, get_confirmation_seconds(loop.time() - started_at)):
+            return
 
 
 async def call_member(

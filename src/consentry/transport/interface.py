@@ -1,6 +1,6 @@
 """The call interface between nodes. Production uses TLS; the simulator supplies its own."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
@@ -81,6 +81,12 @@ class Transport(Protocol):
 
     def is_suspected(self, node: NodeId) -> bool:
         """Whether `node` was last silent or impaired. If so, this probes it in the background."""
+
+    def are_unreachable(self, nodes: Sequence[NodeId], extra_seconds: float = 0.0) -> bool:
+        """Return whether each of `nodes` has left a ping unanswered for most of a second.
+
+        Poll this: it sends those pings, to the later nodes only while the first one is late.
+        """
 
     def reset_deliveries(self, node: NodeId) -> None:
         """Abort both `Lane.DELIVERY` connections with `node` and discard their unsent bytes.

@@ -2,9 +2,10 @@
 
 import asyncio
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from time import monotonic
 from typing import Any
 
 from consentry.model.errors import ConsentryError, UnavailableError
@@ -20,6 +21,8 @@ from consentry.transport.pending import PendingCalls, complete_future
 from consentry.transport.tls import TlsIdentity
 
 _LOCAL_CONNECTION_ID = 0
+_WITNESS_COUNT = 3
+_ISOLATION_CHECK_SECONDS = 0.1
 
 
 class TlsTransport:
@@ -42,6 +45,8 @@ class TlsTransport:
         self._handshakes = HandshakeThreads()
         self._members = self._get_members()
         self._is_closed = False
+        self._is_isolated = False
+        self._isolation_check_time = 0.0
         roster.add_listener(self._apply_roster)
 
     def register(self, request_type: type[Request[Any]], handler: Handler) -> None:
@@ -116,6 +121,25 @@ class TlsTransport:
         else:
             await link.detector.wait_until_silent(includes_impairment=includes_impairment)
 
+    def are_unreachable(self, nodes: Sequence[NodeId], extra_seconds: float = 0.0) -> bool:
+        try:
+            if self._node in nodes or self._get_link(nodes[0]).detector.measure_silence() <= 0:
+                return False
+            detectors = [self._get_link(node).detector for node in nodes]
+        except UnavailableError:  # A call reports the cause.
+            return False
+        verdicts = [detector.is_unreachable(extra_seconds) for detector in detectors]
+        return all(verdicts)
+
+    def is_cut_off(self) -> bool:
+        """Return whether this node's calls reach no majority of its member, or no other member."""
+        if (now := monotonic()) - self._isolation_check_time > _ISOLATION_CHECK_SECONDS:
+            self._isolation_check_time = now
+            is_doubtful = self._is_isolated or self._load.silences.get_timeout_factor(now) > 1
+            witnesses = self._list_witnesses() if is_doubtful else []
+            self._is_isolated = len(witnesses) > 1 and self.are_unreachable(witnesses)
+        return self._is_isolated or self.has_lost_majority()
+
     def reset_deliveries(self, node: NodeId) -> None:
         reason = "deliveries were reset"
         self._server.abort_connection(node, Lane.DELIVERY, reason)
@@ -123,7 +147,16 @@ class TlsTransport:
             link.abort(reason, Lane.DELIVERY)
 
     def _is_impaired(self) -> bool:
-        return self._starvation.is_starved() or self.has_lost_majority()
+        return self._starvation.is_starved() or self.is_cut_off()
+
+    def _list_witnesses(self) -> list[NodeId]:
+        """Return one node of each of a few other members, the most recently heard first."""
+        nodes = sorted(self._links, key=lambda node: -self._links[node].detector.receive_time)
+        witnesses: dict[str, NodeId] = {}
+        for node in [*nodes, *(NodeId(member, 0) for member in self._members)]:
+            if node.member != self._node.member:
+                witnesses.setdefault(node.member, node)
+        return [*witnesses.values()][:_WITNESS_COUNT]
 
     def _get_link(self, node: NodeId) -> Link:
         link = self._links.get(node)

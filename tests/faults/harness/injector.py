@@ -55,6 +55,11 @@ class Injector:
         minority_faults = {
             **faults,
             "partition_between_banks": self._partition_from_other_banks,
+            "partition_from_one_bank": self._partition_from_one_bank,
+            "partition_from_own_bank": self._partition_from_own_bank,
+            "slow": testbed.slow_down_nodes,
+            "hung_workers": testbed.stop_workers,
+            "dropped_data_port": testbed.drop_data_ports,
             "clock_ahead": lambda nodes: testbed.shift_clock(nodes[0], 25 * 3600),
             "clock_behind": lambda nodes: testbed.shift_clock(nodes[0], -2 * 3600),
         }
@@ -122,13 +127,20 @@ class Injector:
         ):
             self._stopped.wait(seconds)
 
-    @contextmanager
     def _partition_from_other_banks(self, nodes):
         """The nodes still reach their own bank, so its other nodes do not suspect them."""
         testbed = self._testbed
         others = set(testbed.nodes).difference(testbed.list_nodes(nodes[0].partition("/")[0]))
-        with testbed.stall_traffic(nodes, others), testbed.stall_traffic(others, nodes):
-            yield
+        return testbed.cut_links(nodes, others)
+
+    def _partition_from_one_bank(self, nodes):
+        testbed = self._testbed
+        bank = testbed.banks[testbed.banks.index(nodes[0].partition("/")[0]) - 1]
+        return testbed.cut_links(nodes, testbed.list_nodes(bank))
+
+    def _partition_from_own_bank(self, nodes):
+        peers = set(self._testbed.list_nodes(nodes[0].partition("/")[0])).difference(nodes)
+        return self._testbed.cut_links(nodes, peers)
 
     @contextmanager
     def _roll_back_disks(self, nodes):

@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import re
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -15,10 +16,10 @@ from unittest import mock
 
 import psutil
 
-from consentry.devtools.alliance import LocalAlliance
+from consentry.devtools.alliance import LocalAlliance, signal_node
 from consentry.devtools.health import wait_for_nodes
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance
-from consentry.devtools.processes import wait_until
+from consentry.devtools.processes import send_signal, wait_until
 from tests.faults.harness.relay import ADVERTISED_HOST, LISTEN_HOST, Rule, run_relay
 
 NODES_PER_BANK = 5
@@ -209,6 +210,53 @@ class Testbed:
             for node in nodes:
                 self._wait_until_paused(node)
             yield
+
+    @contextmanager
+    def slow_down_nodes(self, nodes):
+        """The nodes and their workers run for 10 ms in every 100."""
+        entries = [self.alliance.get_node(*split_node(node)) for node in nodes]
+        is_done = threading.Event()
+
+        def alternate_signals():
+            while not is_done.is_set():
+                for signal_number, seconds in ((signal.SIGSTOP, 0.09), (signal.SIGCONT, 0.01)):
+                    for entry in entries:
+                        signal_node(entry, signal_number)
+                    time.sleep(seconds)
+
+        thread = threading.Thread(target=alternate_signals)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_done.set()
+            thread.join()
+
+    @contextmanager
+    def stop_workers(self, nodes):
+        """Stop the workers that the nodes have now, and yield them. The nodes keep running."""
+        node_ids = {self.alliance.get_node(*split_node(node)).pid for node in nodes}
+        workers = []
+        for process_id in set(psutil.pids()) - node_ids:
+            with suppress(psutil.NoSuchProcess, ProcessLookupError):
+                if os.getpgid(process_id) in node_ids:
+                    workers.append(psutil.Process(process_id))
+        send_signal(workers, signal.SIGSTOP)
+        try:
+            yield workers
+        finally:
+            send_signal(workers, signal.SIGCONT)
+
+    @contextmanager
+    def cut_links(self, nodes, others, **options):
+        with (
+            self.stall_traffic(nodes, others, **options),
+            self.stall_traffic(others, nodes, **options),
+        ):
+            yield
+
+    def drop_data_ports(self, nodes):
+        return self.cut_links(nodes, self.nodes, channel="data")
 
     @contextmanager
     def stall_traffic(self, senders, receivers, **options):

@@ -24,8 +24,14 @@ async def check_liveness(call: Call) -> dict[str, str]:
 
 
 @router.route("GET", "/v1/health/ready", is_public=True, needs_ledger=False)
-async def check_readiness(call: Call) -> dict[str, str]:
-    """Fail with status 503 unless the node is ready. `GET /v1/health` gives the cause."""
+async def check_readiness(call: Call, needs_peers: bool = False) -> dict[str, str]:
+    """Fail with status 503 unless the node is ready. `GET /v1/health` gives the cause.
+
+    With `needs_peers`, also fail while the node's calls reach no other member. Such a node can
+    still record a revocation, so a load balancer should not use this.
+    """
+    if needs_peers and call.context.transport.is_cut_off():
+        raise UnavailableError("the node is cut off from its peers")
     state, _ = _get_state(call.context)
     if state != "ready":
         raise UnavailableError(f"the node is not ready: {state}")
