@@ -63,11 +63,38 @@ each interested owner has a count of its own.
 - Checking before `HAVING` for every `min_group_size` would refuse the fan-in example, whose own
   condition describes its result. It applies when an owner's policy sets the limit.
 
+## A separate attempt
+
+307 contracts, written from the user docs alone, ran on four banks under the recommended policy. Two kinds returned
+one customer's exact value. Both load chosen values into the requester's share of `alliance.accounts`: the guard did
+not count those rows, but it still aggregated them. A second round, with the source at hand, added two weaker kinds.
+
+| Query | Returned | Fix |
+|---|---|---|
+| `count(DISTINCT balance)` in ten groups, of which group n has the guesses with bit n set | The value, bit by bit | An officer reviews a distinct count of an `aggregate`-only column with a join or such rows |
+| `sum(rate)` in the order: 60 customers, 1e300, -1e300, the target | The value. A join or the order of `owners` sets the order | Each interested member's rows have a sum of their own |
+| The same with `DECIMAL(38,0)` values just below 2^127 | One comparison, as a failure | The same |
+| `count(balance)` over a join that repeats the target | Whether the value is NULL | The repetition check covers counted columns |
+
+| Option for the sums | Verdict |
+|---|---|
+| Review every such floating-point sum | That is the most ordinary query of an alliance |
+| Bound the loaded values by a multiple of the others' sum | A multiple of 2^k still exposes k low bits of the last row, and it refuses honest data |
+| Add in order of magnitude | A sort, and many loaded rows still absorb the smaller values |
+| **One sum per interested member, added afterwards** | Chosen. The result depends on the others' rows only through their total |
+
+`tests/unit/planner/test_single_values.py` has the queries. It moves an amount between the target and a peer, and
+requires the same outcome.
+
+An approval of release 0.3.0 stayed valid until an officer applied the policy again, so a contract that returned single
+values could run again. A contract of an earlier format is now evaluated at each permit.
+
 ## What remains open
 
 A refusal still says that some group which passes the filters is small, so it is an oracle on a column
 that allows `filter`. In `alliance.<table>` the requester's rows cannot be told from honest ones, so they
-can mark one customer's group. Both need a use besides `aggregate`.
+can mark one customer's group. Both need a use besides `aggregate`. Hiding the refusal would gain nothing, because an exact
+count over 50 customers and the target answers the same question.
 
 ## Loosening a policy
 

@@ -27,6 +27,10 @@ This is the one place where a clock helps to decide a flow. A requester that lie
 nothing over submitting the same terms under a new nonce. Known contracts are void by the guard alone: a
 scenario sets the restored clocks back by two hours to show that.
 
+The lead was first measured when the reply arrived. A reply that took 2 s understated it by 2 s, and the simulator
+revived a contract that was younger than that. It is now measured from the start of the call. A clock that was wrong
+and is corrected before the measurement still defeats it. Only the first option closes that.
+
 The epoch is a time and not the void's number. Restoring one backup twice reuses the number, and the
 permits from between the two restores would look current.
 

@@ -71,6 +71,7 @@ class FormRequest(Struct, frozen=True):
     tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs that the owner limits
     interested_owners: tuple[str, ...]  # The other owners that request or receive the result
     join_columns: tuple[tuple[str, str], ...] = ()  # (table, column) pairs that list the use `join`
+    aggregate_only_columns: tuple[tuple[str, str], ...] = ()  # Pairs that allow only that use
 
 
 class FilterTerm(Struct, frozen=True):

@@ -26,6 +26,7 @@ def find_form_defect(request: FormRequest) -> str | None:
         form = analyze_form(query.root, {*request.tables, *(guard.tables if guard else ())})
         _check_constants(form, request)
         _check_interested_rows(form, request)
+        _check_distinct_counts(form, request)
         if guard is not None:
             rewrite_sums(query.root, guard)  # Raises if the plan cannot separate the sums
         if list_size_filters(form) or (guard and guard.omits_small_groups):
@@ -78,6 +79,19 @@ def _check_interested_rows(form: SafeForm, request: FormRequest) -> None:
             raise UnsafeFormError(
                 f"it aggregates {weights[0]} of the requester or a recipient, and joins on {key}, "
                 "which is neither that table's subject nor listed with the use join"
+            )
+
+
+def _check_distinct_counts(form: SafeForm, request: FormRequest) -> None:
+    """A distinct count shows whether one row's value equals that of another, such as a guess."""
+    for column in form.list_counted_columns(is_distinct=True):
+        table = column.scan.table
+        is_secret = (table.table, column.name.lower()) in request.aggregate_only_columns
+        has_chosen_rows = len(form.rows.scans) > 1 or _has_interested_rows(column.scan, request)
+        if is_secret and has_chosen_rows and not column.is_subject:
+            raise UnsafeFormError(
+                f"it counts distinct values of {column}, which allows only the use aggregate, "
+                "over a join or together with rows of the requester or a recipient"
             )
 
 

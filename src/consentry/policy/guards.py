@@ -43,9 +43,18 @@ def create_form_request(
         for name in get_column_uses(contract, member)
         if "join" in (policy.get_allowed_uses(*name) or ())
     )
-    interested_owners = _list_interested_owners(contract, member)
+    aggregate_only_columns = tuple(
+        name
+        for name in get_column_uses(contract, member)
+        if set(policy.get_allowed_uses(*name) or ()) == {"aggregate"}
+    )
     return FormRequest(
-        contract.computation, contract.parameters, keys, interested_owners, join_columns
+        contract.computation,
+        contract.parameters,
+        keys,
+        _list_interested_owners(contract, member),
+        join_columns,
+        aggregate_only_columns,
     )
 
 

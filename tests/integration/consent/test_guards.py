@@ -112,6 +112,14 @@ def test_refusal_does_not_depend_on_the_value_of_a_small_group(analyst, guarded)
     assert len({str(assert_refused(run, "postcondition_failed")) for run in runs}) == 1
 
 
+def test_distinct_count_with_the_guesses_of_the_requester_needs_an_officer(analyst, guarded):
+    sql = "SELECT count(DISTINCT {}) FROM alliance.customers"
+    assert get_expected_decision(analyst, create_query(sql.format("region"))).action == "approve"
+    decision = get_expected_decision(analyst, create_query(sql.format("balance")))
+    assert decision.action == "review"
+    assert "distinct values of customers.balance" in decision.message
+
+
 def test_analyst_can_leave_out_small_groups(analyst, guarded):
     assert_refused(analyst.submit(create_query(BY_REGION_SQL)), "postcondition_failed")
     for contract in (
