@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from consentry.model.overload import confirm_silence
+from consentry.runtime.overload import confirm_silence
 from tests.simulation.runner import run_simulation
 
 

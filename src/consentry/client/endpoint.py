@@ -10,7 +10,7 @@ import msgspec
 
 from consentry.model.api import ErrorResponse
 from consentry.model.errors import ConsentryError, UnavailableError
-from consentry.model.overload import SilenceCounter
+from consentry.runtime.overload import DecayingPeak, SilenceCounter
 
 ResponseT = TypeVar("ResponseT")
 
@@ -24,7 +24,6 @@ PROBE_TIMEOUT_SECONDS = 5.0
 SILENCE_ROUND_TRIPS = 4
 SILENCE_SECONDS_MIN = 0.1
 SILENCE_SECONDS_MAX = 1.0
-SILENCE_HALF_LIFE_SECONDS = 2.0
 _TIMER_RESOLUTION_SECONDS = 0.01
 
 
@@ -40,8 +39,7 @@ class Endpoint:
         self._http = http
         self._loop = asyncio.get_running_loop()
         self._responded_at = float("-inf")
-        self._peak_silence_seconds = 0.0
-        self._peak_at = self._loop.time()
+        self._silence_peak = DecayingPeak()
         self._probe: asyncio.Task[None] | None = None
 
     async def request(
@@ -153,13 +151,11 @@ class Endpoint:
         now, silence_seconds = self._loop.time(), self._get_silence_seconds()
         target_seconds = min(SILENCE_ROUND_TRIPS * (now - started_at), 2 * silence_seconds)
         if target_seconds > silence_seconds:
-            self._peak_silence_seconds, self._peak_at = target_seconds, now
+            self._silence_peak.add_sample(target_seconds, now)
 
     def _get_silence_seconds(self) -> float:
-        decay: float = 0.5 ** ((self._loop.time() - self._peak_at) / SILENCE_HALF_LIFE_SECONDS)
-        return min(
-            max(self._peak_silence_seconds * decay, SILENCE_SECONDS_MIN), SILENCE_SECONDS_MAX
-        )
+        peak_seconds = self._silence_peak.get_seconds(self._loop.time())
+        return min(max(peak_seconds, SILENCE_SECONDS_MIN), SILENCE_SECONDS_MAX)
 
     def cancel_probe(self) -> None:
         if self._probe is not None:

@@ -22,9 +22,9 @@ from consentry.model.errors import (
     OverloadedError,
     UnavailableError,
 )
-from consentry.model.overload import SilenceCounter, confirm_silence
 from consentry.model.tasks import Backoff
 from consentry.model.tls import create_tls_context
+from consentry.runtime.overload import SilenceCounter, confirm_silence
 
 ResultT = TypeVar("ResultT")
 

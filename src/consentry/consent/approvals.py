@@ -36,7 +36,6 @@ from consentry.model.errors import (
     RefusedError,
     UnavailableError,
 )
-from consentry.model.overload import CpuMeter
 from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_slot_key
 from consentry.model.signing import Signed
 from consentry.model.storage import TableInfo
@@ -47,6 +46,7 @@ from consentry.protocol.approving import (
     create_revoked_error,
     get_guard_keys,
 )
+from consentry.runtime.cpu import CpuMeter
 from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"

@@ -23,10 +23,10 @@ from consentry.consent.resources import Resources
 from consentry.model.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
 from consentry.model.errors import ConsentryError, PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.overload import get_confirmation_seconds
 from consentry.model.records import PermitSet
 from consentry.model.signing import Signed, decode_document
 from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.runtime.overload import get_confirmation_seconds
 from consentry.transport.hedging import call_from_node, rank_from_node
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
 

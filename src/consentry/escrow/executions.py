@@ -16,7 +16,6 @@ from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import AttemptStoppedError
 from consentry.escrow.cancellations import Cancellations
-from consentry.escrow.failure_detection import watch_busy_node
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.jobs import Jobs
@@ -35,11 +34,12 @@ from consentry.model.identity import NodeId
 from consentry.model.tasks import wait_for_first
 from consentry.policy.document import matches_member
 from consentry.runtime.timings import Stopwatch
-from consentry.transport.hedging import hedge
+from consentry.transport.hedging import hedge, wait_until_unreachable
 from consentry.transport.interface import Peer
 
 _DATA_DEPENDENT_REASONS = (RefusalReason.EXECUTION_FAILED, RefusalReason.POSTCONDITION_FAILED)
 _REPORT_INTERVAL_SECONDS = 0.5
+_BUSY_SILENCE_SECONDS = 3.0  # A large job saturates its node's link
 
 _logger = logging.getLogger(__name__)
 
@@ -159,7 +159,8 @@ class Executions:
         if node is not None and node != resources.environment.node:
             with suppress(UnavailableError):
                 call = resources.transport.call(node, AwaitJob(*key), EXECUTION_TIMEOUT_SECONDS)
-                reply = await wait_for_first([call, watch_busy_node(resources.transport, node)])
+                silence = wait_until_unreachable(resources.transport, [node], _BUSY_SILENCE_SECONDS)
+                reply = await wait_for_first([call, silence])
                 if reply is not None and reply.result is not None:
                     return reply
         # Each failure discloses a bit of the inputs, and each success costs a release of them all,

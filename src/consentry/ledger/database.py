@@ -16,7 +16,7 @@ from typing import Protocol
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import apply_changes, prepare_schema
 from consentry.model.errors import ConflictError, UnavailableError
-from consentry.model.overload import CpuMeter
+from consentry.runtime.cpu import CpuMeter
 
 _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
 # A mostly idle event loop waits for slower syncs too, as on a machine that is short of cores. The

@@ -28,7 +28,6 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.model.overload import get_confirmation_seconds
 from consentry.model.runs import (
     Outcome,
     ResultReference,
@@ -44,6 +43,7 @@ from consentry.runs.polling import ApprovalPoller
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
+from consentry.runtime.overload import get_confirmation_seconds
 from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 

@@ -8,14 +8,13 @@ import asyncio
 from collections.abc import Callable
 from time import monotonic
 
-from consentry.model.overload import SilenceCounter
+from consentry.runtime.overload import DecayingPeak, SilenceCounter
 
 MIN_SLACK_SECONDS = 0.03
 SLACK_SECONDS_MAX = 1.0
 
 _OVERLOAD_SECONDS_MAX = 10.0
 _INITIAL_ROUND_TRIP_SECONDS = 0.1
-_PEAK_HALF_LIFE_SECONDS = 2.0
 _SHARED_DELAY_SECONDS_MAX = 0.1  # Bounds the effect of one slow peer on the others' timeouts
 _MIN_PING_INTERVAL_SECONDS = 0.01
 _PING_INTERVAL_SECONDS_MAX = 1.0
@@ -28,23 +27,6 @@ _POLL_DELAY_SECONDS = 0.001
 # A suspected peer that sends something is not probed for this long. It exceeds a recheck of
 # `confirm_silence`, which therefore starts again even if every pong is late.
 _TRUST_SECONDS = 0.4
-
-
-class DecayingPeak:
-    """The maximum of recent delays, each discounted exponentially by its age."""
-
-    def __init__(self) -> None:
-        self._seconds = 0.0
-        self._time = 0.0
-
-    def get_seconds(self, now: float) -> float:
-        decay: float = 0.5 ** ((now - self._time) / _PEAK_HALF_LIFE_SECONDS)
-        return self._seconds * decay
-
-    def add_sample(self, seconds: float, now: float) -> None:
-        if seconds > self.get_seconds(now):
-            self._seconds = seconds
-            self._time = now
 
 
 class LoadEstimate:

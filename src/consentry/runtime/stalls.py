@@ -8,8 +8,7 @@ import asyncio
 from collections.abc import Hashable
 from typing import Generic, TypeVar
 
-from consentry.model.overload import SilenceCounter, get_confirmation_seconds
-from consentry.runtime.liveness import DecayingPeak
+from consentry.runtime.overload import DecayingPeak, SilenceCounter, get_confirmation_seconds
 
 PathT = TypeVar("PathT", bound=Hashable)
 

@@ -8,8 +8,8 @@ from typing import Generic, TypeVar
 
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.overload import confirm_silence, get_confirmation_seconds
 from consentry.model.tasks import wait_for_first
+from consentry.runtime.overload import confirm_silence, get_confirmation_seconds
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, Transport
 
 ResultT = TypeVar("ResultT")
@@ -142,13 +142,16 @@ async def hedge(
         state.cancel()
 
 
-async def wait_until_unreachable(transport: Transport, nodes: Sequence[NodeId]) -> None:
+async def wait_until_unreachable(
+    transport: Transport, nodes: Sequence[NodeId], extra_seconds: float = 0.0
+) -> None:
     """Return once none of `nodes` answers. The silence must last longer after a long wait."""
     loop = asyncio.get_running_loop()
     started_at = loop.time()
     while True:
         await asyncio.sleep(_UNREACHABLE_POLL_SECONDS)
-        if transport.are_unreachable(nodes, get_confirmation_seconds(loop.time() - started_at)):
+        confirmation_seconds = get_confirmation_seconds(loop.time() - started_at)
+        if transport.are_unreachable(nodes, max(confirmation_seconds, extra_seconds)):
             return
 
 

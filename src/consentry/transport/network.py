@@ -10,8 +10,8 @@ from typing import Any
 
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import MemberInfo, NodeId, Roster
+from consentry.runtime.cpu import StarvationMeter
 from consentry.runtime.liveness import LoadEstimate
-from consentry.runtime.starvation import StarvationMeter
 from consentry.transport.dispatch import Dispatcher, Handler
 from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.inbound import Server

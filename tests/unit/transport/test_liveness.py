@@ -162,3 +162,25 @@ async def test_rank_order(tmp_path):
             assert sorted(order) == [NodeId("remote", index) for index in range(5)]
             first_nodes[order[0]] += 1
         assert min(first_nodes.values()) > 70
+
+
+@run_async
+async def test_impaired_peer_is_suspected_but_not_silent():
+    with Pinger() as peer:
+        silence = asyncio.create_task(peer.detector.wait_until_silent())
+        suspicion = asyncio.create_task(peer.detector.wait_until_silent(includes_impairment=True))
+        await wait_until(lambda: peer.ping_count)
+        peer.detector.record_report(is_impaired=True)
+        await suspicion
+        assert silence.cancel()
+        peer.detector.record_report(is_impaired=False)
+        assert not peer.detector.is_impaired
+
+
+@run_async
+async def test_impairment_of_many_peers_is_taken_for_load():
+    load = LoadEstimate()
+    detectors = [FailureDetector(lambda: None, load) for _ in range(5)]
+    for detector in detectors * 2:
+        detector.record_report(is_impaired=True)
+    assert not any(detector.is_impaired for detector in detectors)

@@ -35,6 +35,7 @@ from consentry.runtime.timings import enter_phase
 _JOIN_TIMEOUT_SECONDS = 1.5  # The run goes ahead without a slower node
 _RENEWAL_INTERVAL_SECONDS = 0.5
 _RENEWAL_TIMEOUT_SECONDS = 4.0  # A large run saturates the node's link
+_IMPAIRED_RENEWAL_COUNT_MAX = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -57,6 +58,8 @@ async def compute_stages(
     async def join_node(node: NodeId) -> JoinReply | None:
         if node == home.location.node and not has_lease:
             return JoinReply(home.location, ())
+        if resources.transport.is_suspected(node) and resources.transport.are_unreachable([node]):
+            return None
         try:
             return await resources.transport.call(node, JoinRun(run, scheme), _JOIN_TIMEOUT_SECONDS)
         except UnavailableError:
@@ -117,11 +120,14 @@ class _Coordinator:
                     self._calls[tasks.start(self._home.store.copy_output(output))] = location, task
 
     async def _renew_session(self, location: Location) -> None:
-        """Raise `UnavailableError` once the session has ended, or its node is silent."""
-        request = RenewSession(location.session_id)
-        while True:
+        """Raise `UnavailableError` once the session has ended, or its node is silent or slow."""
+        transport, request = self._resources.transport, RenewSession(location.session_id)
+        impaired_count = 0
+        while impaired_count < _IMPAIRED_RENEWAL_COUNT_MAX:
             await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
-            await self._resources.transport.call(location.node, request, _RENEWAL_TIMEOUT_SECONDS)
+            await transport.call(location.node, request, _RENEWAL_TIMEOUT_SECONDS)
+            impaired_count = impaired_count + 1 if transport.is_suspected(location.node) else 0
+        raise UnavailableError(f"{location.node} reports that it is impaired")
 
     def _start_tasks(self) -> None:
         for location, task in self._graph.start_tasks():

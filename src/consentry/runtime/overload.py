@@ -1,18 +1,33 @@
 """Tells overload from failure, so that hedging does not amplify overload."""
 
 import asyncio
-import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-_CPU_WINDOW_SECONDS = 0.25
-_BUSY_CPU_SHARE = 0.7
+_PEAK_HALF_LIFE_SECONDS = 2.0
 _YOUNG_SECONDS = 0.5
 _CONFIRMATION_SECONDS_MAX = 3.0
 _RECHECK_INTERVAL_SECONDS = 0.1
 _TIMER_RESOLUTION_SECONDS = 0.001
 _HALF_LIFE_SECONDS = 4.0
 _FACTOR_MAX = 256.0
+
+
+class DecayingPeak:
+    """The maximum of recent delays, each discounted exponentially by its age."""
+
+    def __init__(self) -> None:
+        self._seconds = 0.0
+        self._time = 0.0
+
+    def get_seconds(self, now: float) -> float:
+        decay: float = 0.5 ** ((now - self._time) / _PEAK_HALF_LIFE_SECONDS)
+        return self._seconds * decay
+
+    def add_sample(self, seconds: float, now: float) -> None:
+        if seconds > self.get_seconds(now):
+            self._seconds = seconds
+            self._time = now
 
 
 class SilenceCounter:
@@ -38,26 +53,6 @@ class SilenceCounter:
 
     def _get_count(self, now: float) -> float:
         return self._count * float(0.5 ** ((now - self._time) / _HALF_LIFE_SECONDS))
-
-
-class CpuMeter:
-    """Tells whether the event loop itself, and not the machine around it, is the bottleneck."""
-
-    def __init__(
-        self, get_cpu_time: Callable[[], float], busy_share: float = _BUSY_CPU_SHARE
-    ) -> None:
-        self._get_cpu_time = get_cpu_time
-        self._busy_share = busy_share
-        self._time = -math.inf
-        self._cpu_time = 0.0
-        self._is_busy = False
-
-    def is_busy(self, now: float) -> bool:
-        if now - self._time >= _CPU_WINDOW_SECONDS:
-            cpu_time = self._get_cpu_time()
-            self._is_busy = (cpu_time - self._cpu_time) / (now - self._time) > self._busy_share
-            self._time, self._cpu_time = now, cpu_time
-        return self._is_busy
 
 
 def get_confirmation_seconds(elapsed_seconds: float) -> float:

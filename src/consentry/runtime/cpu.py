@@ -1,17 +1,44 @@
-"""Tells a node that it is kept from running. See journal/partial-failures.md."""
+"""Tells a node that its event loop is busy, or is kept from running."""
 
 import asyncio
+import math
 from collections import deque
+from collections.abc import Callable
 from time import monotonic, process_time
 
+_CPU_WINDOW_SECONDS = 0.25
+_BUSY_CPU_SHARE = 0.7
 _TICK_SECONDS = 0.025
 _LATE_SECONDS = 0.05
 _LATE_TICK_COUNT = 3  # In a row, so that one pause does not count
 _ACTIVE_SECONDS = 1.0
 
 
+class CpuMeter:
+    """Tells whether the event loop itself, and not the machine around it, is the bottleneck."""
+
+    def __init__(
+        self, get_cpu_time: Callable[[], float], busy_share: float = _BUSY_CPU_SHARE
+    ) -> None:
+        self._get_cpu_time = get_cpu_time
+        self._busy_share = busy_share
+        self._time = -math.inf
+        self._cpu_time = 0.0
+        self._is_busy = False
+
+    def is_busy(self, now: float) -> bool:
+        if now - self._time >= _CPU_WINDOW_SECONDS:
+            cpu_time = self._get_cpu_time()
+            self._is_busy = (cpu_time - self._cpu_time) / (now - self._time) > self._busy_share
+            self._time, self._cpu_time = now, cpu_time
+        return self._is_busy
+
+
 class StarvationMeter:
-    """Measures how late timers are, less the process's own CPU time. It stops while unused."""
+    """Measures how late timers are, less the process's own CPU time. It stops while unused.
+
+    See journal/partial-failures.md.
+    """
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
