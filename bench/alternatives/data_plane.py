@@ -26,7 +26,6 @@ from consentry.model.plan import (
     PlanRequest,
     TableSchema,
 )
-from consentry.model.storage import Blob
 from tests.integration.engine import harness
 from tests.integration.engine.harness import Member
 
@@ -134,9 +133,8 @@ async def compute_result(
     workspace: Workspace,
     plan: Plan,
     inputs: Sequence[StagedInput],
-    partials: Sequence[Blob] = (),
 ) -> pyarrow.Table:
-    job = replace(create_job(escrow, plan, inputs), partials=tuple(partials))
+    job = create_job(escrow, plan, inputs)
     return await harness.read_result(escrow, (await workspace.compute(job)).result)
 
 

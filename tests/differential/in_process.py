@@ -16,14 +16,10 @@ from consentry.engine.encryption import ObjectReader
 from consentry.engine.interface import KeyFilter, Scan
 from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
 from consentry.engine.worker import compute
-from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.scans import iter_segments
-from consentry.engine.worker.session import open_session
-from consentry.engine.worker.staged import create_fragment_source
 from consentry.model.contract import Conditions
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
-    STAGED_ROW_ID,
     FormRequest,
     GroupGuard,
     PlanRequest,
@@ -34,8 +30,9 @@ from consentry.model.plan import (
 from consentry.planner import api
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
+from tests.differential.stages import StageRunner
 from tests.integration.engine.harness import create_part_files, describe_part
-from tests.unit.planner.stage_execution import StageExecutor, plan_stages
+from tests.unit.planner.stage_execution import plan_stages
 
 _MEMORY_BYTES = 1 << 30
 _FRAGMENT_BYTE_COUNTS = ([1 << 34], [1 << 34, 1 << 29, 1 << 22, 1 << 10])  # One list per plan
@@ -54,7 +51,6 @@ class InProcessTarget:
         compute._SINGLE_THREAD_ROW_COUNT_MAX = 5000  # So that the large tables get two threads
         self._parts, self._columns = {}, {}
         self._files = ExitStack()
-        self._executor = StageExecutor()
 
     def load_table(self, table, paths):
         self._parts[table] = {owner: create_part_files(*paths[owner]) for owner in OWNERS}
@@ -100,31 +96,17 @@ class InProcessTarget:
             if (stage_plan := plan_stages(request, plan, sizes.get)) is None:
                 continue
             with self._files:
-                inputs, _ = self._release_fragments(plan.fragments, parameters)
-                table = self._run_stages(request, stage_plan, parameters, inputs, random)
-            runs.append(Run(table))
+                runner = StageRunner(stage_plan, parameters, self._files, random)
+                all_keys = api.find_hash_keys(request)
+                for item, *hash_keys in zip(
+                    plan.fragments, all_keys, stage_plan.layouts, strict=True
+                ):
+                    table = self._columns[item.table], self._parts[item.table]
+                    runner.release_fragment(item, *hash_keys, *table)
+                inputs, relations = runner.run_stages()
+                job = _create_job(stage_plan.final, parameters, inputs, relations=relations)
+                runs.append(Run(self._compute_result(job)))
         return runs
-
-    def _run_stages(self, request, stage_plan, parameters, inputs, random):
-        plan, values = _create_plan(request), database.get_parameter_values(parameters)
-        with open_session(values, 1, _MEMORY_BYTES) as session:
-            fragments = {}
-            for fragment in plan.fragments:
-                parts = [part for part in inputs if part.fragment_name == fragment.name]
-                schema = database.get_arrow_schema(fragment.columns)
-                source = create_fragment_source(schema, parts, not fragment.owner, 1 << 30, None)
-                session.add_source("source", source, fragment.columns)
-                sql = f"SELECT * EXCLUDE ({STAGED_ROW_ID}) FROM source"
-                fragments[fragment.name] = session.open_reader(sql, is_lossless=True).read_all()
-            tables = self._executor.run_stages(
-                request, plan, stage_plan, fragments, values, random.choice([1, 2, 3, 5]), random
-            )
-            for name, table in tables.items():
-                session.add_source(name, create_table_source(table))
-            (query,) = stage_plan.final.queries
-            with session.export_query(query.sql, query.columns) as (schema, batches):
-                table = pyarrow.Table.from_batches(batches, schema)
-        return table.rename_columns([column.name for column in query.columns])
 
     def run_with_keys(self, statement, key_name):
         request, parameters = self._create_request(statement, shared_join_keys=(key_name,))

@@ -23,10 +23,8 @@ async def create_scan(
     contract: Contract,
     fragment: Fragment,
     snapshot_id: str,
-    slice_index: int = 0,
-    slice_count: int = 1,
 ) -> Scan:
-    parts = await resources.tables.get_parts(snapshot_id, slice_index, slice_count)
+    parts = await resources.tables.get_parts(snapshot_id)
     # The declared columns, since the approved flows say nothing about any other column.
     columns = next(
         schema.columns

@@ -14,7 +14,6 @@ from consentry.model.plan import (
     FormRequest,
     Fragment,
     Parameter,
-    PartitionPlan,
     Plan,
     PlanRequest,
     ReuseRequest,
@@ -28,14 +27,6 @@ ResultT = TypeVar("ResultT")
 JOIN_KEY_BYTES_MAX = 12 << 20
 
 _ARROW_BYTES_PER_STORED_BYTE = 2
-
-
-class RowPartition(Struct, frozen=True):
-    """Selects the rows of a fragment for which `hash_sql % count` equals `index`."""
-
-    hash_sql: str  # From the owner's own `PartitionPlan`, never from a message
-    index: int
-    count: int
 
 
 class BucketHash(Struct, frozen=True):
@@ -76,7 +67,6 @@ class Scan(Struct, frozen=True):
     parameters: tuple[Parameter, ...]
     table_columns: tuple[Column, ...]
     parts: tuple[PartFile, ...]  # May be empty. A damaged one raises `CorruptPartError`
-    partition: RowPartition | None = None
     bucket_hash: BucketHash | None = None  # Only for `OutgoingStream.send_buckets`
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
     requester: str = ""  # "member/user". Requesters share the workers fairly
@@ -145,11 +135,6 @@ class Job(Struct, frozen=True, kw_only=True):
     inputs: tuple[StagedInput, ...]
     intermediates: dict[str, Blob]  # `ReusedStep.name` -> stored intermediate
     memory_bytes: int
-    # The output is for the `partials` of another job, and `read_result` cannot decrypt it. Such a
-    # job has no function and checks no conditions.
-    is_partial: bool = False
-    # Outputs of partial jobs, in the node's blob directory. Their union is the plan's one fragment.
-    partials: tuple[Blob, ...] = ()
     requester: str = ""  # "member/user". Requesters share the workers fairly
     relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
     run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
@@ -266,11 +251,6 @@ class Engine(Protocol):
 
     async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
         """Return None if no candidate is usable."""
-
-    async def create_partition_plans(
-        self, request: PlanRequest, measures_groups: bool
-    ) -> tuple[PartitionPlan, ...]:
-        """Return the ways in which the plan of `request` can be partitioned. Memoized."""
 
     async def create_stage_plan(self, request: StageRequest) -> StagePlan | None:
         """Return None if the run should be one job. Memoized."""

@@ -223,9 +223,8 @@ class JobRunner:
                     name: files.create_intermediate(blob_id, stripe_count)
                     for name, blob_id in step_ids.items()
                 },
-                partials=tuple(files.open_partial(blob.blob_id, "r") for blob in job.partials),
             )
-            target = (files.open_partial if job.is_partial else files.open_result)(result_id, "x+")
+            target = files.open_result(result_id, "x+")
             query_files = {
                 query.name: temporary_files.enter_context(
                     tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
@@ -234,11 +233,10 @@ class JobRunner:
             }
             outputs = [stripe.file for stripes in request.steps.values() for stripe in stripes]
             outputs += [target.file, *query_files.values()]
-            result_file = None if job.is_partial else target.file
-            async with self._acquire_worker(job, inputs, outputs, result_file) as worker:
+            async with self._acquire_worker(job, inputs, outputs, target.file) as worker:
                 if job.function is None:
                     result, steps = await worker.call(
-                        "compute:compute_partial" if job.is_partial else "compute:compute_result",
+                        "compute:compute_result",
                         (request, target),
                         tuple[ObjectSummary, StepSummaries],
                     )

@@ -134,7 +134,6 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     intermediates: dict[str, list[ObjectFile]]  # Stripes, by `ReusedStep.name`
     steps: dict[str, list[ObjectFile]]  # Empty stripes, by `Step.name`
     memory_bytes: int
-    partials: tuple[ObjectFile, ...] = ()
     relations: tuple[Relation, ...] = ()
     is_single_threaded: bool = False
 

@@ -1,4 +1,4 @@
-"""Opens the files of results, partial outputs and intermediates, each with a key of its own."""
+"""Opens the files of results and intermediates, each with a key of its own."""
 
 import contextlib
 import io
@@ -22,11 +22,6 @@ class ObjectFiles:
 
     def open_result(self, blob_id: str, mode: str) -> ObjectFile:
         return self._open_file(self._config.blob_directory / blob_id, blob_id, mode)
-
-    def open_partial(self, blob_id: str, mode: str) -> ObjectFile:
-        # A partial output has not been checked against any condition. With a key of another domain
-        # it cannot be decrypted as a result, although it is in the same directory.
-        return self._open_file(self._config.blob_directory / blob_id, f"partial/{blob_id}", mode)
 
     def open_intermediate(self, blob_id: str) -> list[ObjectFile]:
         stripe_count = len(list((self._config.intermediate_directory / blob_id).iterdir()))

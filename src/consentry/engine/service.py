@@ -32,7 +32,6 @@ from consentry.model.plan import (
     Column,
     FormRequest,
     Parameter,
-    PartitionPlan,
     Plan,
     PlanRequest,
     ReuseRequest,
@@ -120,12 +119,6 @@ class WorkerEngine:
 
     async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
         return cast("Plan | None", await self._plan("create_reuse_plan", (request,), Plan | None))
-
-    async def create_partition_plans(
-        self, request: PlanRequest, measures_groups: bool
-    ) -> tuple[PartitionPlan, ...]:
-        arguments = (request, measures_groups)
-        return tuple(await self._plan("create_partition_plans", arguments, list[PartitionPlan]))
 
     async def create_stage_plan(self, request: StageRequest) -> StagePlan | None:
         plan = await self._plan("create_stage_plan", (request,), StagePlan | None)

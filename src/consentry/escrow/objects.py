@@ -5,7 +5,7 @@ from typing import ClassVar
 from msgspec import Struct
 
 from consentry.ledger.interface import Record
-from consentry.model.consent import Partition, Snapshots, get_origin_id
+from consentry.model.consent import Snapshots, get_origin_id
 from consentry.model.contract import Conditions, ReuseTerms
 from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
@@ -97,8 +97,6 @@ class Intermediate(StoredObject, frozen=True, kw_only=True):
 
 
 class PartialOutput(StoredObject, frozen=True, kw_only=True):
-    """One partition's input to the merge. No condition was checked, so it is never delivered."""
+    """Stored by an unfinished run of a release up to 0.3.0. The next sweep deletes it."""
 
     group: ClassVar[str] = PARTIAL_OUTPUT_GROUP
-    run_id: str
-    partition: Partition

@@ -1,13 +1,11 @@
-"""Lists and deletes the results, intermediates and partial outputs that an escrow stores."""
+"""Lists and deletes the results and intermediates that an escrow stores."""
 
 from collections.abc import Iterable, Sequence
 from itertools import chain
 
 from consentry.consent.messages import DeleteDerivedData, DeleteSavedSteps, ListHoldings
 from consentry.consent.resources import Resources
-from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates
-from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS
 from consentry.escrow.objects import (
     INTERMEDIATE_GROUP,
     PARTIAL_OUTPUT_GROUP,
@@ -49,39 +47,11 @@ class Retention:
     async def evict_intermediates(self) -> None:
         await self._delete_objects(self._intermediates.select_evictions())
 
-    def list_partial_outputs(self) -> list[PartialOutput]:
-        """Return the member's partial outputs that the local replica knows."""
-        records = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
-        return [decode(record.value, PartialOutput) for record in records]
-
-    async def delete_partial_outputs(self, contract_id: str, run_id: str) -> None:
-        """Delete those of a finished run. The sweep deletes any that are stored later."""
-        records = await self._resources.ledger.list_open(PARTIAL_OUTPUT_GROUP)
-        outputs = [decode(record.value, PartialOutput) for record in records]
-        await self._delete_objects(
-            [item for item in outputs if (item.contract_id, item.run_id) == (contract_id, run_id)]
-        )
-
-    def _is_finished(self, output: PartialOutput) -> bool:
-        history = RunHistory(self._resources, output.contract_id, output.run_id)
-        return history.get_result() is not None or history.get_failure() is not None
-
-    def _list_spent_outputs(self, now: float) -> list[PartialOutput]:
-        """An escrow is not told of a cancellation, so a run counts as active by its last output."""
-        records = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
-        outputs = [decode(record.value, PartialOutput) for record in records]
-        active_runs = {
-            (item.contract_id, item.run_id)
-            for record, item in zip(records, outputs, strict=True)
-            if now < min(record.time + EXECUTION_TIMEOUT_SECONDS, item.expires_at)
-            and not self._is_finished(item)
-        }
-        return [item for item in outputs if (item.contract_id, item.run_id) not in active_runs]
-
     async def _delete_expired_objects(self) -> None:
         await self.evict_intermediates()
         now = self._resources.environment.get_time()
-        await self._delete_objects(self._list_spent_outputs(now))
+        outputs = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
+        await self._delete_objects([decode(record.value, PartialOutput) for record in outputs])
         # A result record's time is its expiry, and its blob expires by itself.
         closures = [
             self._resources.create_closure(record.key)

@@ -1,8 +1,8 @@
 """Consent documents: approvals, attempts, permits and receipts."""
 
-from typing import Annotated, Literal
+from typing import Literal
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from consentry.model.contract import Conditions
 from consentry.model.encoding import compute_digest
@@ -10,7 +10,6 @@ from consentry.model.identity import NodeId
 
 ScopeKind = Literal["contract", "table", "purpose", "counterparty", "escrow", "rule"]
 MEMBER_SCOPE_KINDS: tuple[ScopeKind, ...] = ("counterparty", "escrow")
-PARTITION_COUNT_MAX = 64
 
 # owner -> table -> snapshot id
 Snapshots = dict[str, dict[str, str]]
@@ -37,20 +36,16 @@ class Approval(Struct, frozen=True):
 
 
 class PartitionScheme(Struct, frozen=True):
-    """How one run is partitioned."""
+    """Only in the stored attempts of releases up to 0.3.0, whose ids cover it."""
 
-    plan_id: str  # Digest of the `PartitionPlan`, which covers the keys and the hash function
-    measures_groups: bool  # The planner's argument from which that plan derives
-    count: Annotated[int, Meta(ge=1, le=PARTITION_COUNT_MAX)]
+    plan_id: str
+    measures_groups: bool
+    count: int
 
 
 class Partition(Struct, frozen=True):
     scheme: PartitionScheme
     index: int
-
-    def __post_init__(self) -> None:
-        if not 0 <= self.index < self.scheme.count:
-            raise ValueError(f"index={self.index} is not one of {self.scheme.count} partitions")
 
     def __str__(self) -> str:
         return f"{self.index + 1} of {self.scheme.count}"
@@ -69,7 +64,7 @@ class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
     escrow: str
     origin_ids: tuple[str, ...] = ()  # See `get_origin_id`
     snapshots: Snapshots = {}  # Execution only
-    partition: Partition | None = None  # Execution only
+    partition: Partition | None = None  # See `PartitionScheme`
     result_id: str | None = None  # Delivery only
     fetch_id: str | None = None  # Delivery only: names the client's connection
     recipient: str | None = None  # Delivery only: "<member>/<user>"

@@ -3,7 +3,6 @@
 No contract stores a plan: each party derives it. `model.flows` has what officers approve.
 """
 
-from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
@@ -17,8 +16,6 @@ MIN_GROUP_SIZE_PARAMETER = "_min_group_size"  # The escrow binds it to the stric
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
 JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
-
-_PARTITION_SHARE_MAX = 0.7  # Of the whole input, per partition
 
 
 class Column(Struct, frozen=True):
@@ -217,46 +214,3 @@ class ReuseRequest(Struct, frozen=True):
     request: PlanRequest
     parameters: tuple[Parameter, ...]
     candidates: tuple[ReuseCandidate, ...]
-
-
-class PartitionInput(Struct, frozen=True):
-    """How the rows of one of the base plan's fragments are distributed over the partitions."""
-
-    name: str  # Of the fragment in `PartitionPlan.partial`
-    fragment_name: str  # Of the fragment in the base plan, which has the same `sql`
-    # hash: a row goes to partition `hash_sql % partition_count`. split: each row goes to any one
-    # partition. broadcast: every partition receives all rows.
-    distribution: Literal["hash", "split", "broadcast"]
-    # A non-NULL UBIGINT over the fragment's columns; may use contract parameters
-    hash_sql: str | None = None
-
-
-class PartitionPlan(Struct, frozen=True):
-    """Runs a plan as any number of independent partial jobs, followed by one merge job."""
-
-    inputs: tuple[PartitionInput, ...]
-    partial: Plan  # One fragment per input, and the one query `RESULT_QUERY`
-    merge: Plan  # Its one fragment is the union of the outputs of `partial`
-    engine_version: str  # DuckDB's, on which `hash_sql` depends
-    cost_factor: float = 1  # Weighs the input size by the cost of hashing and the risk of hot keys
-
-    def estimate_partition_bytes(self, fragment_bytes: Mapping[str, int], count: int) -> float:
-        """Return the input size of each of `count` partitions, given each fragment's size."""
-        return sum(
-            fragment_bytes[item.fragment_name] / (1 if item.distribution == "broadcast" else count)
-            for item in self.inputs
-        )
-
-
-def choose_partition_plan(
-    plans: Sequence[PartitionPlan], fragment_bytes: Mapping[str, int], partition_count: int
-) -> PartitionPlan | None:
-    """Return the cheapest of `plans`, or None if none shrinks the input of a node enough."""
-    byte_count_max = sum(fragment_bytes.values()) * _PARTITION_SHARE_MAX
-    costs = {
-        plan: byte_count * plan.cost_factor
-        for plan in plans
-        if (byte_count := plan.estimate_partition_bytes(fragment_bytes, partition_count))
-        <= byte_count_max
-    }
-    return min(costs, key=costs.__getitem__, default=None)

@@ -7,7 +7,7 @@ from consentry.planner.binding import report_sql_errors
 from consentry.planner.constants import check_literals, run_checks
 from consentry.planner.database import SESSION_SQL
 from consentry.planner.form_defects import find_form_defect
-from consentry.planner.planning import create_partition_plans, create_plan, create_reuse_plan
+from consentry.planner.planning import create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
 from consentry.planner.stages.planning import create_stage_plan, find_hash_keys
 from consentry.planner.statements import find_table_reads
@@ -17,7 +17,6 @@ from consentry.planner.validation import parse_select
 __all__ = [
     "SESSION_SQL",
     "check_postconditions",
-    "create_partition_plans",
     "create_plan",
     "create_reuse_plan",
     "create_stage_plan",

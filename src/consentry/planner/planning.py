@@ -15,7 +15,6 @@ from consentry.model.errors import InvalidContractError
 from consentry.model.plan import (
     Column,
     GroupGuard,
-    PartitionPlan,
     Plan,
     PlanRequest,
     Query,
@@ -41,7 +40,6 @@ from consentry.planner.group_sizes import append_size, create_size_query, measur
 from consentry.planner.inference.reductions import reduce_fragments
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
-from consentry.planner.partitioning import PartitionPlanner
 from consentry.planner.relation_sql import add_measured_sql, can_format_relation, format_relation
 from consentry.planner.relations import (
     Aggregate,
@@ -108,28 +106,6 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
     plan = planner.assemble_plan(drafts, reused_steps)
     base = _create_reduced_plan(planner, request.request)
     return structs.replace(plan, fragments=tuple(base.get_fragment(f.name) for f in plan.fragments))
-
-
-def create_partition_plans(
-    request: PlanRequest, measures_groups: bool
-) -> tuple[PartitionPlan, ...]:
-    """Return the ways to partition the plan of `request`, which may be none.
-
-    Without `measures_groups`, the merge has no `measured_sql`.
-    """
-    if len(request.queries) != 1 or request.saved_steps or request.shared_join_keys:
-        return ()
-    if measures_groups and request.group_guard is not None:
-        return ()
-    planner = Planner(request)
-    (draft,) = planner.aggregated_drafts
-    if not draft.can_be_generated:
-        return ()
-    query = Query(draft.query.name, "", draft.query.bound.columns)
-    size = draft.size if measures_groups else None
-    return PartitionPlanner(
-        query, draft.root, size, planner.scan_fragments, planner.fragments
-    ).create_plans()
 
 
 class Planner:

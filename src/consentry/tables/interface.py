@@ -32,13 +32,10 @@ class Tables(Protocol):
     async def list_tables(self) -> dict[str, TableInfo]:
         """Return snapshots that are no older than any acknowledged load."""
 
-    async def get_parts(
-        self, snapshot_id: str, slice_index: int, slice_count: int
-    ) -> tuple[PartFile, ...]:
-        """Return the local files of one slice of the snapshot's parts.
+    async def get_parts(self, snapshot_id: str) -> tuple[PartFile, ...]:
+        """Return the local files of the snapshot's parts, in the same order on every node.
 
-        Slices are contiguous, disjoint, possibly empty, cover the snapshot and are the same on
-        every node. Raises `RefusedError(input_unavailable)` if retention removed the snapshot, or
+        Raises `RefusedError(input_unavailable)` if retention removed the snapshot, or
         if every node has answered that it has no good copy of a part.
         """
 

@@ -1,4 +1,4 @@
-"""How a snapshot's parts are divided into slices, and which parts are merged."""
+"""Which of a snapshot's parts are merged."""
 
 from collections.abc import Sequence
 
@@ -6,19 +6,6 @@ from consentry.model.tables import PART_BYTES_TARGET, PART_ROWS_TARGET
 from consentry.tables.records import Part
 
 MERGE_PART_COUNT_MIN = 8
-
-
-def select_slice(parts: Sequence[Part], slice_index: int, slice_count: int) -> list[Part]:
-    """Return the parts whose middle row lies in the slice's equal share of the rows."""
-    doubled_row_count = 2 * sum(part.row_count for part in parts)
-    selected_parts = []
-    offset = 0
-    for part in parts:
-        doubled_middle = 2 * offset + part.row_count
-        if part.row_count and doubled_middle * slice_count // doubled_row_count == slice_index:
-            selected_parts.append(part)
-        offset += part.row_count
-    return selected_parts
 
 
 def find_merge_start(parts: Sequence[Part]) -> int | None:

@@ -32,7 +32,7 @@ from consentry.model.tables import (
 from consentry.model.tasks import TaskSet
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog
-from consentry.tables.layout import find_merge_start, select_slice
+from consentry.tables.layout import find_merge_start
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
 from consentry.tables.replica import LostBlobError
@@ -71,14 +71,10 @@ class TableStore:
             self._listing = (version.number, {item.table.name: item.table for item in snapshots})
         return dict(self._listing[1])
 
-    async def get_parts(
-        self, snapshot_id: str, slice_index: int, slice_count: int
-    ) -> tuple[PartFile, ...]:
-        if not 0 <= slice_index < slice_count:
-            raise InvalidRequestError(f"invalid {slice_index=} for {slice_count=}")
+    async def get_parts(self, snapshot_id: str) -> tuple[PartFile, ...]:
         try:
             snapshot = await self._catalog.read_snapshot(snapshot_id)
-            parts = select_slice(snapshot.parts, slice_index, slice_count)
+            parts = [part for part in snapshot.parts if part.row_count]
             return await self._blobs.get_part_files([part.blob for part in parts])
         except (NotFoundError, LostBlobError):
             member = self._environment.member

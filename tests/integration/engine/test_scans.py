@@ -4,7 +4,7 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine.interface import JoinKeys, KeyFilter, RowPartition
+from consentry.engine.interface import JoinKeys, KeyFilter
 from consentry.engine.worker.scans import iter_segments
 from consentry.model.errors import InvalidRequestError
 from consentry.model.plan import JOIN_KEY_COUNT_MAX
@@ -21,17 +21,6 @@ REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM jo
 def read_values(scan):
     table = read_scan(scan)
     return [] if table is None else table[0].to_pylist()
-
-
-def test_partitions_are_disjoint_and_cover_the_fragment():
-    scan = create_scan("SELECT range AS n FROM range(1000)")
-    partitions = [
-        read_values(replace(scan, partition=RowPartition("hash(n // 10)", index, 3)))
-        for index in range(3)
-    ]
-    assert sorted(value for values in partitions for value in values) == list(range(1000))
-    assert all(partitions)
-    assert sum(len({value // 10 for value in values}) for values in partitions) == 100
 
 
 def test_join_keys_of_one_scan_do_not_reach_the_next():

@@ -13,7 +13,7 @@ class MemberStorage:
     """What the nodes of one member have replicated."""
 
     def __init__(self, part_count):
-        self.part_count = part_count  # Of each table, in each partition's share
+        self.part_count = part_count  # Of each table
         self.snapshot_numbers = dict.fromkeys(TABLES, 1)  # A load increments one
         self.blob_holders = {}
         self.deleted_blob_ids = set()
@@ -52,13 +52,10 @@ class FakeStorage:
             for name, number in numbers.items()
         }
 
-    async def get_parts(self, snapshot_id, slice_index, slice_count):
+    async def get_parts(self, snapshot_id):
         table = snapshot_id.partition(".")[0]
         member, count = self._node.member, self._storage.part_count
-        paths = (
-            Slice(member, table, snapshot_id, slice_index * count + index, slice_count * count).path
-            for index in range(count)
-        )
+        paths = (Slice(member, table, snapshot_id, index, count).path for index in range(count))
         return tuple(PartFile(path, path, 0, b"") for path in paths)
 
     def repair_on_corruption(self, parts):

@@ -65,7 +65,7 @@ class StorageMachine(Machine):
 
     async def read_values(self, snapshot_id=None, column="id"):
         snapshot_id = snapshot_id or (await self.tables.list_tables())["transfers"].snapshot_id
-        parts = await self.tables.get_parts(snapshot_id, 0, 1)
+        parts = await self.tables.get_parts(snapshot_id)
         table = (await self.tables._catalog.read_snapshot(snapshot_id)).table
         relation = format_relation(parts, table.columns)
         with self.tables.repair_on_corruption(parts), mount_parts(parts), open_cursor() as cursor:

@@ -129,7 +129,7 @@ def test_small_appends_are_merged_in_order(simulate):
         for index in range(40):
             columns = [("id", [index]), ("negated", [-index])]
             table = await machines[index % 3].load(dict(columns[:: 1 if index % 2 else -1]))
-        assert len(await machines[0].tables.get_parts(table.snapshot_id, 0, 1)) < 10
+        assert len(await machines[0].tables.get_parts(table.snapshot_id)) < 10
         assert await machines[1].read_values() == list(range(40))
 
     simulate(run_scenario, node_count=3)
@@ -259,11 +259,11 @@ def test_part_is_reported_lost_only_once_every_node_has_answered(simulate):
         with pytest.raises(CorruptPartError):
             await machines[0].read_values(table.snapshot_id)
         with pytest.raises(UnavailableError):
-            await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
+            await machines[0].tables.get_parts(table.snapshot_id)
         await machines[-1].restart()
         await asyncio.sleep(10)
         with pytest.raises(RefusedError) as caught:
-            await machines[0].tables.get_parts(table.snapshot_id, 0, 1)
+            await machines[0].tables.get_parts(table.snapshot_id)
         assert caught.value.reason is RefusalReason.INPUT_UNAVAILABLE
 
     simulate(run_scenario)

@@ -20,7 +20,7 @@ async def undo_load(machine, table):
 
 
 async def list_part_ids(machine, table):
-    return [part.blob_id for part in await machine.tables.get_parts(table.snapshot_id, 0, 1)]
+    return [part.blob_id for part in await machine.tables.get_parts(table.snapshot_id)]
 
 
 @pytest.mark.parametrize("seed", range(3))

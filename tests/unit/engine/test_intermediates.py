@@ -57,15 +57,13 @@ def create_table(batch_count):
     return pyarrow.Table.from_batches(batches[:batch_count], batches[0].schema)
 
 
-def write_stripes(directory, table, stripe_count, is_replicated=False):
+def write_stripes(directory, table, stripe_count):
     stripes = [
         ObjectFile(io.FileIO(directory / str(index), "x+"), os.urandom(32))
         for index in range(stripe_count)
     ]
     with ThreadPoolExecutor(2) as executor:
-        summaries = write_intermediate(
-            table.to_reader(), stripes, executor, 0, is_replicated=is_replicated
-        )
+        summaries = write_intermediate(table.to_reader(), stripes, executor, 0)
     assert sum(summary.row_count for summary in summaries) == table.num_rows
     return stripes
 
@@ -73,13 +71,12 @@ def write_stripes(directory, table, stripe_count, is_replicated=False):
 @pytest.mark.parametrize("batch_count", [0, 1, 7])
 @pytest.mark.parametrize("stripe_count", [1, 3])
 @pytest.mark.parametrize("group_bytes", [1, 10_000])
-@pytest.mark.parametrize("is_replicated", [False, True])
 def test_stripes_preserve_the_rows_and_their_order(
-    tmp_path, monkeypatch, batch_count, stripe_count, group_bytes, is_replicated
+    tmp_path, monkeypatch, batch_count, stripe_count, group_bytes
 ):
     monkeypatch.setattr(relations, "_GROUP_BYTES_MIN", group_bytes)
     table = create_table(batch_count)
-    stripes = write_stripes(tmp_path, table, stripe_count, is_replicated)
+    stripes = write_stripes(tmp_path, table, stripe_count)
     actual = pyarrow.table(open_intermediate([stripes], None))
     assert actual.cast(table.schema).equals(table)
     for stripe in stripes:

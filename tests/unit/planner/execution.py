@@ -3,7 +3,6 @@
 from functools import partial
 
 import duckdb
-import pyarrow
 from msgspec import structs
 
 from consentry.model.parameters import create_parameters, get_python_value
@@ -116,32 +115,11 @@ class Alliance:
         fragments = (structs.replace(f, sql=reduced.get(f.name, f.sql)) for f in plan.fragments)
         return structs.replace(plan, fragments=tuple(fragments))
 
-    def stage_partials(self, partition_plan, partition_count, values=None):
-        """Run each partition, and create the relation that the merge reads."""
-        outputs = []
-        for index in range(partition_count):
-            selectors = {
-                item.name: f"{item.hash_sql or 'hash(row_number() OVER ())'} % {partition_count}"
-                for item in partition_plan.inputs
-                if item.distribution != "broadcast"
-            }
-            conditions = {name: f"{sql} = {index}" for name, sql in selectors.items()}
-            self.stage(partition_plan.partial, values, row_conditions=conditions)
-            (query,) = partition_plan.partial.queries
-            self.escrow.execute("SET arrow_lossless_conversion = true")
-            columns, table = fetch_table(self.escrow, query.sql, _get_bound_values(values))
-            self.escrow.execute("RESET arrow_lossless_conversion")
-            assert columns == query.columns == partition_plan.merge.fragments[0].columns
-            outputs.append(table)
-        self._clear_escrow()
-        self.escrow.register("outputs", pyarrow.concat_tables(outputs))
-        create_table(self.escrow, partition_plan.merge.fragments[0].name, "FROM outputs", {})
-
     def _clear_escrow(self):
         self.escrow.execute("DROP SCHEMA IF EXISTS attempt CASCADE; CREATE SCHEMA attempt")
         self.escrow.execute("SET search_path = 'attempt'")
 
-    def stage(self, plan, values=None, intermediates=(), row_conditions=None):
+    def stage(self, plan, values=None, intermediates=()):
         """Create the escrow's relations, which hold nothing but the plan's flows."""
         values = _get_bound_values(values)
         self._clear_escrow()
@@ -151,12 +129,8 @@ class Alliance:
                 self.escrow.register(f"part_{owner}", self.release(fragment, owner, values))
                 owner_column = "" if fragment.owner else f", '{owner}' AS _owner"
                 branches.append(f"SELECT *{owner_column} FROM part_{owner}")
-            condition = (row_conditions or {}).get(fragment.name, "true")
-            rows_sql = f"SELECT *, {condition} AS _keep FROM ({' UNION ALL '.join(branches)})"
-            sql = (
-                f"SELECT * EXCLUDE (_keep), row_number() OVER () AS {STAGED_ROW_ID} "
-                f"FROM ({rows_sql}) WHERE _keep"
-            )
+            rows_sql = " UNION ALL ".join(branches)
+            sql = f"SELECT *, row_number() OVER () AS {STAGED_ROW_ID} FROM ({rows_sql})"
             create_table(self.escrow, fragment.name, sql, values)
         for step in plan.reused_steps:
             self.escrow.register("intermediate", intermediates[step.candidate_index])

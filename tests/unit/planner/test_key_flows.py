@@ -3,7 +3,6 @@ from msgspec import structs
 
 from consentry.model.errors import InvalidContractError
 from consentry.model.flows import create_flows
-from consentry.planner.api import create_partition_plans
 
 KEYS = ["accounts.account"]
 LISTED = "(FROM bank_01.accounts WHERE country = 'US')"
@@ -48,7 +47,6 @@ def test_declaration_changes_only_the_flows_and_the_use_of_the_key_column(allian
     assert (flows, plan.queries) == (create_flows(plain), plain.queries)
     changed = [(u.column, u.uses) for u in plan.column_usage if u not in plain.column_usage]
     assert changed == [("account", ("join", "output"))]
-    assert create_partition_plans(alliance.create_request(JOIN, share=KEYS), False) == ()
 
 
 def test_keys_reach_each_branch_of_a_union(alliance):

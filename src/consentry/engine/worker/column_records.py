@@ -46,10 +46,6 @@ def write_flat_column(writer: ObjectWriter, column: pyarrow.ChunkedArray) -> Col
     return _write_stream(writer, packed)
 
 
-def write_stream_column(writer: ObjectWriter, column: pyarrow.ChunkedArray) -> ColumnEntry:
-    return _write_stream(writer, pack_column(column))
-
-
 def read_column(
     reader: ObjectReader, entry: ColumnEntry, row_count: int, output_type: pyarrow.DataType
 ) -> ArrowColumn:

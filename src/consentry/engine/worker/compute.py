@@ -67,17 +67,6 @@ def compute_result(
             return write_result(schema, batches, request.conditions, target), steps
 
 
-def compute_partial(
-    request: ComputeRequest, target: ObjectFile
-) -> tuple[ObjectSummary, StepSummaries]:
-    """Store the output of one partition. The job that merges them checks the conditions."""
-    with _open_job(request) as (session, steps):
-        query = _get_result_query(request)
-        reader = session.open_reader(query.sql, query.columns, is_lossless=True)
-        (summary,) = write_intermediate(reader, [target], session.executor, 0, is_replicated=True)
-        return summary, steps
-
-
 def collect_keys(request: ComputeRequest) -> JoinKeys | None:
     with _open_job(request) as (session, _):
         session.create_table("keys", _get_result_query(request).sql)
@@ -166,12 +155,9 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
                 f"SELECT * FROM (\n{reused_step.sql}\n)",
             )
         for relation in (*map(Relation.from_fragment, request.plan.fragments), *request.relations):
-            if request.partials:
-                source = open_intermediate([[file] for file in request.partials], prefetcher)
-            else:
-                source = create_relation_source(
-                    relation, request.inputs, request.memory_bytes, prefetcher
-                )
+            source = create_relation_source(
+                relation, request.inputs, request.memory_bytes, prefetcher
+            )
             session.add_source(relation.name, source, relation.columns)
         steps = {}
         for step in request.plan.steps:
@@ -185,7 +171,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
 
 def _estimate_row_count(request: ComputeRequest) -> int:
     row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
-    for intermediate in chain(*request.intermediates.values(), request.partials):
+    for intermediate in chain(*request.intermediates.values()):
         row_count += os.fstat(intermediate.file.fileno()).st_size // _INTERMEDIATE_BYTES_PER_ROW
     return row_count
 

@@ -12,7 +12,7 @@ from consentry.engine import database
 from consentry.engine.interface import Scan, ScanEstimate
 from consentry.engine.worker.pruning import count_candidate_rows, parse_row_filter
 from consentry.engine.worker.scans import get_parameter_values, hide_engine_errors
-from consentry.engine.worker.sources import format_query, open_source
+from consentry.engine.worker.sources import open_source
 from consentry.model.plan import Column
 
 _SAMPLE_ROW_COUNT = 16_384
@@ -46,7 +46,7 @@ def _measure_sample(scan: Scan, row_count: int, values: Mapping[str, Any]) -> in
     try:
         with (
             open_source(scan, row_count) as cursor,
-            database.open_reader(cursor, format_query(scan), values) as reader,
+            database.open_reader(cursor, scan.fragment.sql, values) as reader,
         ):
             return int(sum(batch.nbytes for batch in reader))
     except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError):

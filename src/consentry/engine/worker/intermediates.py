@@ -1,4 +1,4 @@
-"""The contents of saved steps and partial outputs.
+"""The contents of saved steps.
 
 Groups of batches are assigned round-robin to one or more stripes, because the kernel serializes
 writes to one file. A stripe is an encrypted object with separate records for each column of each
@@ -23,7 +23,6 @@ from consentry.engine.worker.column_records import (
     get_integer_type,
     read_column,
     write_flat_column,
-    write_stream_column,
 )
 from consentry.engine.worker.packing import DECIMAL32_DIGIT_COUNT, DICTIONARY_TYPE, ArrowColumn
 from consentry.engine.worker.relations import BatchSource, GroupLoader, group_by_size
@@ -48,14 +47,13 @@ class _StripeIndex(Struct, frozen=True, array_like=True):
 
 
 class _StripeWriter:
-    def __init__(self, target: ObjectFile, is_replicated: bool) -> None:
-        self._writer = ObjectWriter(target, has_checksum=is_replicated)
-        self._write_column = write_stream_column if is_replicated else write_flat_column
+    def __init__(self, target: ObjectFile) -> None:
+        self._writer = ObjectWriter(target, has_checksum=False)
         self._groups: list[_GroupEntry] = []
 
     def write_group(self, batches: list[pyarrow.RecordBatch]) -> None:
         table = pyarrow.Table.from_batches(batches)
-        columns = [self._write_column(self._writer, column) for column in table.columns]
+        columns = [write_flat_column(self._writer, column) for column in table.columns]
         self._groups.append(_GroupEntry(table.num_rows, columns))
 
     def finish(self, schema: pyarrow.Schema, stripe_count: int) -> ObjectSummary:
@@ -70,11 +68,8 @@ def write_intermediate(
     stripes: Sequence[ObjectFile],
     executor: Executor,
     expected_bytes: int,
-    *,
-    is_replicated: bool = False,
 ) -> list[ObjectSummary]:
-    """A replicated object has a checksum, and only IPC records, which every release can read."""
-    writers = [_StripeWriter(stripe, is_replicated) for stripe in stripes]
+    writers = [_StripeWriter(stripe) for stripe in stripes]
     batches = (piece for batch in reader for piece in split_batch(batch))
     groups = group_by_size(batches, pyarrow.RecordBatch.get_total_buffer_size, expected_bytes)
     pending: deque[Future[None]] = deque()

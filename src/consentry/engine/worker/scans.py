@@ -13,7 +13,7 @@ from consentry.engine.messages import MemoryLimitError
 from consentry.engine.worker.buckets import encode_buckets, format_bucket_query
 from consentry.engine.worker.exact_export import format_exact_query
 from consentry.engine.worker.segments import EncodedSegment
-from consentry.engine.worker.sources import format_query, open_source
+from consentry.engine.worker.sources import open_source
 from consentry.model.description import describe_fragment_failure
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Fragment
@@ -30,7 +30,7 @@ def iter_bucket_segments(
     """Yield each segment after its bucket, which is 0 if the scan has no `bucket_hash`."""
     values = get_parameter_values(scan, member)
     with hide_engine_errors(scan.fragment, member), open_source(scan) as cursor:
-        sql = format_bucket_query(format_query(scan), scan.bucket_hash)
+        sql = format_bucket_query(scan.fragment.sql, scan.bucket_hash)
         sql = format_exact_query(cursor, sql, values, scan.fragment.columns, is_lossless=True)
         with database.open_reader(cursor, sql, values) as reader:
             yield from encode_buckets(reader, scan.bucket_hash, is_compressed)

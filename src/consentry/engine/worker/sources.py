@@ -49,15 +49,6 @@ def format_source(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
     return f"SELECT {database.format_casts(columns)} FROM {relation}"
 
 
-def format_query(scan: Scan) -> str:
-    if (partition := scan.partition) is None:
-        return scan.fragment.sql
-    return (
-        f"SELECT * FROM (\n{scan.fragment.sql}\n) "
-        f"WHERE ({partition.hash_sql}) % {partition.count}::UBIGINT = {partition.index}"
-    )
-
-
 @contextlib.contextmanager
 def _bind_join_keys(cursor: database.Cursor, key_filter: KeyFilter | None) -> Iterator[None]:
     """If the body fails, the table ends with `cursor`."""

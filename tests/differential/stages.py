@@ -1,0 +1,98 @@
+"""Runs a stage plan with the product's worker code, and forms its tasks at random."""
+
+import tempfile
+from collections import defaultdict
+
+from consentry.engine import database
+from consentry.engine.interface import BucketHash, Relation, Scan, StageTask
+from consentry.engine.messages import (
+    BucketSegment,
+    ComputeRequest,
+    InputPart,
+    TaskRequest,
+    group_by_bucket,
+)
+from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
+from consentry.engine.worker.scans import iter_bucket_segments
+from consentry.engine.worker.stages import compute_task
+from consentry.model.contract import Conditions
+from consentry.model.plan import Plan
+from consentry.model.stages import format_fragment_hash
+from tests.differential.datasets import OWNERS
+
+
+class StageRunner:
+    def __init__(self, stage_plan, parameters, files, random):
+        self._plan, self._parameters, self._files = stage_plan, parameters, files
+        self._random = random
+        self._bucket_count = random.choice([1, 2, 3, 5])
+        self._pieces = defaultdict(list)  # By relation: (bucket, owner, data, first row id)
+        self._fragments = {}
+
+    def release_fragment(self, fragment, keys, layout, table_columns, parts_by_owner):
+        database.set_lossless_export(True)  # As in a scanner
+        self._fragments[fragment.name] = fragment
+        sql, version = format_fragment_hash(keys, layout), self._plan.engine_version
+        bucket_hash = BucketHash(sql, self._bucket_count, version)
+        pieces = self._pieces[fragment.name]
+        for owner in [fragment.owner] if fragment.owner else OWNERS:
+            scan = Scan(
+                fragment, self._parameters, table_columns, parts_by_owner[owner], bucket_hash
+            )
+            file, items = self._create_file(), []
+            for bucket, (segment, data) in iter_bucket_segments(scan, owner, owner == OWNERS[0]):
+                items.append(BucketSegment(bucket, segment, file.tell()))
+                file.write(bytes(data).ljust(segment.padded_byte_count, b"\0"))
+            for bucket, data in group_by_bucket(file, items).items():
+                pieces.append((bucket, owner, data, len(pieces) << 32))
+
+    def run_stages(self):
+        """Return the inputs and the relations of the final job."""
+        for stage in self._plan.stages:
+            buckets = list(range(1 if stage.is_single else self._bucket_count))
+            while buckets:
+                count = self._random.choice([1, 1, 2])
+                self._run_task(stage, buckets[:count])
+                del buckets[:count]
+        names = [*self._plan.final_inputs, *(item.name for item in self._plan.final.fragments)]
+        relations = tuple(self._get_relation(name, name) for name in self._plan.final_inputs)
+        return [part for name in names for part in self._list_parts(name, name, None)], relations
+
+    def _run_task(self, stage, buckets):
+        job = ComputeRequest(
+            plan=Plan((), (), ()),
+            parameters=self._parameters,
+            conditions=Conditions(),
+            inputs=[
+                part
+                for item in stage.inputs
+                for selected in [None if item.distribution == "broadcast" else buckets]
+                for part in self._list_parts(item.source_name, item.name, selected)
+            ],
+            intermediates={},
+            steps={},
+            memory_bytes=1 << 30,
+            relations=tuple(self._get_relation(i.source_name, i.name) for i in stage.inputs),
+        )
+        divisions = list_divisions(stage)[:3]
+        (shares,) = self._random.choices(divisions, [24, 4, 1][: len(divisions)])
+        task = StageTask(stage, buckets[0], self._bucket_count, self._plan.engine_version)
+        request = TaskRequest(job, task, shares, buckets[0] * SHARE_COUNT_MAX, buckets[0] == 0)
+        file = self._create_file()
+        for bucket, data in group_by_bucket(file, compute_task(request, file)).items():
+            self._pieces[stage.name].append((bucket, "escrow", data, None))
+
+    def _list_parts(self, source_name, name, buckets):
+        return [
+            InputPart(name, *piece)
+            for bucket, *piece in self._pieces[source_name]
+            if buckets is None or bucket in buckets
+        ]
+
+    def _get_relation(self, source_name, name):
+        if source_name in self._fragments:
+            return Relation.from_fragment(self._fragments[source_name], name)
+        return Relation(name, self._plan.get_stage(source_name).columns)
+
+    def _create_file(self):
+        return self._files.enter_context(tempfile.TemporaryFile(buffering=0))
