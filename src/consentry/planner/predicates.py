@@ -81,6 +81,21 @@ def is_exact_equality(predicate: Expression) -> bool:
     )
 
 
+def is_hashable(key: Expression) -> bool:
+    """Return whether `key` varies, and its equal values have equal hashes."""
+    type_name = key.type.removesuffix("[]")
+    has_hash = has_exact_equality(type_name) or type_name in ("FLOAT", "DOUBLE")
+    return has_hash and bool(get_column_indexes(key))
+
+
+def is_key_equality(predicate: Expression) -> bool:
+    return (
+        is_comparison(predicate, ("=", NOT_DISTINCT))
+        and predicate.children[0].type == predicate.children[1].type
+        and all(map(is_hashable, predicate.children))
+    )
+
+
 def find_equivalences(predicates: Iterable[Expression]) -> dict[Expression, list[Expression]]:
     """Map each operand of an exact equality to all the expressions that equal it."""
     classes: dict[Expression, list[Expression]] = {}

@@ -17,6 +17,7 @@ from consentry.planner.expressions import (
 )
 from consentry.planner.fragments import format_stored_column
 from consentry.planner.group_sizes import append_size
+from consentry.planner.join_order import has_many_cross_products, order_joins
 from consentry.planner.lineage import demand_columns, trace_columns
 from consentry.planner.predicates import is_within
 from consentry.planner.relations import (
@@ -52,7 +53,7 @@ def format_relation(root: Relation, names: Sequence[str], format_scan: ScanForma
     """Return a query for the first `len(names)` columns of `root`, or raise `UnsupportedError`."""
     formatter = _Formatter(root, len(names), format_scan)
     items = (f"c{index} AS {format_identifier(name)}" for index, name in enumerate(names))
-    sql = f"SELECT {', '.join(items)} FROM {formatter.sources[root]}"
+    sql = f"SELECT {', '.join(items)} FROM {formatter.sources[formatter.root]}"
     return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
 
 
@@ -75,6 +76,7 @@ def can_format_relation(root: Relation, column_count: int) -> bool:
 
 class _Formatter:
     def __init__(self, root: Relation, column_count: int, format_scan: ScanFormatter) -> None:
+        self.root = root = order_joins(root) if has_many_cross_products(root) else root
         self.ctes: list[str] = []
         self.sources: dict[Relation, str] = {}  # A CTE name or a parenthesized query
         self._format_scan = format_scan

@@ -25,8 +25,8 @@ from consentry.planner.expressions import (
     substitute_columns,
     transform_expression,
 )
+from consentry.planner.predicates import is_hashable
 from consentry.planner.relations import Aggregate, Project, Relation
-from consentry.planner.stages.keys import is_hashable
 from consentry.planner.stages.states import find_state_form
 
 _SELF_MERGING_AGGREGATES = frozenset(

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field, replace
 from consentry.model.plan import Column
 from consentry.planner.expression_sql import has_sql_form
 from consentry.planner.expressions import Expression
+from consentry.planner.predicates import is_hashable
 from consentry.planner.relations import Filter, Project, Relation, Stored, Values
-from consentry.planner.stages.keys import is_hashable, select_hash_keys, trace_keys
+from consentry.planner.stages.keys import select_hash_keys, trace_keys
 from consentry.planner.stages.partitionings import (
     HashKeys,
     Partitionings,

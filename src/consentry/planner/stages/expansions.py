@@ -15,6 +15,7 @@ from consentry.planner.expressions import (
     shift_columns,
 )
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
+from consentry.planner.predicates import is_hashable
 from consentry.planner.relations import (
     Aggregate,
     Filter,
@@ -33,7 +34,7 @@ from consentry.planner.relations import (
 )
 from consentry.planner.stages.aggregates import create_aggregate
 from consentry.planner.stages.estimates import RowEstimator
-from consentry.planner.stages.keys import get_partition_keys, is_hashable, list_key_pairs
+from consentry.planner.stages.keys import get_partition_keys, list_key_pairs
 from consentry.planner.stages.quantiles import expand_quantiles
 
 

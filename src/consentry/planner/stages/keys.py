@@ -11,13 +11,10 @@ from consentry.planner.expressions import (
     CallClause,
     Expression,
     UnsupportedError,
-    get_column_indexes,
-    has_exact_equality,
-    is_comparison,
     shift_columns,
     substitute_columns,
 )
-from consentry.planner.predicates import is_within
+from consentry.planner.predicates import is_hashable, is_key_equality, is_within
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -41,23 +38,8 @@ class KeyPair(NamedTuple):
     matches_nulls: bool
 
 
-def is_hashable(key: Expression) -> bool:
-    """Return whether `key` varies, and its equal values have equal hashes."""
-    type_name = key.type.removesuffix("[]")
-    has_hash = has_exact_equality(type_name) or type_name in ("FLOAT", "DOUBLE")
-    return has_hash and bool(get_column_indexes(key))
-
-
 def select_hash_keys(keys: Iterable[Expression]) -> tuple[Expression, ...]:
     return tuple(dict.fromkeys(filter(is_hashable, keys)))[:HASH_KEY_COUNT_MAX]
-
-
-def is_key_equality(predicate: Expression) -> bool:
-    return (
-        is_comparison(predicate, ("=", NOT_DISTINCT))
-        and predicate.children[0].type == predicate.children[1].type
-        and all(map(is_hashable, predicate.children))
-    )
 
 
 def list_key_pairs(join: Join) -> list[KeyPair]:

@@ -6,9 +6,9 @@ from dataclasses import dataclass, replace
 from msgspec import structs
 
 from consentry.planner.expressions import Expression, create_columns, shift_columns
-from consentry.planner.predicates import strip_casts
+from consentry.planner.predicates import is_key_equality, strip_casts
 from consentry.planner.relations import Join
-from consentry.planner.stages.keys import KeyPair, is_key_equality
+from consentry.planner.stages.keys import KeyPair
 
 _PARTITIONING_COUNT_MAX = 16
 

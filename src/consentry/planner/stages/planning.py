@@ -25,7 +25,9 @@ from consentry.planner.expressions import (
 )
 from consentry.planner.group_checks import CHECK_COLUMN_NAMES
 from consentry.planner.group_sizes import append_size
+from consentry.planner.join_order import order_joins
 from consentry.planner.planning import Draft, Planner
+from consentry.planner.predicates import is_hashable, is_key_equality
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -46,13 +48,7 @@ from consentry.planner.rewrites import simplify_row_counts
 from consentry.planner.stages.assembly import Assembler, format_key, format_statement
 from consentry.planner.stages.estimates import RowEstimator, estimate_row_bytes
 from consentry.planner.stages.expansions import expand_operators
-from consentry.planner.stages.joins import order_joins
-from consentry.planner.stages.keys import (
-    get_partition_keys,
-    is_hashable,
-    is_key_equality,
-    trace_keys,
-)
+from consentry.planner.stages.keys import get_partition_keys, trace_keys
 from consentry.planner.stages.partitionings import HashKeys
 from consentry.planner.stages.placement import FragmentFacts, PlacementSearch
 
@@ -184,7 +180,7 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     fragments = sources.plan.fragments
     estimator = RowEstimator(fragments, fragment_bytes)
     root = sources.replace_scans(simplify_row_counts(Relation(tuple(statements))))
-    root = expand_operators(order_joins(root, estimator), estimator)
+    root = expand_operators(order_joins(root, estimator.estimate), estimator)
     facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in fragments}
     placement = PlacementSearch(root, facts, estimator, request.bucket_count).find_placement()
     choices = placement.exchanges.choices

@@ -1,10 +1,11 @@
 """Turns filters over cross products into joins, and orders the inner joins by estimated size.
 
-DuckDB orders the joins inside a stage again. This order determines what the stages exchange.
+DuckDB orders the joins of a job again. This order determines what stages exchange, and it leaves
+DuckDB no cross product to keep.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from itertools import combinations
 from math import prod
@@ -18,7 +19,7 @@ from consentry.planner.expressions import (
     renumber_columns,
     split_terms,
 )
-from consentry.planner.predicates import can_fail, find_equivalences, is_within
+from consentry.planner.predicates import can_fail, find_equivalences, is_key_equality, is_within
 from consentry.planner.relations import (
     Filter,
     Join,
@@ -28,12 +29,22 @@ from consentry.planner.relations import (
     Window,
     list_relations,
 )
-from consentry.planner.stages.estimates import RowEstimator
-from consentry.planner.stages.keys import is_key_equality
+
+# With the tables of a comma join read through subqueries, DuckDB 2.0.1 keeps needless cross
+# products for about 1 in 100 chains of six tables, and 1 in 4 of twelve.
+_CROSS_PRODUCT_COUNT_MAX = 3
+
+RowCounter = Callable[[Relation], float]
 
 
-def order_joins(root: Relation, estimator: RowEstimator) -> Relation:
-    return _JoinRewriter(root, estimator).rewrite(root)
+def has_many_cross_products(root: Relation) -> bool:
+    joins = (item for item in list_relations([root]) if isinstance(item, Join))
+    count = sum(join.kind == "INNER" and not join.conditions for join in joins)
+    return count > _CROSS_PRODUCT_COUNT_MAX
+
+
+def order_joins(root: Relation, estimate_rows: RowCounter = lambda _: 1) -> Relation:
+    return _JoinRewriter(root, estimate_rows).rewrite(root)
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,8 +55,8 @@ class _Subtree:
 
 
 class _JoinRewriter:
-    def __init__(self, root: Relation, estimator: RowEstimator) -> None:
-        self._estimator = estimator
+    def __init__(self, root: Relation, estimate_rows: RowCounter) -> None:
+        self._estimate_rows = estimate_rows
         self._consumer_counts = Counter(c for item in list_relations([root]) for c in item.inputs)
         self._shared: dict[Relation, Relation] = {}
 
@@ -68,7 +79,7 @@ class _JoinRewriter:
                 return self._order_inner_joins(relation, predicates)
             case Join(kind="MARK") if join := self._convert_mark(relation, predicates):
                 return join
-            case Project(inputs=[child], expressions=outputs):
+            case Project(inputs=[child], expressions=outputs) if type(relation) is Project:
                 forwarded = {i: e.index for i, e in enumerate(outputs) if e.kind == "column"}
                 passed = [p for p in predicates if get_column_indexes(p) <= forwarded.keys()]
                 child = self.rewrite(
@@ -111,7 +122,7 @@ class _JoinRewriter:
         for leaf, columns in graph.leaves:
             positions = {column: index for index, column in enumerate(columns)}
             relation = self.rewrite(leaf, graph.take_predicates(positions))
-            subtrees.append(_Subtree(relation, positions, self._estimator.estimate(relation)))
+            subtrees.append(_Subtree(relation, positions, self._estimate_rows(relation)))
         tree = graph.join_subtrees(subtrees)
         remaining = [renumber_columns(p, tree.positions.__getitem__) for p in graph.predicates]
         result = _create_filter(tree.relation, remaining)
@@ -223,7 +234,9 @@ class _JoinGraph:
 def _is_part_of_graph(relation: Relation) -> bool:
     match relation:
         case Project():
-            return all(item.kind == "column" for item in relation.expressions)
+            return type(relation) is Project and all(
+                e.kind == "column" for e in relation.expressions
+            )
         case Filter():
             return all(map(_is_movable, relation.predicates))
     return isinstance(relation, Join) and relation.kind == "INNER" and not relation.is_asof

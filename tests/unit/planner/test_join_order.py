@@ -1,0 +1,34 @@
+from random import Random
+
+import pytest
+
+from tests.unit.planner.execution import Alliance
+
+TABLE_COUNT = 12
+
+
+@pytest.fixture(scope="module")
+def chain():
+    setup_sql = "".join(
+        f"CREATE TABLE bank_01.t{n} AS SELECT i AS id, (i * 7 + {n}) % 2000 AS next_id "
+        "FROM range(2000) r(i);"
+        for n in range(TABLE_COUNT)
+    )
+    return Alliance(("bank_01",), setup_sql)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_comma_join_of_a_long_chain_runs_without_a_cross_product(chain, seed):
+    random = Random(seed)
+    order = random.sample(range(TABLE_COUNT), TABLE_COUNT)
+    conditions = [f"t{n}.next_id = t{n + 1}.id" for n in range(TABLE_COUNT - 1)]
+    random.shuffle(conditions)
+    sql = (
+        f"SELECT {', '.join(f't{n}.id AS id_{n}' for n in order)} "
+        f"FROM {', '.join(f'alliance.t{n}' for n in order)} WHERE {' AND '.join(conditions)}"
+    )
+    chain.stage(plan := chain.plan(sql))
+    ((_, text),) = chain.escrow.execute(f"EXPLAIN (FORMAT json) {plan.queries[0].sql}").fetchall()
+    assert "HASH_JOIN" in text
+    assert "CROSS_PRODUCT" not in text
+    assert chain.assert_staged_matches_pooled(plan, sql) == 2000
