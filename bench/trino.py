@@ -1,11 +1,11 @@
-"""A single-process Trino server on loopback, over the banks' Parquet files."""
+"""A Trino server or cluster on loopback, over the banks' Parquet files."""
 
 import json
 import re
 import subprocess
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from datetime import date, datetime
 from http.client import HTTPConnection
 from pathlib import Path
@@ -37,17 +37,17 @@ _JVM_OPTIONS = (
     "-XX:-G1UsePreventiveGC",
 )
 
+_COORDINATOR_PROPERTIES = "coordinator=true\nnode-scheduler.include-coordinator=true"
 _SERVER_PROPERTIES = """
-coordinator=true
-node-scheduler.include-coordinator=true
+{role}
 node.environment=bench
 node.bind-ip=127.0.0.1
 node.internal-address=127.0.0.1
 http-server.http.port={port}
 http-server.log.enabled=false
-discovery.uri=http://127.0.0.1:{port}
+discovery.uri=http://127.0.0.1:{coordinator_port}
 plugin.dir={directory}/plugin
-query.max-memory={query_megabytes}MB
+query.max-memory={cluster_megabytes}MB
 query.max-memory-per-node={query_megabytes}MB
 max-recursion-depth=3
 """
@@ -70,23 +70,24 @@ class TrinoError(Exception):
 
 
 class TrinoServer:
-    def __init__(self, directory: Path, port: int, process: psutil.Popen) -> None:
+    def __init__(self, directory: Path, port: int, processes: Sequence[psutil.Popen]) -> None:
         self._directory = directory
         self._port = port
-        self._process = process
+        self._processes = processes
 
     def get_cpu_seconds(self) -> float:
-        times = self._process.cpu_times()
-        return times.user + times.system
+        return sum(sum(process.cpu_times()[:2]) for process in self._processes)
 
     def is_ready(self) -> bool:
-        if self._process.poll() is not None:
+        if any(process.poll() is not None for process in self._processes):
             raise TrinoError((self._directory / "server.log").read_text()[-4000:])
         # The server answers some seconds before it can schedule a scan of the Hive catalog.
         try:
             self.execute("CREATE SCHEMA IF NOT EXISTS pooled")
             self.execute("CREATE TABLE IF NOT EXISTS probe AS SELECT 1 AS x")
-            return self.execute("SELECT x FROM probe").num_rows == 1
+            node_count = self.execute("SELECT node_id FROM system.runtime.nodes").num_rows
+            is_complete = node_count == len(self._processes)
+            return is_complete and self.execute("SELECT x FROM probe").num_rows == 1
         except (OSError, TrinoError):
             return False
 
@@ -154,33 +155,48 @@ def _format_literal(value: object) -> str:
 
 
 @contextmanager
-def start_trino(home: Path) -> Iterator[TrinoServer]:
-    """Run the Trino of the conda environment `home`, with only the Hive connector."""
+def start_trino(home: Path, node_count: int = 1) -> Iterator[TrinoServer]:
+    """Run the Trino of the conda environment `home`, with only the Hive connector.
+
+    Each node is a worker process. The first one is also the coordinator.
+    """
     installation = home / "opt" / "trino-server"
-    heap_megabytes = int(psutil.virtual_memory().total * _HEAP_SHARE / 2**20)
-    with tempfile.TemporaryDirectory(prefix="consentry-trino-") as directory_name:
-        directory = Path(directory_name)
-        [port] = allocate_ports(directory, 1)
-        values = {"directory": directory, "port": port, "query_megabytes": heap_megabytes * 6 // 10}
-        (directory / "etc/catalog").mkdir(parents=True)
-        (directory / "etc/config.properties").write_text(_SERVER_PROPERTIES.format(**values))
-        (directory / "etc/catalog/hive.properties").write_text(_CATALOG_PROPERTIES.format(**values))
+    heap_megabytes = int(psutil.virtual_memory().total * _HEAP_SHARE / 2**20 / node_count)
+    command = [home / "bin/java", f"-Xmx{heap_megabytes}m", *_JVM_OPTIONS]
+    command += ["-Dconfig=etc/config.properties", "-cp", f"{installation}/lib/*"]
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory("", "consentry-trino-")))
+        log_file = stack.enter_context(open(directory / "server.log", "wb"))
         (directory / "plugin").mkdir()
         (directory / "plugin/hive").symlink_to(installation / "plugin/hive")
-        command = [home / "bin/java", f"-Xmx{heap_megabytes}m", *_JVM_OPTIONS]
-        command += ["-Dconfig=etc/config.properties", "-cp", f"{installation}/lib/*"]
-        with open(directory / "server.log", "wb") as log_file:
+        ports, processes = allocate_ports(directory, node_count), []
+        for port in ports:
+            values = {
+                "directory": directory,
+                "port": port,
+                "coordinator_port": ports[0],
+                "role": _COORDINATOR_PROPERTIES if port == ports[0] else "coordinator=false",
+                "query_megabytes": heap_megabytes * 6 // 10,
+                "cluster_megabytes": heap_megabytes * 6 // 10 * node_count,
+            }
+            settings = directory / f"node-{port}" / "etc"
+            (settings / "catalog").mkdir(parents=True)
+            (settings / "config.properties").write_text(_SERVER_PROPERTIES.format(**values))
+            (settings / "catalog/hive.properties").write_text(_CATALOG_PROPERTIES.format(**values))
             process = psutil.Popen(
                 [*command, "io.trino.server.TrinoServer"],
-                cwd=directory,
+                cwd=settings.parent,
                 stdout=log_file,
                 stderr=subprocess.STDOUT,
             )
-        try:
-            server = TrinoServer(directory, port, process)
-            wait_until(server.is_ready, _START_TIMEOUT_SECONDS, lambda: "Trino to start")
-            yield server
-        finally:
-            if process.poll() is None:
-                process.kill()
-            process.wait()
+            stack.callback(_stop_process, process)
+            processes.append(process)
+        server = TrinoServer(directory, ports[0], processes)
+        wait_until(server.is_ready, _START_TIMEOUT_SECONDS, lambda: "Trino to start")
+        yield server
+
+
+def _stop_process(process: psutil.Popen) -> None:
+    if process.poll() is None:
+        process.kill()
+    process.wait()

@@ -1,3 +1,4 @@
+import re
 from random import Random
 
 import pytest
@@ -29,6 +30,9 @@ def test_comma_join_of_a_long_chain_runs_without_a_cross_product(chain, seed):
     )
     chain.stage(plan := chain.plan(sql))
     ((_, text),) = chain.escrow.execute(f"EXPLAIN (FORMAT json) {plan.queries[0].sql}").fetchall()
-    assert "HASH_JOIN" in text
-    assert "CROSS_PRODUCT" not in text
-    assert chain.assert_staged_matches_pooled(plan, sql) == 2000
+    assert re.search("hash.join", text, re.IGNORECASE)
+    assert not re.search("cross.product", text, re.IGNORECASE)
+    rows = chain.escrow.sql(plan.queries[0].sql).to_arrow_table().to_pylist()
+    assert sorted(row["id_0"] for row in rows) == list(range(2000))
+    for n in range(TABLE_COUNT - 1):
+        assert all(row[f"id_{n + 1}"] == (row[f"id_{n}"] * 7 + n) % 2000 for row in rows)
