@@ -38,6 +38,7 @@ from consentry.planner.group_checks import (
 )
 from consentry.planner.group_sizes import append_size, create_size_query, measure_groups
 from consentry.planner.inference.reductions import reduce_fragments
+from consentry.planner.join_order import has_many_cross_products
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
 from consentry.planner.relation_sql import add_measured_sql, can_format_relation, format_relation
@@ -252,7 +253,9 @@ def _create_draft(
     if cause is not None and not draft.can_be_generated:
         with report_sql_errors(query.name, query.sql):
             raise cause
-    is_rewritten = cause is not None or unmeasured is not query.root
+    is_rewritten = (
+        cause is not None or unmeasured is not query.root or has_many_cross_products(root)
+    )
     return replace(draft, is_generated=is_rewritten and draft.can_be_generated)
 
 

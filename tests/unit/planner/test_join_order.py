@@ -1,8 +1,10 @@
 import re
 from random import Random
 
+import pyarrow
 import pytest
 
+from consentry.engine.worker.relations import create_table_source
 from tests.unit.planner.execution import Alliance
 
 TABLE_COUNT = 12
@@ -21,14 +23,19 @@ def chain():
 @pytest.mark.parametrize("seed", range(12))
 def test_comma_join_of_a_long_chain_runs_without_a_cross_product(chain, seed):
     random = Random(seed)
-    order = random.sample(range(TABLE_COUNT), TABLE_COUNT)
+    order = list(range(TABLE_COUNT))
+    random.shuffle(order)
     conditions = [f"t{n}.next_id = t{n + 1}.id" for n in range(TABLE_COUNT - 1)]
     random.shuffle(conditions)
     sql = (
         f"SELECT {', '.join(f't{n}.id AS id_{n}' for n in order)} "
         f"FROM {', '.join(f'alliance.t{n}' for n in order)} WHERE {' AND '.join(conditions)}"
     )
-    chain.stage(plan := chain.plan(sql))
+    plan = chain.plan(sql)
+    for fragment in plan.fragments:  # As in a job, the inputs have no column statistics
+        table = chain.release(fragment, "bank_01", {})
+        table = table.append_column("_owner", pyarrow.repeat("bank_01", table.num_rows))
+        chain.escrow.register(fragment.name, create_table_source(table))
     ((_, text),) = chain.escrow.execute(f"EXPLAIN (FORMAT json) {plan.queries[0].sql}").fetchall()
     assert re.search("hash.join", text, re.IGNORECASE)
     assert not re.search("cross.product", text, re.IGNORECASE)

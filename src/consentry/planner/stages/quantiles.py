@@ -26,10 +26,7 @@ from consentry.planner.stages.estimates import SizedProject
 
 _BIN_COUNT_ESTIMATE = 20_000  # There are 1,024 bins between two powers of two
 # Rounds to 11 significant bits (Veltkamp's splitting), which keeps the order of the values.
-_BIN_TEMPLATE = (
-    "CASE WHEN abs({0}) < pow(2, 600) "
-    f"THEN {{0}} * {2**42 + 1} - ({{0}} * {2**42 + 1} - {{0}}) ELSE {{0}} END"
-).format("CAST({} AS DOUBLE)")
+_BIN_TEMPLATE = f"({{}} * {2**42 + 1} - ({{}} * {2**42 + 1} - {{}}))"
 # `fill` interpolates with the same rounding as `quantile_cont`, and accepts a variable position.
 _INTERPOLATION_TEMPLATE = (
     "CASE WHEN {} = 0 THEN {} {}ELSE (SELECT fill(v ORDER BY p) OVER () FROM "
@@ -106,7 +103,11 @@ def _select_quantiles(
 ) -> Relation:
     """Return the keys of each group of `rows`, then its `quantiles`."""
     key_count = len(keys)
-    bin_value = create_generated("DOUBLE", _BIN_TEMPLATE, *[argument] * _BIN_TEMPLATE.count("{}"))
+    number = create_generated("DOUBLE", "CAST({} AS DOUBLE)", argument)
+    bin_value = create_generated("DOUBLE", _BIN_TEMPLATE, number, number, number)
+    if argument.type in ("FLOAT", "DOUBLE"):  # The product could overflow
+        template = "CASE WHEN abs({}) < pow(2, 600) THEN {} ELSE {} END"
+        bin_value = create_generated("DOUBLE", template, number, bin_value, number)
     values = Project((rows,), (*keys, bin_value, argument))
     located = _locate_bins(values, key_count, quantiles)
     # The bins of all groups together are few enough to broadcast, however many groups there are.
