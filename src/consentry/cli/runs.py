@@ -152,6 +152,9 @@ def _print_explanation(plan: "Explanation") -> None:
             "Function hash": plan.function_hash,
         }
     )
+    for suggestion in plan.suggestions:
+        print_line()
+        print_line(f"To release less: {suggestion}")
 
 
 def _print_status(run_status: "RunStatus") -> None:

@@ -32,6 +32,7 @@ class Explanation(views.Explanation, frozen=True, kw_only=True):
             *(f"<p>{escape(sentence)}</p>" for sentence in self.summary),
             _render_table(("Approver", "Expected", "Why"), decisions),
             _render_table(("Result column", "Type"), columns),
+            *(f"<p>To release less: {escape(sentence)}</p>" for sentence in self.suggestions),
         )
 
 

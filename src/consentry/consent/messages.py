@@ -141,6 +141,8 @@ class InputRequest(Struct, frozen=True):
     fragment_name: str
     stripe: Stripe = Stripe()
     keys: JoinKeys | None = None  # For the target of a `KeyFlow`
+    is_first_hop: bool = False  # With `keys`: asks for `KeyFlow.first_hop_sql`
+    is_matched: bool = False  # For the target of a `LocalJoin`, whose check has passed
 
 
 class BucketRequest(Struct, frozen=True):

@@ -129,6 +129,10 @@ class Permits:
                 now=resources.environment.get_time(),
                 pin=pin,
                 plan_id=plan.plan_id if plan else "",
+                has_column_limits=plan is not None
+                and any(
+                    map(policy.policy.has_column_limits, contract.get_tables(resources.member))
+                ),
                 outcome=outcome,
                 policy_version=policy.version,
                 stored_keys=stored_keys,

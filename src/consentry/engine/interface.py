@@ -68,7 +68,7 @@ class Scan(Struct, frozen=True):
     table_columns: tuple[Column, ...]
     parts: tuple[PartFile, ...]  # May be empty. A damaged one raises `CorruptPartError`
     bucket_hash: BucketHash | None = None  # Only for `OutgoingStream.send_buckets`
-    key_filter: KeyFilter | None = None  # Required if `fragment.sql` is a `KeyFlow.reduced_sql`
+    key_filter: KeyFilter | None = None  # Required if `fragment.sql` reads `JOIN_KEYS_RELATION`
     requester: str = ""  # "member/user". Requesters share the workers fairly
     estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
 
@@ -271,6 +271,15 @@ class Engine(Protocol):
 
     async def count_rows(self, scan: Scan) -> int:
         """Return the number of table rows that pass the fragment's row filter."""
+
+    async def collect_own_keys(
+        self, scan: Scan, keys_sql: str, target_bytes: float
+    ) -> JoinKeys | None:
+        """Run a `LocalJoin.keys_sql` on the parts of `scan`. The keys stay at this node.
+
+        Returns None if they are too many, if the statement fails, or if it would cost more than
+        releasing `target_bytes`.
+        """
 
     async def run_task(
         self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]

@@ -6,9 +6,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig
-from consentry.engine.interface import Scan, ScanEstimate
+from consentry.engine.interface import JoinKeys, Scan, ScanEstimate
 from consentry.engine.messages import LimitError, MemoryLimitError, ScanOutput, SegmentFile
 from consentry.engine.pools import ExclusivePool
+from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, list_scan_tasks
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
 from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, Worker, WorkerFailedError
@@ -17,6 +18,8 @@ from consentry.runtime.priority import Priority, PrioritySemaphore
 
 # Below this stored size, an estimate costs about as much as the scan.
 _ESTIMATED_BYTES_MIN = 4 << 20
+_KEY_SOURCE_BYTES_MAX = 64 << 20  # More rows would have too many keys
+_CHEAP_KEY_SCAN_COST = 256 << 20  # Worth spending to release fewer rows, however few bytes that is
 
 
 class ScannerFailedError(UnavailableError):
@@ -54,6 +57,27 @@ class Scanners:
                 with contextlib.suppress(ScannerFailedError):
                     return await self._count_rows(scan, priority)
             return await self._count_rows(scan, priority)
+
+    async def collect_own_keys(
+        self, scan: Scan, keys_sql: str, target_bytes: float
+    ) -> JoinKeys | None:
+        scan = await self.estimate_scan(scan)
+        tasks = list_scan_tasks([scan])
+        cost = sum(task.cost for task in tasks)
+        if scan.estimate_output_bytes() > _KEY_SOURCE_BYTES_MAX or cost > max(
+            _CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes
+        ):
+            return None
+        parts = tuple(part for task in tasks for part in task.scan.parts)
+        arguments = (replace(scan, parts=parts, estimate=None), keys_sql)
+        try:
+            async with self._acquire_worker(Priority(scan.requester, cost)) as worker:
+                (keys,) = await worker.call(
+                    "scanner:collect_keys", arguments, tuple[JoinKeys | None]
+                )
+        except (LimitError, RefusedError, ScannerFailedError):
+            return None  # Such a failure depends on the rows, so it must follow a logged release.
+        return keys
 
     async def read_segments(
         self,

@@ -9,7 +9,7 @@ from typing import Any, TypeVar, cast
 from consentry.engine.config import EngineConfig
 from consentry.engine.encryption import ObjectReader
 from consentry.engine.incoming import StreamClient
-from consentry.engine.interface import OutgoingStream, Scan, Workspace
+from consentry.engine.interface import JoinKeys, OutgoingStream, Scan, Workspace
 from consentry.engine.jobs import JobRunner
 from consentry.engine.memo import Memo
 from consentry.engine.messages import StreamSettings
@@ -141,6 +141,11 @@ class WorkerEngine:
 
     async def count_rows(self, scan: Scan) -> int:
         return await self._scanners.count_rows(scan)
+
+    async def collect_own_keys(
+        self, scan: Scan, keys_sql: str, target_bytes: float
+    ) -> JoinKeys | None:
+        return await self._scanners.collect_own_keys(scan, keys_sql, target_bytes)
 
     async def run_task(
         self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]

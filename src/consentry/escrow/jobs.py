@@ -16,6 +16,7 @@ from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import StoredResult
+from consentry.escrow.reductions import stage_plan
 from consentry.escrow.retention import Retention
 from consentry.escrow.stages.coordination import compute_stages
 from consentry.escrow.stages.scheme import Scheme, create_scheme
@@ -137,12 +138,10 @@ class Jobs:
         if flows := list_key_flows(execution, plan):
             # The audit trail needs the contract behind a release, even if no result follows.
             await resources.ledger.append([self._contracts.create_record(execution.entry)])
-            memory_bytes = self._admission.job_bytes_min
-            inputs = await self._stager.stage_with_keys(
-                execution, plan.fragments, flows, admit_inputs, memory_bytes
-            )
-        else:
-            inputs = await self._stager.stage_fragments(execution, plan.fragments, admit_inputs)
+        memory_bytes = self._admission.job_bytes_min
+        inputs = await self._stager.run_staging(
+            execution, lambda staging: stage_plan(staging, plan, admit_inputs, memory_bytes)
+        )
         if may_use_stages and scheme is None:
             staged_bytes: Counter[str] = Counter()
             for item in inputs:

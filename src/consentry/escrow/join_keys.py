@@ -18,8 +18,9 @@ from consentry.protocol.releasing import JoinKeyContent
 
 @dataclass(frozen=True, slots=True)
 class KeySet:
-    flow: KeyFlow
+    flows: Sequence[KeyFlow]  # Of one target: one for each column behind the keys
     keys: JoinKeys
+    is_first_hop: bool = False
 
 
 def list_key_flows(execution: Execution, plan: Plan) -> Sequence[KeyFlow]:
@@ -27,22 +28,21 @@ def list_key_flows(execution: Execution, plan: Plan) -> Sequence[KeyFlow]:
     return plan.key_flows if execution.conditions.allows_single_values else ()
 
 
-async def collect_key_set(
-    execution: Execution, flow: KeyFlow, inputs: Sequence[StagedInput], memory_bytes: int
-) -> KeySet | None:
-    """Return None if there are too many keys. `inputs` include the flow's whole source."""
-    contract = execution.entry.contract
+async def collect_keys(
+    execution: Execution, plan: Plan, inputs: Sequence[StagedInput], memory_bytes: int
+) -> JoinKeys | None:
+    """Return None if there are too many keys. `inputs` include all fragments of `plan`."""
+    contract, names = execution.entry.contract, [fragment.name for fragment in plan.fragments]
     job = Job(
-        plan=execution.plan.plan.create_key_plan(flow),
+        plan=plan,
         parameters=contract.parameters,
         function=None,
         conditions=Conditions(),
-        inputs=tuple(item for item in inputs if item.fragment_name == flow.source_fragment),
+        inputs=tuple(item for item in inputs if item.fragment_name in names),
         intermediates={},
         memory_bytes=memory_bytes,
     )
-    keys = await execution.workspace.collect_keys(job)
-    return KeySet(flow, keys) if keys else None
+    return await execution.workspace.collect_keys(job)
 
 
 class KeySender:
@@ -79,10 +79,10 @@ class KeySender:
 
         entry, plan, releases, guard = execution.entry, execution.plan, [], []
         stream_id = self._resources.environment.create_id()
-        for key_set in key_sets:
-            content = JoinKeyContent(entry.contract_id, entry.contract, plan, key_set.flow)
+        for key_set, flow in ((item, flow) for item in key_sets for flow in item.flows):
+            content = JoinKeyContent(entry.contract_id, entry.contract, plan, flow)
             guard += await self._releases.check_release(content, node, held.attempt, held.permits)
-            record = self._create_record(execution, key_set.flow, node, stream_id)
+            record = self._create_record(execution, flow, node, stream_id)
             releases.append(OpenRelease(record, partial(stop_stream, key_set)))
         keys = await self._releases.open_releases(releases, held.permit_set, guard)
         is_started = True

@@ -10,7 +10,7 @@ from consentry.consent.messages import InputRequest, ReleaseRequest
 from consentry.consent.resources import Resources
 from consentry.engine.interface import InputEstimate, StagedInput, StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
-from consentry.escrow.join_keys import KeySender, KeySet, collect_key_set
+from consentry.escrow.join_keys import KeySender, KeySet
 from consentry.escrow.stream_hedging import pull_from_replicas
 from consentry.escrow.stripes import (
     OwnerEstimate,
@@ -21,7 +21,7 @@ from consentry.escrow.stripes import (
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.plan import Fragment, KeyFlow
+from consentry.model.plan import Fragment
 from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import rank_from_node
 
@@ -69,110 +69,111 @@ class Stager:
         self._key_sender = key_sender
         self._large_bytes = large_bytes
 
-    async def stage_fragments(
-        self,
-        execution: Execution,
-        fragments: Sequence[Fragment],
-        observer: EstimateObserver | None = None,
-        key_sets: Mapping[str, KeySet] = {},
+    async def run_staging(
+        self, execution: Execution, operation: Callable[["Staging"], Awaitable[None]]
     ) -> list[StagedInput]:
-        """Return all rows of `fragments`, by owner and in table order, or raise.
-
-        `observer` is called before large inputs are pulled, and an error that it raises ends the
-        staging. `key_sets` narrow the fragments by whose names they are indexed.
-        """
-        staging = _Staging(self._resources, self._key_sender, execution, key_sets)
-        pulls = staging.stage_fragments(fragments, self._large_bytes, observer)
-        return await wait_for_first([pulls, self._attempts.watch_approvers(execution.held)])
-
-    async def stage_with_keys(
-        self,
-        execution: Execution,
-        fragments: Sequence[Fragment],
-        flows: Sequence[KeyFlow],
-        observer: EstimateObserver,
-        memory_bytes: int,
-    ) -> list[StagedInput]:
-        """Stage the targets of `flows` last, each narrowed by the keys of its complete source."""
-        targets = {flow.target_fragment for flow in flows}
-        first = [item for item in fragments if item.name not in targets]
-        inputs = await self.stage_fragments(execution, first, observer)
-        key_sets = {
-            flow.target_fragment: key_set
-            for flow in flows
-            if (key_set := await collect_key_set(execution, flow, inputs, memory_bytes))
-        }
-        last = [item for item in fragments if item.name in targets]
-        return inputs + await self.stage_fragments(execution, last, observer, key_sets)
+        """Return what `operation` stages, by owner, or raise once an approver is unavailable."""
+        staging = Staging(self._resources, self._key_sender, execution, self._large_bytes)
+        await wait_for_first([operation(staging), self._attempts.watch_approvers(execution.held)])
+        return staging.list_inputs()
 
 
-class _Staging:
+class Staging:
     """Asks one node of each owner, which sends either the rows or estimates and stripes."""
 
     def __init__(
-        self,
-        resources: Resources,
-        key_sender: KeySender,
-        execution: Execution,
-        key_sets: Mapping[str, KeySet],
+        self, resources: Resources, key_sender: KeySender, execution: Execution, large_bytes: int
     ) -> None:
+        self.execution = execution
         self._resources = resources
         self._key_sender = key_sender
-        self._execution = execution
-        self._key_sets = key_sets
+        self._large_bytes = large_bytes
         self._permit_set = encode(execution.held.permit_set)
-        # By owner, then by fragment name and first part
-        self._parts: dict[str, dict[tuple[str, int], StagedPart]] = {
+        self._key_sets: Mapping[str, KeySet] = {}
+        self._round_index = 0
+        self._pending: list[OwnerEstimate] = []  # Estimated, and not pulled yet
+        # By owner, then by fragment name, round and first part
+        self._parts: dict[str, dict[tuple[str, int, int], StagedPart]] = {
             owner: {} for owner in execution.entry.contract.owners
         }
 
-    async def stage_fragments(
-        self, fragments: Sequence[Fragment], large_bytes: int, observer: EstimateObserver | None
-    ) -> list[StagedInput]:
-        share_bytes = large_bytes // min(len(self._parts), _SHARE_COUNT_MAX)
-        answers = await gather_or_cancel(
-            self._stage_small_inputs(owner, fragments, share_bytes) for owner in self._parts
-        )
-        if large := [answer for answer in answers if answer is not None]:
-            fragment_bytes = self._sum_fragment_bytes(large)
-            omitted = await observer(fragment_bytes, large) if observer else ()
-            large = [rest for item in large if (rest := item.omit_inputs(omitted)).inputs]
-            total_bytes = fragment_bytes.total()
-            await gather_or_cancel(
-                self._pull_stripes(item, get_stream_count_max(item.byte_count, total_bytes))
-                for item in large
-            )
+    def list_inputs(self) -> list[StagedInput]:
+        """Return the staged rows, by owner and in table order."""
         return [
-            StagedInput(name, owner, parts[name, start])
+            StagedInput(key[0], owner, parts[key])
             for owner, parts in self._parts.items()
-            for name, start in sorted(parts)
+            for key in sorted(parts)
         ]
 
-    async def _stage_small_inputs(
-        self, owner: str, fragments: Sequence[Fragment], byte_count_max: int
-    ) -> OwnerEstimate | None:
-        """Return the owner's estimate, without its rows, if it exceeds `byte_count_max`."""
-        inputs = [
-            InputRequest(item.name, keys=key_set.keys if key_set else None)
-            for item in fragments
-            if item.owner in (None, owner)
-            for key_set in [self._key_sets.get(item.name)]
-        ]
+    async def stage_small_inputs(
+        self,
+        fragments: Sequence[Fragment],
+        key_sets: Mapping[str, KeySet] = {},
+        matched_names: Collection[str] = (),
+    ) -> None:
+        """Stage `fragments` from each owner that has few rows. The others become pending.
+
+        `key_sets` narrow the fragments by whose names they are indexed, and each owner's own keys
+        narrow those of `matched_names`.
+        """
+        self._key_sets, self._round_index = key_sets, self._round_index + 1
+
+        def create_request(name: str) -> InputRequest:
+            if (key_set := key_sets.get(name)) is not None:
+                return InputRequest(name, keys=key_set.keys, is_first_hop=key_set.is_first_hop)
+            return InputRequest(name, is_matched=name in matched_names)
+
+        await gather_or_cancel(
+            self._ask_owner(
+                owner, [create_request(f.name) for f in fragments if f.owner in (None, owner)]
+            )
+            for owner in self._parts
+        )
+
+    async def stage_moderate_inputs(self) -> bool:
+        """Stage the pending inputs unless they are large together. Return whether none is left."""
+        if sum(item.byte_count for item in self._pending) <= self._large_bytes:
+            await self.stage_large_inputs(None)
+        return not self._pending
+
+    async def stage_large_inputs(self, observer: EstimateObserver | None) -> None:
+        """Stage the pending inputs that `observer` does not take. Its error ends the staging."""
+        large, self._pending = sorted(self._pending, key=lambda item: item.owner), []
+        if not large:
+            return
+        fragment_bytes = self._sum_fragment_bytes(large)
+        omitted = await observer(fragment_bytes, large) if observer else ()
+        large = [rest for item in large if (rest := item.omit_inputs(omitted)).inputs]
+        total_bytes = fragment_bytes.total()
+        await gather_or_cancel(
+            self._pull_stripes(item, get_stream_count_max(item.byte_count, total_bytes))
+            for item in large
+        )
+
+    def discard_fragments(self, fragments: Sequence[Fragment]) -> None:
+        names = {fragment.name for fragment in fragments}
+        omitted = {(owner, name) for owner in self._parts for name in names}
+        self._pending = [rest for e in self._pending if (rest := e.omit_inputs(omitted)).inputs]
+        for parts in self._parts.values():
+            discarded = [parts.pop(key) for key in list(parts) if key[0] in names]
+            self.execution.workspace.delete_parts(discarded)
+
+    async def _ask_owner(self, owner: str, inputs: Sequence[InputRequest]) -> None:
         if not inputs:
-            return None
+            return
+        byte_count_max = self._large_bytes // min(len(self._parts), _SHARE_COUNT_MAX)
         unannounced_bytes_max = min(byte_count_max, _UNANNOUNCED_BYTES_MAX)
-        if not (estimates := await self._pull_stream(owner, inputs, unannounced_bytes_max)):
-            return None
-        answer = OwnerEstimate(owner, inputs, estimates)
-        if answer.byte_count > byte_count_max:
-            return answer
-        await self._pull_stripes(answer, self._count_nodes(owner))
-        return None
+        if estimates := await self._pull_stream(owner, inputs, unannounced_bytes_max):
+            answer = OwnerEstimate(owner, inputs, estimates)
+            if answer.byte_count > byte_count_max:
+                self._pending.append(answer)
+            else:
+                await self._pull_stripes(answer, self._count_nodes(owner))
 
     def _sum_fragment_bytes(self, large: Sequence[OwnerEstimate]) -> Counter[str]:
         fragment_bytes: Counter[str] = Counter()
         for parts in self._parts.values():
-            for (name, _), part in parts.items():
+            for (name, _, _), part in parts.items():
                 fragment_bytes[name] += part.byte_count
         for answer in large:
             for request, estimate in zip(answer.inputs, answer.estimates, strict=True):
@@ -198,7 +199,7 @@ class _Staging:
         is_large: bool = False,
     ) -> Sequence[InputEstimate]:
         """Stage `inputs` from any replica, or return the estimates that it sends instead."""
-        execution, transport = self._execution, self._resources.transport
+        execution, transport = self.execution, self._resources.transport
         tags = execution.held.get_tags(owner)
         payload = encode(
             ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max, tags)
@@ -219,7 +220,7 @@ class _Staging:
         nodes = rank_from_node(transport, execution.held.approvers[owner])
         stream = await pull_from_owner(self._resources, nodes, pull_from_node, node_offset)
         for item, part in zip(inputs, stream.parts, strict=False):
-            self._parts[owner][item.fragment_name, item.stripe.start] = part
+            self._parts[owner][item.fragment_name, self._round_index, item.stripe.start] = part
         return stream.estimates
 
     def _count_nodes(self, owner: str) -> int:

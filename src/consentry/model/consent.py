@@ -84,6 +84,7 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     snapshots: dict[str, str] = {}  # The issuer's pin, if an execution attempt names no snapshots
     epoch: int = 0  # Of the issuer's latest hold. Its next hold voids the permit
     plan_id: str = ""  # Execution only: names the plan that the issuer derived from the contract
+    has_column_limits: bool = False  # Execution only: the issuer limits a table that is read
 
 
 class FenceReceipt(Struct, frozen=True):

@@ -39,6 +39,7 @@ def summarize_contract(contract: Contract) -> tuple[str, ...]:
         *_describe_request(contract),
         *_describe_computation(contract),
         *_describe_key_flows(contract),
+        *_describe_key_checks(contract),
         *_describe_retention(contract),
         *_describe_conditions(contract),
     )
@@ -119,14 +120,22 @@ def _describe_flow(
             if keys not in shared_keys:
                 shared_keys.append(keys)
                 description += (
-                    f" The escrow passes their values of {keys.column} on to "
+                    f" The escrow passes their values of {flow.source_key or keys.column} on to "
                     f"{_join_names(keys.receivers)}, as join keys."
                 )
         if flow.target_fragment == fragment.name:
             reduced_column = flow.target_column
+            exception = ", other than the first hop's" if flow.is_traced else ""
             description += (
                 f" If {owner} receives the join keys {_name_keys(contract, flow)}, it leaves out "
-                f"the rows whose {reduced_column} is not among them."
+                f"the rows whose {reduced_column} is not among them{exception}."
+            )
+    for check in contract.plan.key_checks:
+        if check.target_fragment == fragment.name:
+            description += (
+                f" That is the most: if the escrow's check passes, {owner} may leave out the rows "
+                f"whose {check.target_key} is in none of its own released rows of "
+                f"{contract.plan.get_fragment(check.source_fragment).table}."
             )
     return Flow(
         owner=owner,
@@ -188,7 +197,10 @@ def _describe_computation(contract: Contract) -> Iterator[str]:
 
 def _name_keys(contract: Contract, flow: JoinKeyFlow) -> str:
     source = contract.plan.get_fragment(flow.source_fragment)
-    return f"{source.owner or 'alliance'}.{source.table}.{flow.source_column.name}"
+    table = f"{source.owner or 'alliance'}.{source.table}"
+    if flow.source_key is not None:
+        return f"{flow.source_key} of {table}"
+    return f"{table}.{flow.source_column.name}"
 
 
 def _describe_key_flows(contract: Contract) -> Iterator[str]:
@@ -201,6 +213,25 @@ def _describe_key_flows(contract: Contract) -> Iterator[str]:
             f"released rows, up to {JOIN_KEY_COUNT_MAX:,}, to "
             f"{_join_names(contract.get_key_receivers(*flows))}. Their operators can read and keep "
             "these join keys. No output condition covers them, and no revocation takes them back."
+        )
+        if any(flow.is_traced for flow in flows):
+            yield (
+                f"It sends the values of {name} hop by hop, and only those that the query reaches. "
+                "So their receivers also learn at which hop each passed the query's conditions."
+            )
+
+
+def _describe_key_checks(contract: Contract) -> Iterator[str]:
+    for check in contract.plan.key_checks:
+        source, target = map(
+            contract.plan.get_fragment, (check.source_fragment, check.target_fragment)
+        )
+        yield (
+            f"To release fewer rows of {target.table}, the escrow checks whether any owner's "
+            f"released {source.table}.{check.source_key} can match another owner's "
+            f"{target.table}.{check.target_key}. If so, it asks for all the rows listed. "
+            "The owners learn whether that check passed, and no key. There is no check if an "
+            "approver sets a minimum group size or limits the columns of these tables."
         )
 
 

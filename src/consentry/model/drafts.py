@@ -221,6 +221,9 @@ def _validate_key_flows(contract: Contract) -> None:
             raise InvalidContractError("plan.key_flows requires computation.shared_join_keys")
         if not names.issuperset([flow.source_fragment, flow.target_fragment]):
             raise InvalidContractError("plan.key_flows: a flow names an unknown fragment")
+    for check in contract.plan.key_checks:
+        if not names.issuperset([check.source_fragment, check.target_fragment]):
+            raise InvalidContractError("plan.key_checks: a check names an unknown fragment")
 
 
 def _validate_parties(contract: Contract) -> None:

@@ -6,7 +6,7 @@ computation, and `protocol.containment` checks that the plan stays within the fl
 
 from msgspec import Struct
 
-from consentry.model.plan import Column, ColumnUsage, Plan
+from consentry.model.plan import Column, ColumnUsage, KeyFlow, Plan
 
 
 class FragmentFlow(Struct, frozen=True, omit_defaults=True):
@@ -21,13 +21,24 @@ class FragmentFlow(Struct, frozen=True, omit_defaults=True):
     group_by: tuple[str, ...] = ()
 
 
-class JoinKeyFlow(Struct, frozen=True):
+class JoinKeyFlow(Struct, frozen=True, omit_defaults=True):
     """The escrow may send the values of `source_column` to the owners of `target_fragment`."""
 
     source_fragment: str
     source_column: Column
     target_fragment: str
     target_column: str
+    source_key: str | None = None  # The keys are values of this expression of `source_column`
+    is_traced: bool = False  # The keys are sent hop by hop, as the query reaches them
+
+
+class KeyCheckFlow(Struct, frozen=True):
+    """The escrow may tell owners whether any source row references another owner's target row."""
+
+    source_fragment: str
+    source_key: str
+    target_fragment: str
+    target_key: str
 
 
 class QueryOutput(Struct, frozen=True):
@@ -42,6 +53,7 @@ class Flows(Struct, frozen=True, omit_defaults=True):
     queries: tuple[QueryOutput, ...]
     column_usage: tuple[ColumnUsage, ...]
     key_flows: tuple[JoinKeyFlow, ...] = ()
+    key_checks: tuple[KeyCheckFlow, ...] = ()
 
     def get_fragment(self, name: str) -> FragmentFlow:
         return next(fragment for fragment in self.fragments if fragment.name == name)
@@ -62,8 +74,21 @@ def create_flows(plan: Plan) -> Flows:
         ),
         tuple(QueryOutput(query.name, query.columns) for query in plan.queries),
         plan.column_usage,
+        tuple(map(create_key_flow, plan.key_flows)),
         tuple(
-            JoinKeyFlow(f.source_fragment, f.source_column, f.target_fragment, f.target_column)
-            for f in plan.key_flows
+            KeyCheckFlow(j.source_fragment, j.source_key.name, j.target_fragment, j.target_key)
+            for j in plan.local_joins
+            if j.check is not None
         ),
+    )
+
+
+def create_key_flow(flow: KeyFlow) -> JoinKeyFlow:
+    return JoinKeyFlow(
+        flow.source_fragment,
+        flow.source_column,
+        flow.target_fragment,
+        flow.target_column,
+        flow.source_key.name if flow.source_key else None,
+        flow.first_hop_sql is not None,
     )

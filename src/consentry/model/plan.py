@@ -104,7 +104,8 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
     @property
     def is_grouped(self) -> bool:
         """Whether one scan of many parts outputs fewer rows than a scan of each does."""
-        return bool(self.aggregates or self.group_by) or self.sql == self.unmeasured_sql
+        is_unmeasured = self.unmeasured_sql is not None and self.unmeasured_sql in self.sql
+        return bool(self.aggregates or self.group_by) or is_unmeasured
 
 
 def format_filtered_sql(sql: str, condition: str) -> str:
@@ -153,19 +154,59 @@ class ColumnUsage(Struct, frozen=True):
     uses: tuple[ColumnUse, ...]
 
 
-class KeyFlow(Struct, frozen=True):
+class KeyFlow(Struct, frozen=True, omit_defaults=True):
     """Join keys that the escrow sends to the owners of `target_fragment`, to narrow that fragment.
 
-    The result is the same if owners release the whole fragment. A fragment is the target of at most
-    one flow, and a target is never a source.
+    The result is the same if owners release the whole fragment. Keys that derive from several
+    columns have one flow for each, and these differ only in their source.
     """
 
     source_fragment: str
     source_column: Column  # Its distinct non-NULL values, from all its owners, are the keys
     target_fragment: str
-    target_column: str
-    keys_sql: str  # At the escrow: SELECT over `source_fragment`, with the one column `key`
+    target_column: str  # A column's name, or a readable expression
+    keys_sql: str  # At the escrow: SELECT over staged fragments, with the one column `key`
     reduced_sql: str  # Replaces the target's `sql`; also reads `JOIN_KEYS_RELATION`
+    source_key: Column | None = None  # If the keys are values of an expression: its text and type
+    # Set if `keys_sql` reads the target too. The escrow then asks for these rows, and for those of
+    # `reduced_sql` with each hop's new keys, until there is none. No row is in two answers.
+    first_hop_sql: str | None = None
+    other_inputs: tuple[str, ...] = ()  # The fragments that `keys_sql` reads besides the source
+
+    @property
+    def key_type(self) -> str:
+        return (self.source_key or self.source_column).type
+
+
+class KeyCheck(Struct, frozen=True):
+    """Shows that no owner's source rows reference a target row that another owner would omit."""
+
+    proof: Fragment  # The target's keys
+    sql: str  # At the escrow: SELECT over the source and `proof`. A row is a counterexample
+    has_ranges: bool  # `proof` has only the lowest and highest keys
+
+
+class LocalJoin(Struct, frozen=True):
+    """Lets an owner omit the target's rows that none of its own rows of the source reference.
+
+    A fragment is the target of at most one, and a target is never a source.
+    """
+
+    source_fragment: str
+    source_key: Column  # A column or a readable expression
+    target_fragment: str
+    target_key: str
+    keys_sql: str  # At the owner: SELECT over the source's table, with the one column `key`
+    condition_sql: str  # On the target's table; reads those keys as `JOIN_KEYS_RELATION`
+    check: KeyCheck | None  # None if the query joins only rows of the same owner
+
+
+class KeySuggestion(Struct, frozen=True):
+    """Entries of `share_join_keys` that would probably narrow a fragment a lot."""
+
+    key_names: tuple[str, ...]
+    target_fragment: str
+    target_column: str
 
 
 class Plan(Struct, frozen=True, omit_defaults=True):
@@ -174,7 +215,13 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     column_usage: tuple[ColumnUsage, ...]
     steps: tuple[Step, ...] = ()
     reused_steps: tuple[ReusedStep, ...] = ()  # Only in the result of a `ReuseRequest`
-    key_flows: tuple[KeyFlow, ...] = ()
+    key_flows: tuple[KeyFlow, ...] = ()  # Each after those whose targets its keys come from
+    local_joins: tuple[LocalJoin, ...] = ()
+    key_suggestions: tuple[KeySuggestion, ...] = ()
+
+    @property
+    def proofs(self) -> list[Fragment]:
+        return [join.check.proof for join in self.local_joins if join.check is not None]
 
     def get_fragment(self, name: str) -> Fragment:
         return next(fragment for fragment in self.fragments if fragment.name == name)
@@ -190,8 +237,15 @@ class Plan(Struct, frozen=True, omit_defaults=True):
 
     def create_key_plan(self, flow: KeyFlow) -> "Plan":
         """Return the plan whose result is the keys of `flow`."""
-        query = Query(RESULT_QUERY, flow.keys_sql, (Column("key", flow.source_column.type),))
-        return Plan((self.get_fragment(flow.source_fragment),), (query,), ())
+        query = Query(RESULT_QUERY, flow.keys_sql, (Column("key", flow.key_type),))
+        fragments = map(self.get_fragment, (flow.source_fragment, *flow.other_inputs))
+        return Plan(tuple(fragments), (query,), ())
+
+    def create_check_plan(self, join: LocalJoin) -> "Plan":
+        """Return the plan whose result is empty if the check of `join` passes."""
+        assert join.check is not None
+        query = Query(RESULT_QUERY, join.check.sql, (Column("key", "INTEGER"),))
+        return Plan((self.get_fragment(join.source_fragment), join.check.proof), (query,), ())
 
 
 class ContainedPlan(Struct, frozen=True):

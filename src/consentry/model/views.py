@@ -139,6 +139,7 @@ class Explanation(Struct, frozen=True, kw_only=True):
     template_hash: str
     function_hash: str | None
     reused_intermediates: tuple[str, ...]
+    suggestions: tuple[str, ...] = ()  # Sentences: changes that would release much less
 
 
 class ContractInfo(Struct, frozen=True, kw_only=True):

@@ -49,7 +49,14 @@ class FragmentSender:
         is_unmeasured = all(item.allows_single_values for item in conditions)
         released = plan.plan.apply_unmeasured_sql() if is_unmeasured else plan.plan
         scans = await gather_or_cancel(
-            create_release_scan(resources, contract, released, snapshots, item)
+            create_release_scan(
+                resources,
+                contract,
+                released,
+                snapshots,
+                item,
+                is_repeatable=request.buckets is not None,
+            )
             for item in request.inputs
         )
         with resources.tables.repair_on_corruption([part for item in scans for part in item.parts]):

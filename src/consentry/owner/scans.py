@@ -12,6 +12,7 @@ from consentry.model.contract import Contract
 from consentry.model.errors import PermissionDeniedError
 from consentry.model.plan import Fragment, Plan
 from consentry.model.stages import format_fragment_hash
+from consentry.owner.local_joins import apply_local_join
 
 
 async def create_release_scan(
@@ -20,21 +21,27 @@ async def create_release_scan(
     plan: Plan,
     snapshots: Mapping[str, str],
     request: InputRequest,
+    *,
+    is_repeatable: bool,
 ) -> Scan:
-    """`snapshots` are this member's, by table."""
+    """`snapshots` are this member's, by table. A repeatable scan has the same rows on any node."""
     fragment = _get_own_fragment(plan, resources.member, request.fragment_name)
     scan = await create_scan(resources, contract, fragment, snapshots[fragment.table])
-    scan = _apply_keys(plan, scan, request.keys) if request.keys else scan
+    scan = _apply_keys(plan, scan, request.keys, request.is_first_hop) if request.keys else scan
+    for join in () if is_repeatable else plan.local_joins:
+        if join.target_fragment == fragment.name and (join.check is None or request.is_matched):
+            scan = await apply_local_join(resources, contract, plan, snapshots, join, scan)
     return replace(scan, parts=scan.parts[request.stripe.start : request.stripe.end])
 
 
-def _apply_keys(plan: Plan, scan: Scan, keys: JoinKeys) -> Scan:
+def _apply_keys(plan: Plan, scan: Scan, keys: JoinKeys, is_first_hop: bool) -> Scan:
     for flow in plan.key_flows:
-        if flow.target_fragment == scan.fragment.name:
+        sql = flow.first_hop_sql if is_first_hop else flow.reduced_sql
+        if flow.target_fragment == scan.fragment.name and sql is not None:
             return replace(
                 scan,
-                fragment=replace(scan.fragment, sql=flow.reduced_sql),
-                key_filter=KeyFilter(flow.source_column.type, keys),
+                fragment=replace(scan.fragment, sql=sql),
+                key_filter=KeyFilter(flow.key_type, keys),
             )
     raise PermissionDeniedError(f"the contract sends no join keys for {scan.fragment.name!r}")
 
@@ -50,7 +57,7 @@ async def add_bucket_hash(
 
 
 def _get_own_fragment(plan: Plan, member: str, name: str) -> Fragment:
-    for fragment in plan.get_fragments(member):
-        if fragment.name == name:
+    for fragment in (*plan.fragments, *plan.proofs):
+        if fragment.name == name and fragment.owner in (None, member):
             return fragment
     raise PermissionDeniedError(f"the contract has no flow {name!r} from {member}")

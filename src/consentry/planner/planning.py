@@ -85,7 +85,14 @@ def _create_reduced_plan(planner: "Planner", request: PlanRequest) -> Plan:
     plan = planner.assemble_plan(planner.aggregated_drafts)
     outputs = {draft.root: len(draft.query.bound.columns) for draft in planner.drafts}
     checks = [check for draft in planner.drafts for check in draft.checks]
-    return reduce_fragments(plan, request, outputs, checks, planner.get_fragment_name)
+    return reduce_fragments(
+        plan,
+        request,
+        outputs,
+        checks,
+        planner.get_fragment_name,
+        planner.scan_fragments.format_read,
+    )
 
 
 def create_reuse_plan(request: ReuseRequest) -> Plan | None:

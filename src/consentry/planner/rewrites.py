@@ -1,7 +1,7 @@
 """Rewrites of relations that change how they are written or evaluated, but not their rows."""
 
-from collections import Counter
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import fields, replace
 
@@ -25,7 +25,6 @@ from consentry.planner.expressions import (
     transform_expression,
 )
 from consentry.planner.group_sizes import DISTINCT_COUNT_TEMPLATE
-from consentry.planner.key_restrictions import find_required_marks
 from consentry.planner.predicates import is_within
 from consentry.planner.relations import (
     Aggregate,
@@ -130,7 +129,7 @@ def inline_list_subqueries(root: Relation) -> Relation:
 
     They differ only in whether a mismatch is false or NULL, which a filter does not distinguish.
     """
-    required_marks = find_required_marks(list_relations([root]))
+    required_marks = _find_required_marks(list_relations([root]))
 
     def rewrite(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
         if (
@@ -142,6 +141,28 @@ def inline_list_subqueries(root: Relation) -> Relation:
         return replace(relation, inputs=inputs)
 
     return rewrite_relations(root, rewrite)
+
+
+def _find_required_marks(relations: Sequence[Relation]) -> set[Relation]:
+    """Return the MARK joins of which only the rows with a true mark are used: the semi joins."""
+    received: dict[Relation, list[set[int]]] = defaultdict(list)
+    joins: set[Relation] = set()
+    for relation in reversed(relations):
+        indexes = set.intersection(*received[relation] or [set()])
+        passed: set[int] = set()
+        if isinstance(relation, Filter):
+            passed = indexes | {p.index for p in relation.predicates if p.kind == "column"}
+        elif type(relation) is Project:
+            outputs = (relation.expressions[index] for index in indexes)
+            passed = {item.index for item in outputs if item.kind == "column"}
+        elif isinstance(relation, Join) and relation.kind in ("MARK", "SINGLE"):
+            passed = indexes & set(range(len(relation.inputs[0].types)))
+            if relation.kind == "MARK" and len(relation.types) - 1 in indexes:
+                joins.add(relation)
+        if not isinstance(relation, Domain):
+            for position, child in enumerate(relation.inputs):
+                received[child].append(set() if position else passed)
+    return joins
 
 
 def _create_list_test(join: Join) -> Expression | None:

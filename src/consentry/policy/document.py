@@ -96,6 +96,9 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
                     return columns[name]
         return () if maps else None
 
+    def has_column_limits(self, table: str) -> bool:
+        return any(limits.columns is not None for limits in self._find_limits(table))
+
     def list_postconditions(self) -> tuple[str, ...]:
         """Return the SQL conditions, which `parse_policy` cannot check without DuckDB."""
         return tuple(statement for entry in self.entries for statement in entry.conditions.post)

@@ -7,8 +7,18 @@ contract, and never anything else. The comparison uses the very text that office
 
 from collections.abc import Iterator
 
-from consentry.model.flows import Flows, FragmentFlow, JoinKeyFlow, create_flows
-from consentry.model.plan import ColumnUsage, FilterTerm, Fragment, KeyFlow, Plan, PlanRequest
+from msgspec.structs import replace
+
+from consentry.model.flows import Flows, FragmentFlow, JoinKeyFlow, create_flows, create_key_flow
+from consentry.model.plan import (
+    ColumnUsage,
+    FilterTerm,
+    Fragment,
+    KeyFlow,
+    LocalJoin,
+    Plan,
+    PlanRequest,
+)
 from consentry.model.sql import quote_identifier
 
 _TERM_SEPARATOR = " AND "
@@ -39,9 +49,9 @@ def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None
     source, target = map(plan.get_fragment, (flow.source_fragment, flow.target_fragment))
     for approved in flows.key_flows:
         approved_source = flows.get_fragment(approved.source_fragment)
+        renamed = replace(approved, source_fragment=source.name, target_fragment=target.name)
         if (
-            approved.source_column == flow.source_column
-            and approved.target_column == flow.target_column
+            renamed == create_key_flow(flow)
             and _is_computable(source, approved_source)
             and _is_computable(target, flows.get_fragment(approved.target_fragment))
             # Fewer keys would tell their receivers which rows pass the added filter.
@@ -51,6 +61,17 @@ def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None
     return None
 
 
+def is_check_declared(flows: Flows, plan: Plan, join: LocalJoin) -> bool:
+    """A plan may have other checks, as under a contract of an earlier release. They do not run."""
+    source, target = map(plan.get_fragment, (join.source_fragment, join.target_fragment))
+    return any(
+        (approved.source_key, approved.target_key) == (join.source_key.name, join.target_key)
+        and _is_computable(source, flows.get_fragment(approved.source_fragment))
+        and _is_computable(target, flows.get_fragment(approved.target_fragment))
+        for approved in flows.key_checks
+    )
+
+
 def _iter_excesses(computation: PlanRequest, flows: Flows, plan: Plan) -> Iterator[str]:
     # 1. The flows name only declared tables, whose schemas the owners check.
     tables = {(table.owner, table.table) for table in computation.tables}
@@ -58,7 +79,7 @@ def _iter_excesses(computation: PlanRequest, flows: Flows, plan: Plan) -> Iterat
         if (item.owner, item.table) not in tables:
             yield f"the flows name {_format_table(item)}, which the SQL does not read"
     # 2. Each fragment is computable from one approved fragment.
-    for fragment in plan.fragments:
+    for fragment in (*plan.fragments, *plan.proofs):
         if not any(_is_computable(fragment, item) for item in flows.fragments):
             yield f"the SQL needs {_describe_fragment(fragment)}, which no flow covers"
     # 3. Join keys go where they were approved to go.

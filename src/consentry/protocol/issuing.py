@@ -58,6 +58,7 @@ class IssuerState:
     now: float
     pin: SlotRecord | None  # Of the attempt's slot
     plan_id: str  # Execution only: the issuer's own plan, which `containment` has accepted
+    has_column_limits: bool = False  # Its policy limits the columns of a table that the plan reads
     outcome: Outcome | None  # Of the run. Only the requester's member has it.
     policy_version: int
     decision: DecisionRecord  # As evaluated under `policy_version` or a later policy
@@ -114,6 +115,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         snapshots,
         state.epoch,
         state.plan_id,
+        state.has_column_limits,
     )
     return permit, guarded
 

@@ -9,6 +9,7 @@ from consentry.escrow.messages import PreviewReuse
 from consentry.model.description import describe_flows, summarize_contract
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.hashes import get_function_hash, get_template_hash
+from consentry.model.suggestions import suggest_reductions
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import ExpectedDecision, Explanation
 from consentry.runs.routing import ESCROW_AFFINITY
@@ -57,6 +58,9 @@ async def explain_contract(resources: Resources, entry: SignedContract) -> Expla
         template_hash=get_template_hash(contract),
         function_hash=get_function_hash(contract),
         reused_intermediates=reused,
+        suggestions=suggest_reductions(
+            contract, await resources.engine.create_plan(contract.computation)
+        ),
     )
 
 

@@ -29,6 +29,8 @@ class Checker:
         self._pins = {}  # (contract id, run id, approver) -> snapshots
         self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
         self._issuers = defaultdict(set)  # By attempt id
+        self.has_foreign_reference = False  # Some transaction names another owner's account
+        self.has_column_limits = False  # Some owner's policy has had them from the start
         self._aggregate_attempt_ids = set()  # Those with a minimum group size
         self._unconfirmed_senders = defaultdict(set)  # By attempt id, from fence receipts
         self._release_counts = Counter()  # (member, attempt id) -> streams that have sent bytes
@@ -130,6 +132,18 @@ class Checker:
         self._check_approved(contract_id, holder.member, start_step, flow)
         self._check_logged(holder.member, attempt.attempt_id, flow)
 
+    def observe_key_check(self, stream):
+        """A request for a proof, or for matching rows only, leaves the escrow."""
+        self._world.counts["requests of key checks"] += 1
+        is_allowed = not (
+            self.has_column_limits or stream.attempt.attempt_id in self._aggregate_attempt_ids
+        )
+        self._require(is_allowed, "P1", f"{stream.peer} checks keys despite an approver's limit")
+
+    def observe_own_keys(self, slices):
+        is_complete = is_exact_cover(slices, slices[0].snapshot_id)
+        self._require(is_complete, "P4", f"an owner takes its own keys from only {slices}")
+
     def find_attempt(self, holder, parameters, start_step, run_ids):
         """Return the attempt of a workspace that was created at `start_step` and pulled nothing."""
         attempts = (
@@ -171,6 +185,10 @@ class Checker:
         contract, escrow = self.contracts[derived.contract_id], machine.node.member
         flow = f"computation of {derived.run_id}"
         self.check_complete(derived, flow, [item.table for item in contract.computation.tables])
+        is_reduced = any(item.is_matched for item in derived.slices)
+        self._world.counts["computations on matching rows"] += is_reduced
+        is_exact = not (is_reduced and self.has_foreign_reference)
+        self._require(is_exact, "P4", f"{flow} lacks a row that another owner references")
         is_own = all(rows.attempt.run_id == derived.run_id for rows in inputs)
         self._require(is_own, "P4", f"{flow} reads rows of another run")
         self._check_run_limit(derived.contract_id, derived.run_id)

@@ -19,6 +19,7 @@ class Slice:
     index: int
     count: int
     hash_share: tuple[str, int, int] = ("", 0, 1)  # Function, index and count of the bucket
+    is_matched: bool = False  # Only the rows that its owner's own rows reference
 
     @property
     def path(self):

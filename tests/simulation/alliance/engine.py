@@ -110,9 +110,11 @@ class FakeWorkspace:
         world, attempt = self._world, self.streams[0].attempt
         slices = tuple(self._list_slices(job))
         derived = Derived(attempt.contract_id, attempt.run_id, slices, (), 1)
-        world.checker.check_complete(derived, "join keys", [job.plan.fragments[0].table])
+        world.checker.check_complete(derived, "keys", [item.table for item in job.plan.fragments])
         await world.sleep_in_worker()
         self._verify_open()
+        if len(job.plan.fragments) > 1:  # The check of a local join
+            return JoinKeys(b"", int(world.checker.has_foreign_reference))
         if world.random.random() < 0.1:  # Too many keys
             return None
         world.report_event("keys", self.machine)
@@ -225,6 +227,12 @@ class FakeEngine:
         return structs.replace(
             scan, estimate=ScanEstimate((1,) * len(scan.parts), 1 << 30, part_bytes)
         )
+
+    async def collect_own_keys(self, scan, keys_sql, target_bytes):
+        world = self._machine.world
+        await world.sleep_in_worker()
+        world.checker.observe_own_keys(list_slices(scan))
+        return None if world.random.random() < 0.1 else JoinKeys(b"[]", 0)
 
     def serve_streams(self, handler):
         self.handler = handler

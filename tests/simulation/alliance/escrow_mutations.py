@@ -13,6 +13,8 @@ _VERIFY = f"{_RELEASING}:verify_release"
 _USABLE = "escrow.intermediates:_Source.is_usable"
 _GRAPH = "escrow.stages.graph:TaskGraph"
 _MERGE = "protocol.merging:verify_inputs"
+_CHECKS = "escrow.reductions:_stage_with_checks"
+_CHECK_RULES = "protocol.key_checks:list_checked_joins"
 _KEYS = "escrow.join_keys:KeySender._release_keys"
 _UNGUARDED_RELEASE = Edit(_VERIFY, "in release.own_scopes", "in ()")
 _UNVERIFIED_COVER = Edit(_MERGE, "buckets != sorted(expected_buckets)", "False")
@@ -227,15 +229,34 @@ MUTATIONS = {
         keys_not_guarded_by_revocation=[_UNGUARDED_RELEASE],
     ),
     **group_mutations(
+        flow_scenarios.join_within_owners,
+        failed_key_check_ignored=[Edit(_CHECKS, "found.count == 0", "True")],
+        key_check_on_incomplete_inputs=[
+            Edit(_CHECKS, "await staging.stage_moderate_inputs()", "True")
+        ],
+        rows_omitted_without_key_check=[
+            Edit("owner.scans:create_release_scan", "request.is_matched", "True")
+        ],
+        own_keys_from_one_part=[
+            Edit(
+                "owner.local_joins:apply_local_join",
+                "source_scan, join",
+                "replace(source_scan, parts=source_scan.parts[:1]), join",
+            )
+        ],
+        key_check_under_min_group_size=[Edit(_CHECK_RULES, "item.allows_single_values", "True")],
+        key_check_under_column_limits=[Edit(_CHECK_RULES, "permit.has_column_limits", "False")],
+    ),
+    **group_mutations(
         flow_scenarios.share_keys,
         keys_sent_without_log=[
-            Edit("escrow.staging:_Staging._pull_stream", "if key_sets:", "if False:")
+            Edit("escrow.staging:Staging._pull_stream", "if key_sets:", "if False:")
         ],
         keys_of_one_owner_only=[
             Edit(
-                "escrow.join_keys:collect_key_set",
-                "flow.source_fragment)",
-                "flow.source_fragment)[:1]",
+                "escrow.join_keys:collect_keys",
+                "in names)",
+                "in names)[:1]",
             )
         ],
         keys_sent_under_min_group_size=[

@@ -7,6 +7,7 @@ from consentry.model.errors import ConsentryError
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance.consents import RULE_NAME
 from tests.simulation.alliance.data import TABLES
+from tests.simulation.alliance.planner import LOCAL_JOIN_ROW_COUNT
 from tests.simulation.alliance.scenarios import (
     SCOPE,
     delay_requests,
@@ -153,7 +154,35 @@ async def share_keys(seed):
         world.network.faults.loss_probability = 0.0
 
 
+async def _limit_columns(world):
+    rules = [{"name": RULE_NAME, "when": "true", "action": "approve"}]
+    tables = {TABLES[1]: {"columns": {"account_id": ["output"]}}}
+    policy = parse_policy({"trusted_escrows": ["*"], "rules": rules, "tables": tables})
+    machine = world.list_machines(OWNERS[1])[0]
+    await machine.process.create_task(machine.services.policies.apply_policy(OFFICER, policy, 1))
+    world.checker.has_column_limits = True
+
+
+async def join_within_owners(seed):
+    """The check passes, fails, is forbidden by a limit, or lacks inputs that are left to stages."""
+    case = seed % 6
+    async with start_workload(seed, OWNERS, has_stages=case == 4) as workload:
+        world, workload.may_reject = workload.world, False
+        world.storages[OWNERS[0]].part_count = 3
+        world.checker.has_foreign_reference = case == 1
+        if case in (2, 3):
+            await (_require_group_size if case == 2 else _limit_columns)(world)
+        if case == 5:
+            revoke_at(workload, ["send", "batch"], count=workload.random.randint(2, 8))
+        world.network.faults.loss_probability = 0.02
+        analyst = await workload.run_analysis(workload.create_draft(TABLES, LOCAL_JOIN_ROW_COUNT))
+        world.network.faults.loss_probability = 0.0
+        assert case == 5 or analyst.status.state == "ready"
+        assert case != 0 or world.counts["computations on matching rows"] > 0
+
+
 FLOW_SCENARIOS = (
+    join_within_owners,
     revoke_keys_without_holder,
     share_keys,
     lose_node_during_stages,

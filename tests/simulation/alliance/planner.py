@@ -9,11 +9,14 @@ from consentry.model.plan import (
     Column,
     ColumnUsage,
     Fragment,
+    KeyCheck,
     KeyFlow,
+    LocalJoin,
     Plan,
     Query,
     ReusedStep,
     Step,
+    format_filtered_sql,
 )
 from consentry.model.stages import FragmentKeys, FragmentLayout, Stage, StageInput, StagePlan
 
@@ -21,6 +24,17 @@ COLUMNS = (Column("account_id", "BIGINT"),)
 _KEY_FLOW = KeyFlow(
     "_fragment_1", COLUMNS[0], "_fragment_0", "account_id", "FROM keys", "FROM reduced"
 )
+_PROOF = Fragment("_fragment_1_keys", None, "accounts", "FROM proof", COLUMNS, ("account_id",))
+_LOCAL_JOIN = LocalJoin(
+    "_fragment_0",
+    COLUMNS[0],
+    "_fragment_1",
+    "account_id",
+    "",
+    "matched",
+    KeyCheck(_PROOF, "", True),
+)
+LOCAL_JOIN_ROW_COUNT = 11  # A query of both tables with this limit has a local join
 
 
 def create_sql(tables, row_count):
@@ -48,6 +62,7 @@ def create_plan(request):
         tuple(ColumnUsage(None, table, "account_id", ("output",)) for _, table in tables),
         tuple(Step("_step_0", label, "", COLUMNS, tables, b"") for label in request.saved_steps),
         key_flows=(_KEY_FLOW,) if request.shared_join_keys else (),
+        local_joins=(_LOCAL_JOIN,) * request.queries[0][1].endswith(f" {LOCAL_JOIN_ROW_COUNT}"),
     )
 
 
@@ -76,11 +91,14 @@ def create_stage_plan(request, engine_version):
 
 
 def list_releasable_fragments(plan):
-    """Return the plan's fragments, and the narrowed form of each target of join keys."""
+    """Return the plan's fragments, and the narrowed form of each target of keys."""
     reduced = [
         replace(plan.get_fragment(f.target_fragment), sql=f.reduced_sql) for f in plan.key_flows
     ]
-    return [*plan.fragments, *reduced]
+    for join in plan.local_joins:
+        target = plan.get_fragment(join.target_fragment)
+        reduced.append(replace(target, sql=format_filtered_sql(target.sql, join.condition_sql)))
+    return [*plan.fragments, *plan.proofs, *reduced]
 
 
 def create_reuse_plan(request):
@@ -100,4 +118,5 @@ def create_reuse_plan(request):
         fragments=tuple(item for item in plan.fragments if (None, item.table) not in covered),
         reused_steps=(ReusedStep("_reused_0", index, "FROM intermediate"),),
         key_flows=(),
+        local_joins=(),
     )

@@ -1,6 +1,7 @@
 """A data connection. Written batches wait in the kernel, which sends them even during a pause."""
 
 import asyncio
+from dataclasses import replace
 
 from consentry.consent.messages import ReleaseRequest
 from consentry.model.encoding import decode
@@ -14,7 +15,8 @@ _RETRANSMISSION_SECONDS = 0.5
 
 
 def list_slices(scan):
-    return [Slice.parse(part.path) for part in scan.parts]
+    is_matched = "matched" in scan.fragment.sql
+    return [replace(Slice.parse(part.path), is_matched=is_matched) for part in scan.parts]
 
 
 def check_engine_version(machine, engine_version):
@@ -121,6 +123,8 @@ class Stream:
     def _accept(self, engine, is_intact):
         if is_intact:
             for item in () if self.is_exchange else decode(self.request, ReleaseRequest).inputs:
+                if item.is_matched or item.fragment_name.endswith("_keys"):
+                    self.world.checker.observe_key_check(self)
                 if item.keys is not None:
                     self.world.checker.observe_key_release(self, item.keys)
             engine.streams[self] = None

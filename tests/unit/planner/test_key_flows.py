@@ -44,7 +44,8 @@ def test_declaration_changes_only_the_flows_and_the_use_of_the_key_column(allian
     plain, plan = alliance.plan(JOIN), alliance.plan(JOIN, share=["Bank_01.Accounts.ACCOUNT"])
     assert plain.key_flows == ()
     flows = structs.replace(create_flows(plan), key_flows=(), column_usage=plain.column_usage)
-    assert (flows, plan.queries) == (create_flows(plain), plain.queries)
+    assert flows == structs.replace(create_flows(plain), key_checks=())
+    assert plan.queries == plain.queries
     changed = [(u.column, u.uses) for u in plan.column_usage if u not in plain.column_usage]
     assert changed == [("account", ("join", "output"))]
 
@@ -67,8 +68,7 @@ def test_keys_reach_each_branch_of_a_union(alliance):
         JOIN.replace("JOIN", "FULL JOIN"),
         JOIN.replace("JOIN", "ANTI JOIN"),
         JOIN.replace("account = dst", "account IS NOT DISTINCT FROM dst"),
-        JOIN.replace("account = dst", "account = id"),
-        JOIN.replace("account = dst", "account = dst + 1"),
+        JOIN.replace("account = dst", "account + score = dst"),
         JOIN.replace("account = dst", "account = dst OR account = src"),
         JOIN.replace("alliance.payments", "(FROM alliance.payments ORDER BY id LIMIT 9)"),
         JOIN + " UNION ALL SELECT max(id + dst) FROM alliance.payments",

@@ -16,6 +16,7 @@ from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary,
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
 from consentry.engine.worker.intermediates import open_intermediate, write_intermediate
+from consentry.engine.worker.key_lists import create_join_keys, format_key_list_sql
 from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
@@ -32,10 +33,6 @@ _STEP_BYTES_PER_INPUT_ROW = 64
 _INTERMEDIATE_BYTES_PER_ROW = 16
 _MEMORY_BYTES_PER_THREAD = 64 << 20
 _KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
-# Sorted, because the order of the keys would disclose the owner of each.
-_KEY_LIST_SQL = (
-    "SELECT encode(to_json(coalesce(list(key::VARCHAR ORDER BY key), []))::VARCHAR) FROM keys"
-)
 
 _thread_count_max: int
 _spill_directory: Path
@@ -73,8 +70,7 @@ def collect_keys(request: ComputeRequest) -> JoinKeys | None:
         key_count, byte_count = session.fetch_row(_KEY_SIZE_SQL)
         if key_count > JOIN_KEY_COUNT_MAX or byte_count > JOIN_KEY_BYTES_MAX:
             return None
-        (data,) = session.fetch_row(_KEY_LIST_SQL)
-    return JoinKeys(data, key_count) if len(data) <= JOIN_KEY_BYTES_MAX else None
+        return create_join_keys(*session.fetch_row(format_key_list_sql("FROM keys")))
 
 
 def export_queries(request: ComputeRequest, files: dict[str, io.FileIO]) -> StepSummaries:

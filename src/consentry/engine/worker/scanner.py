@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from consentry.engine import database
-from consentry.engine.interface import Scan, ScanEstimate
+from consentry.engine.interface import JoinKeys, Scan, ScanEstimate
 from consentry.engine.messages import ScanOutput
 from consentry.engine.part_file_system import URL_PREFIX
 from consentry.engine.worker import estimates, sandbox, scans
@@ -41,6 +41,11 @@ def estimate_scan(scan: Scan) -> ScanEstimate:
 def count_rows(scan: Scan) -> int:
     database.apply_settings(threads=1)
     return scans.count_rows(scan, _member)
+
+
+def collect_keys(scan: Scan, keys_sql: str) -> tuple[JoinKeys | None]:
+    database.apply_settings(threads=1)
+    return (scans.collect_keys(scan, keys_sql, _member),)
 
 
 def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput:

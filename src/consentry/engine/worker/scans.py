@@ -8,10 +8,11 @@ import duckdb
 import pyarrow
 
 from consentry.engine import database
-from consentry.engine.interface import Scan
+from consentry.engine.interface import JoinKeys, Scan
 from consentry.engine.messages import MemoryLimitError
 from consentry.engine.worker.buckets import encode_buckets, format_bucket_query
 from consentry.engine.worker.exact_export import format_exact_query
+from consentry.engine.worker.key_lists import create_join_keys, format_key_list_sql
 from consentry.engine.worker.segments import EncodedSegment
 from consentry.engine.worker.sources import open_source
 from consentry.model.description import describe_fragment_failure
@@ -41,6 +42,13 @@ def count_rows(scan: Scan, member: str) -> int:
         values = get_parameter_values(scan, member)
         table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
         return int(table[0][0].as_py())
+
+
+def collect_keys(scan: Scan, keys_sql: str, member: str) -> JoinKeys | None:
+    with hide_engine_errors(scan.fragment, member), open_source(scan) as cursor:
+        values = get_parameter_values(scan, member)
+        table = database.open_reader(cursor, format_key_list_sql(keys_sql), values).read_all()
+        return create_join_keys(table[0][0].as_py(), table[1][0].as_py())
 
 
 def get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:

@@ -142,7 +142,12 @@ async def create_scheme(
         for item, estimate in zip(answer.inputs, answer.estimates, strict=True):
             name, size = item.fragment_name, estimate.size_class
             is_small = size * _SOURCES_PER_BUCKET_MAX < bucket_bytes
-            if item.keys or is_small or not _is_distributed(plan, get_fragment(name)):
+            if (
+                item.keys
+                or item.is_matched
+                or is_small
+                or not _is_distributed(plan, get_fragment(name))
+            ):
                 continue
             stripes = list_stripes(estimate.stripe_starts, get_stream_count_max(size, byte_count))
             for stripe in stripes:

@@ -1,6 +1,5 @@
 """Rewrites fragments to omit the rows that cannot affect the result. Their columns are kept."""
 
-from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 
@@ -21,7 +20,8 @@ from consentry.planner.fragments import format_at_owner
 from consentry.planner.inference.duplicates import find_observed_expressions, merge_observed
 from consentry.planner.inference.limits import RowLimit, find_row_limits
 from consentry.planner.inference.ranges import Bound, ignore_failed_bounds, list_bounds
-from consentry.planner.inference.restrictions import Predicates, Restrictions, merge_restrictions
+from consentry.planner.inference.reads import FragmentReads
+from consentry.planner.inference.restrictions import Predicates, merge_restrictions
 from consentry.planner.lineage import Demand
 from consentry.planner.predicates import rejects_nulls
 from consentry.planner.relations import Relation, Scan
@@ -30,38 +30,17 @@ from consentry.planner.total_expressions import find_partial_operation
 _TERM_COUNT_MAX = 16
 
 
-class FragmentReads:
-    """The scans that each fragment serves, and what restricts all of them."""
-
-    def __init__(self, roots: Sequence[Relation], fragment_names: Mapping[Scan, str]) -> None:
-        self.restrictions = Restrictions(roots)
-        self.fragment_names = fragment_names
-        self.scans: dict[str, list[Scan]] = defaultdict(list)
-        for scan, name in fragment_names.items():
-            self.scans[name].append(scan)
-
-    def get_widest_scan(self, fragment: Fragment) -> Scan:
-        """Return the scan that has exactly the filters of `fragment`."""
-        return min(self.scans[fragment.name], key=lambda scan: len(scan.filters))
-
-    def list_restrictions(self, fragment: Fragment) -> list[Predicates]:
-        """Return the restrictions of each scan of `fragment`."""
-        return [self.restrictions.by_scan[scan] for scan in self.scans[fragment.name]]
-
-
-def add_inferred_terms(plan: Plan, reads: FragmentReads) -> Plan:
-    """Fewer join keys would tell their receivers which rows pass a term, so sources get none."""
-    sources = {flow.source_fragment for flow in plan.key_flows}
+def add_inferred_terms(plan: Plan, reads: FragmentReads, sources: Collection[str]) -> Plan:
+    """Fewer join keys would tell their receivers which rows pass a term, so `sources` get none."""
     fragments = (f if f.name in sources else _add_terms(f, reads) for f in plan.fragments)
     return replace(plan, fragments=tuple(fragments))
 
 
 def add_unmeasured_sql(
-    plan: Plan, reads: FragmentReads, outputs: Mapping[Relation, Demand]
+    plan: Plan, reads: FragmentReads, outputs: Mapping[Relation, Demand], sources: Collection[str]
 ) -> Plan:
     """`outputs` holds the columns of each query, without those that measure groups."""
     observed, limits = find_observed_expressions(outputs), find_row_limits(list(outputs))
-    sources = {flow.source_fragment for flow in plan.key_flows}
 
     def narrow_fragment(fragment: Fragment) -> Fragment:
         scans, widest, sql = reads.scans[fragment.name], reads.get_widest_scan(fragment), None
@@ -90,12 +69,10 @@ def _add_terms(fragment: Fragment, reads: FragmentReads) -> Fragment:
     alternatives = [
         [
             term
-            for item in (*predicates, *read.filters)
-            if (term := _find_evaluable_part(item, indexes)) and not _is_stated(term, scan)
+            for item in (*reads.restrictions.by_leaf[read], *read.filters)
+            if (term := find_evaluable_part(item, indexes)) and not _is_stated(term, scan)
         ]
-        for read, predicates in zip(
-            reads.scans[fragment.name], reads.list_restrictions(fragment), strict=True
-        )
+        for read in reads.scans[fragment.name]
     ]
     merged = [
         term
@@ -123,10 +100,10 @@ def _add_terms(fragment: Fragment, reads: FragmentReads) -> Fragment:
     )
 
 
-def _find_evaluable_part(predicate: Expression, indexes: Collection[int]) -> Expression | None:
+def find_evaluable_part(predicate: Expression, indexes: Collection[int]) -> Expression | None:
     """Return a consequence of `predicate` that reads only `indexes`, and fails for no row."""
     if predicate.kind == "operator" and predicate.name in ("AND", "OR"):
-        terms = [part for c in predicate.children if (part := _find_evaluable_part(c, indexes))]
+        terms = [part for c in predicate.children if (part := find_evaluable_part(c, indexes))]
         is_complete = predicate.name == "AND" or len(terms) == len(predicate.children)
         return combine_predicates(predicate.name, terms) if terms and is_complete else None
     is_readable = all(index in indexes for index in get_column_indexes(predicate))

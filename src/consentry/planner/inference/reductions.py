@@ -1,15 +1,16 @@
-"""Applies every way of releasing less than a plan's flows allow."""
+"""Applies every way of releasing less than a plan's fragments hold."""
 
 from collections.abc import Callable, Mapping, Sequence
 
-from consentry.model.plan import Plan, PlanRequest
-from consentry.planner.inference.narrowing import (
-    FragmentReads,
-    add_inferred_terms,
-    add_unmeasured_sql,
-)
-from consentry.planner.key_flows import add_key_flows
+from msgspec.structs import replace
+
+from consentry.model.plan import KeySuggestion, Plan, PlanRequest
+from consentry.planner.inference.key_flows import add_key_flows, choose_routes, list_routes
+from consentry.planner.inference.local_joins import add_local_joins
+from consentry.planner.inference.narrowing import add_inferred_terms, add_unmeasured_sql
+from consentry.planner.inference.reads import FragmentReads
 from consentry.planner.lineage import demand_columns
+from consentry.planner.relation_sql import ScanFormatter
 from consentry.planner.relations import Relation, Scan, list_scans
 
 
@@ -19,15 +20,35 @@ def reduce_fragments(
     outputs: Mapping[Relation, int],
     checks: Sequence[Relation],
     get_fragment_name: Callable[[Scan], str],
+    format_scan: ScanFormatter,
 ) -> Plan:
     """`outputs` holds each query with its column count. `checks` are those of a group guard."""
     roots = [*outputs, *checks]
-    reads = FragmentReads(roots, {scan: get_fragment_name(scan) for scan in list_scans(*roots)})
-    if request.shared_join_keys:
-        plan = add_key_flows(plan, request.shared_join_keys, list(outputs), reads.fragment_names)
-    plan = add_inferred_terms(plan, reads)
+    reads = FragmentReads(plan, roots, {s: get_fragment_name(s) for s in list_scans(*roots)})
+    routes = (
+        choose_routes(plan, reads, request.shared_join_keys) if request.shared_join_keys else []
+    )
+    sources = {name for route in routes for name in route.input_names}
+    plan = add_inferred_terms(plan, reads, sources)
     # A saved step keeps the sizes of its groups, for the conditions of later contracts.
-    if request.saved_steps or request.group_guard is not None:
-        return plan
-    demands = {root: demand_columns(range(count)) for root, count in outputs.items()}
-    return add_unmeasured_sql(plan, reads, demands)
+    is_measured = bool(request.saved_steps) or request.group_guard is not None
+    if not is_measured:
+        demands = {root: demand_columns(range(count)) for root, count in outputs.items()}
+        plan = add_unmeasured_sql(plan, reads, demands, sources)
+    if routes:
+        return add_key_flows(plan, routes, format_scan)
+    plan = add_local_joins(plan, reads, allows_checks=not is_measured)
+    return plan if is_measured else replace(plan, key_suggestions=_suggest_keys(plan, reads))
+
+
+def _suggest_keys(plan: Plan, reads: FragmentReads) -> tuple[KeySuggestion, ...]:
+    """Return the best route to each fragment that its source probably narrows a lot."""
+    local_targets = [join.target_fragment for join in plan.local_joins if join.check is None]
+    suggestions: dict[str, KeySuggestion] = {}
+    for route in list_routes(plan, reads, None):
+        target, source = route.target.fragment, route.sources[0].fragment
+        is_selective = reads.estimate_selectivity(source) > reads.estimate_selectivity(target)
+        if (route.trace or is_selective) and target.name not in local_targets:
+            suggestion = KeySuggestion(tuple(route.key_names), target.name, route.target.text)
+            suggestions.setdefault(target.name, suggestion)
+    return tuple(suggestions.values())

@@ -58,7 +58,7 @@ _STRICT_FUNCTIONS = ("+", "-", "*", "date_trunc", "lower", "upper", "trim")
 class Restrictions:
     def __init__(self, roots: Sequence[Relation]) -> None:
         self.sources = KeySources()
-        self.by_scan: dict[Scan, Predicates] = {}
+        self.by_leaf: dict[Relation, Predicates] = {}
         self._facts: dict[Relation, Predicates] = {}
         relations = list_relations(roots)
         for relation in relations:
@@ -66,8 +66,8 @@ class Restrictions:
         received: dict[Relation, list[Predicates]] = defaultdict(list, {r: [[]] for r in roots})
         for relation in reversed(relations):
             predicates = _limit_predicates(merge_restrictions(received[relation] or [[]]))
-            if isinstance(relation, Scan):
-                self.by_scan[relation] = predicates
+            if not relation.inputs:
+                self.by_leaf[relation] = predicates
             elif isinstance(relation, Join):
                 sides = self._restrict_join_inputs(relation, predicates)
                 for child, side in zip(relation.inputs, sides, strict=True):

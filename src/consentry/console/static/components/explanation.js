@@ -45,5 +45,6 @@ export function createExplanation(explanation) {
       createNotice("success", `The escrow can reuse the saved step ${reusedSteps.join(", ")}.`),
     createDecisionTable(explanation.expected_decisions),
     div(createBulletList(explanation.summary)),
+    ...explanation.suggestions.map((text) => createNotice("info", `To release less: ${text}`)),
   );
 }

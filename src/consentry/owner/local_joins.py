@@ -1,0 +1,40 @@
+"""Narrows a scan to the rows that this owner's own rows of another fragment reference."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from consentry.consent.preconditions import create_scan
+from consentry.consent.resources import Resources
+from consentry.engine.interface import JoinKeys, KeyFilter, Scan
+from consentry.model.contract import Contract
+from consentry.model.plan import LocalJoin, Plan, format_filtered_sql
+
+_NO_KEYS = JoinKeys(b"[]", 0)
+
+
+async def apply_local_join(
+    resources: Resources,
+    contract: Contract,
+    plan: Plan,
+    snapshots: Mapping[str, str],
+    join: LocalJoin,
+    scan: Scan,
+) -> Scan:
+    """Return `scan` itself if the keys are too many. More rows never change the result."""
+    source, keys = plan.get_fragment(join.source_fragment), _NO_KEYS
+    if source.owner in (None, resources.member):
+        source_scan = await create_scan(resources, contract, source, snapshots[source.table])
+        with resources.tables.repair_on_corruption(source_scan.parts):
+            found = await resources.engine.collect_own_keys(
+                source_scan, join.keys_sql, scan.estimate_output_bytes()
+            )
+        if found is None:
+            return scan
+        keys = found
+    sql = format_filtered_sql(scan.fragment.sql, join.condition_sql)
+    return replace(
+        scan,
+        fragment=replace(scan.fragment, sql=sql),
+        key_filter=KeyFilter(join.source_key.type, keys),
+    )

@@ -1,0 +1,141 @@
+"""Relates a plan's fragments to the scans that read them."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from consentry.model.plan import JOIN_KEYS_RELATION, Column, Fragment, Plan
+from consentry.planner.expression_sql import format_expression, has_sql_form
+from consentry.planner.expressions import (
+    INTEGER_TYPES,
+    Expression,
+    create_generated,
+    get_column_indexes,
+    is_comparison,
+)
+from consentry.planner.fragments import format_at_owner, format_stored_column
+from consentry.planner.inference.memberships import KeySource, is_membership, is_owner_column
+from consentry.planner.inference.restrictions import Restrictions
+from consentry.planner.partial_aggregation import find_key_column
+from consentry.planner.relations import Relation, Scan
+
+_KEY_TYPES = (*INTEGER_TYPES[:-2], "VARCHAR", "BLOB", "UUID", "DATE")
+_EQUALITY_WEIGHT = 3  # Of a filter that names values, against 1 for any other
+
+
+class Key(NamedTuple):
+    """An expression that can be evaluated on the table of `fragment`, and on its output."""
+
+    fragment: Fragment
+    scan: Scan
+    expression: Expression
+
+    @property
+    def text(self) -> str:
+        """A column's name, or else readable SQL."""
+        if self.expression.kind == "column":
+            return self.scan.names[self.expression.index]
+        return format_at_owner(self.scan, self.expression, is_readable=True)
+
+    @property
+    def columns(self) -> list[Column]:
+        return [self.scan.table.columns[i] for i in sorted(get_column_indexes(self.expression))]
+
+    def format_on_output(self) -> str:
+        """Return SQL over a relation that has the fragment's name and columns."""
+        name = self.fragment.name
+        readable = format_at_owner(self.scan, self.expression, is_readable=True)
+        if (column := find_key_column(self.fragment, readable)) is not None:
+            return format_stored_column(column, name)
+        return format_expression(
+            guard_key(self.expression),
+            lambda index: format_stored_column(self.scan.table.columns[index], name),
+        )
+
+    def format_condition(self) -> str:
+        """Return the predicate with which an owner keeps the rows of the given join keys."""
+        key = format_at_owner(self.scan, guard_key(self.expression))
+        return f"({key}) IN (SELECT {JOIN_KEYS_RELATION}.key FROM {JOIN_KEYS_RELATION})"
+
+
+class Match(NamedTuple):
+    """A row of the target's fragment matters only if its key is a key of the source."""
+
+    source: Key
+    target: Key
+    is_local: bool  # Only the source rows of the same owner count
+
+
+class FragmentReads:
+    def __init__(
+        self, plan: Plan, roots: Sequence[Relation], fragment_names: Mapping[Scan, str]
+    ) -> None:
+        self.roots = roots
+        self.restrictions = Restrictions(roots)
+        self.fragments = {scan: plan.get_fragment(name) for scan, name in fragment_names.items()}
+        self.scans: dict[str, list[Scan]] = defaultdict(list)
+        for scan, name in fragment_names.items():
+            self.scans[name].append(scan)
+
+    def get_widest_scan(self, fragment: Fragment) -> Scan:
+        """Return a scan that has exactly the filters of `fragment`."""
+        return min(self.scans[fragment.name], key=lambda scan: len(scan.filters))
+
+    def estimate_selectivity(self, fragment: Fragment) -> int:
+        """Return a guess from the SQL alone. A higher value stands for fewer rows."""
+        filters = self.get_widest_scan(fragment).filters
+        return sum(_EQUALITY_WEIGHT if names_values(item) else 1 for item in filters)
+
+    def create_key(self, scan: Scan, expression: Expression) -> Key | None:
+        """Return None unless `expression` is computable from the fragment and can be sent."""
+        fragment = self.fragments[scan]
+        has_key_type = expression.type in _KEY_TYPES or expression.type.startswith(
+            ("DECIMAL", "TIMESTAMP")
+        )
+        names = {scan.names[index] for index in get_column_indexes(expression)}
+        is_released = bool(names) and names <= set(fragment.source_columns)
+        if not (has_key_type and is_released and has_sql_form(expression)):
+            return None
+        text = format_at_owner(scan, expression, is_readable=True)
+        if (fragment.aggregates or fragment.group_by) and text not in fragment.group_by:
+            return None
+        return Key(fragment, self.get_widest_scan(fragment), expression)
+
+    def iter_memberships(self, scan: Scan) -> Iterator[tuple[Key, KeySource, bool]]:
+        """Yield each key of `scan` that must occur in a source, and whether at the same owner."""
+        for predicate in filter(is_membership, self.restrictions.by_leaf[scan]):
+            value, *owners = predicate.children
+            key = self.create_key(scan, value)
+            if key is not None and all(is_owner_column(scan, item) for item in owners):
+                yield key, self.restrictions.sources.get_source(predicate), bool(owners)
+
+    def list_matches(self) -> list[Match]:
+        """Return the matches between two fragments that hold for every scan of the target."""
+        matches: list[Match] = []
+        for scans in self.scans.values():
+            first, *others = (list(self._iter_matches(scan)) for scan in scans)
+            matches += (item for item in first if all(item in other for other in others))
+        return sorted(
+            dict.fromkeys(matches),
+            key=lambda item: (item.target.fragment.name, item.target.text, item.source.text),
+        )
+
+    def _iter_matches(self, scan: Scan) -> Iterator[Match]:
+        for target, (relation, expression), is_local in self.iter_memberships(scan):
+            source = self.create_key(relation, expression) if isinstance(relation, Scan) else None
+            if source is not None and source.fragment != target.fragment:
+                owner = source.fragment.owner
+                has_one_owner = owner is not None and owner == target.fragment.owner
+                yield Match(source, target, is_local or has_one_owner)
+
+
+def guard_key(key: Expression) -> Expression:
+    """A key is computed for every row, including those that the query would have dropped first."""
+    return key if key.kind == "column" else create_generated(key.type, "TRY({})", key)
+
+
+def names_values(predicate: Expression) -> bool:
+    """Return whether `predicate` compares one expression with one or more constants."""
+    is_list_test = predicate.kind != "constant" and predicate.name in ("IN", "contains")
+    operands = [item for item in predicate.children if get_column_indexes(item)]
+    return (is_list_test or is_comparison(predicate, ["="])) and len(operands) == 1

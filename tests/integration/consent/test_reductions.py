@@ -1,0 +1,185 @@
+"""Owners release only the rows that can affect the result."""
+
+import hashlib
+import uuid
+
+import pyarrow
+import pytest
+
+from tests.integration.audit.test_audit_commands import invoke_audit
+from tests.integration.consent.helpers import (
+    OWNERS,
+    TIMEOUT_SECONDS,
+    apply_as_both_officers,
+    create_contract,
+    create_policy,
+    list_releases,
+    wait_until,
+)
+
+ESCROW = "bank_04"
+RULES = [{"name": "all", "when": "true", "action": "approve", "allow_join_keys": True}]
+ROW_COUNT = 3000  # Of each table at each owner
+ID_FORMS = {
+    "integer": lambda number: number,
+    "iban": lambda number: f"DE{10 + number % 89}{37040000 + number}",
+    "uuid": lambda number: uuid.UUID(hashlib.md5(str(number).encode()).hexdigest()),
+}
+LOOKUP_SQL = """
+    SELECT p.id, a.name FROM alliance.payments_{form} p
+    JOIN alliance.accounts_{form} a ON a.account = p.account {condition}
+    WHERE p.id IN $ids ORDER BY 1
+"""
+FOREIGN_ID = 7  # The one payment whose `account` is another owner's
+IDS = [1, ROW_COUNT + 2, 2 * ROW_COUNT + 3]
+ALL_IDS = range(len(OWNERS) * ROW_COUNT)
+
+
+def get_name(number):
+    return hashlib.sha512(str(number).encode()).hexdigest()
+
+
+def get_account(payment_id):
+    return ROW_COUNT + 500 if payment_id == FOREIGN_ID else payment_id
+
+
+def get_payee(payment_id):
+    return (payment_id * 7919 + 4001) % len(ALL_IDS)
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    alliance = create_module_alliance(bank_count=4, policy=create_policy(rules=RULES))
+    for index, owner in enumerate(OWNERS):
+        admin, ids = alliance.connect(owner, "admin"), ALL_IDS[index * ROW_COUNT :][:ROW_COUNT]
+        for form, format_id in ID_FORMS.items():
+            accounts = {"account": list(map(format_id, ids)), "name": list(map(get_name, ids))}
+            payments = {
+                "id": ids,
+                "account": [format_id(get_account(item)) for item in ids],
+                "payee": [format_id(get_payee(item)) for item in ids],
+            }
+            admin.load_table(f"accounts_{form}", pyarrow.table(accounts))
+            admin.load_table(f"payments_{form}", pyarrow.table(payments))
+    return alliance
+
+
+def create_lookup(form, ids, condition=""):
+    sql = LOOKUP_SQL.format(form=form, condition=condition)
+    return create_contract(sql=sql, parameters={"ids": ids})
+
+
+def run_contract(alliance, contract):
+    """Return the result's rows, the run, and its closed release records."""
+    run = alliance.connect("bank_01").submit(contract)
+    rows = [tuple(row.values()) for row in run.fetch_result(TIMEOUT_SECONDS).to_pylist()]
+
+    def list_closed_releases():
+        releases = list_releases(alliance, run)
+        return all(item.byte_count is not None for item in releases) and releases
+
+    return rows, run, wait_until(list_closed_releases)
+
+
+def run_lookup(alliance, form, ids, condition=""):
+    """Return the released bytes that hold names, and whether owners sent a proof."""
+    rows, _, releases = run_contract(alliance, create_lookup(form, ids, condition))
+    joined = [item for item in sorted(ids) if not (condition and item == FOREIGN_ID)]
+    assert rows == [(item, get_name(get_account(item))) for item in joined]
+    accounts = [item for item in releases if item.table == f"accounts_{form}"]
+    name_bytes = sum(item.byte_count for item in accounts if "name" in item.columns)
+    return name_bytes, any("name" not in item.columns for item in accounts)
+
+
+@pytest.mark.parametrize("form", ID_FORMS)
+def test_owners_omit_unreferenced_rows_unless_the_check_fails(alliance, form):
+    matched_bytes, has_proof = run_lookup(alliance, form, IDS)
+    whole_bytes, _ = run_lookup(alliance, form, [*IDS, FOREIGN_ID])
+
+    assert has_proof
+    assert 100 * matched_bytes < whole_bytes
+
+
+def test_join_on_the_owner_needs_no_proof(alliance):
+    name_bytes, has_proof = run_lookup(
+        alliance, "uuid", [*IDS, FOREIGN_ID], "AND a._owner = p._owner"
+    )
+    assert not has_proof
+    assert name_bytes < 5000
+
+
+def test_column_limit_of_one_owner_turns_the_check_off(alliance):
+    tables = {"payments_integer": {"columns": {"*": ["output"]}}}
+    apply_as_both_officers(alliance, "bank_03", create_policy(rules=RULES, tables=tables))
+    try:
+        name_bytes, has_proof = run_lookup(alliance, "integer", IDS)
+    finally:
+        apply_as_both_officers(alliance, "bank_03", create_policy(rules=RULES))
+
+    assert not has_proof
+    assert name_bytes > 64 * len(ALL_IDS)
+
+
+def test_minimum_group_size_counts_the_duplicates_that_owners_otherwise_drop(alliance):
+    sql = (
+        "SELECT max(p.id % 2) FROM alliance.payments_integer p "
+        "JOIN (VALUES (0), (1)) v(parity) ON parity = p.id % 2"
+    )
+    contract = create_contract(sql=sql, parameters={})
+    rows, _, releases = run_contract(alliance, contract)
+    sized_rows, _, _ = run_contract(alliance, contract | {"conditions": {"min_group_size": 9000}})
+
+    assert rows == sized_rows == [(1,)]
+    assert sum(item.byte_count for item in releases) < 3000
+
+
+def test_precondition_counts_the_unreduced_rows(alliance):
+    condition = {"pre": [f"input.tables.accounts_integer.row_count == {ROW_COUNT}"]}
+    rows, _, _ = run_contract(alliance, create_lookup("integer", IDS) | {"conditions": condition})
+    assert len(rows) == len(IDS)
+
+
+def create_trace(hop_count):
+    sql = """
+        WITH RECURSIVE edges AS (FROM alliance.payments_iban), reached(account, hop) AS (
+          SELECT payee, 1 FROM edges WHERE id = 20 UNION ALL
+          SELECT payee, hop + 1 FROM reached JOIN edges USING (account) WHERE hop < $hop_count)
+        SELECT account FROM reached ORDER BY hop
+    """
+    parameters = {"hop_count": hop_count}
+    return create_contract(sql=sql, parameters=parameters, share_join_keys=["payments_iban.payee"])
+
+
+@pytest.mark.parametrize(("hop_count", "key_set_count"), [(3, 3), (20, 16)])
+def test_trace_logs_each_frontier_and_falls_back_past_the_hop_limit(
+    alliance, tmp_path, hop_count, key_set_count
+):
+    rows, run, releases = run_contract(alliance, create_trace(hop_count))
+
+    path = [20]
+    while len(path) <= hop_count:
+        path.append(get_payee(path[-1]))
+    assert rows == [(ID_FORMS["iban"](item),) for item in path[1:]]
+    auditor = alliance.connect(ESCROW, "auditor")
+    key_releases = list(auditor.iter_audit_records(contract_id=run.contract_id, kind="join_keys"))
+    assert len(key_releases) == key_set_count * len(OWNERS)
+    is_whole = max(item.byte_count for item in releases) > 10 * ROW_COUNT
+    assert is_whole == (hop_count > key_set_count)
+    member_files = sorted((alliance.directory / "members").iterdir())
+    for member in ("bank_01", ESCROW):
+        export_path = tmp_path / f"{member}.jsonl"
+        assert invoke_audit(alliance, member, "export", export_path).exit_code == 0
+        result = invoke_audit(alliance, member, "verify", export_path, *member_files, "--releases")
+        assert result.exit_code == 0, result.output
+
+
+def test_explain_shows_the_most_that_can_leave_and_how_to_release_less(alliance):
+    explanation = alliance.connect("bank_01").explain(create_lookup("iban", IDS))
+
+    flow = next(item for item in explanation.flows if item.table == "accounts_iban")
+    assert (flow.columns, flow.row_filter) == (("account", "name"), None)
+    assert "That is the most" in flow.description
+    assert any("learn whether that check passed" in item for item in explanation.summary)
+    owner_join, shared_keys = explanation.suggestions
+    assert "join these tables on _owner" in owner_join
+    assert "share_join_keys: [payments_iban.account]" in shared_keys
