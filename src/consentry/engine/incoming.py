@@ -53,11 +53,13 @@ class _PullMonitor:
         self,
         detector: StallDetector[NodeId],
         receivers: SharedPool,
+        is_connecting: Callable[[], bool],
         on_progress: Callable[[int], None],
     ) -> None:
         self.connection: _Connection | None = None  # Set once it is authenticated
         self._detector = detector
         self._receivers = receivers
+        self._is_connecting = is_connecting
         self._on_progress = on_progress
         self._polling: asyncio.TimerHandle | asyncio.Task[None] = (
             asyncio.get_running_loop().call_later(_PROGRESS_INTERVAL_SECONDS, self._start_polling)
@@ -73,7 +75,7 @@ class _PullMonitor:
         while self.connection is None:
             if self._receivers.is_starting:
                 self._detector.restart_timeout()
-            self._detector.check_timeout(is_handshake=True)
+            self._detector.check_timeout(is_handshake=not self._is_connecting())
             await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
         previous_bytes, arguments = 0, (self.connection.connection_id,)
         with contextlib.suppress(ConsentryError):  # The pull fails too
@@ -103,6 +105,7 @@ class StreamClient:
         self._spill_directory = str(config.spill_directory)
         self._connections: set[_Connection] = set()
         self._connection_counts: Counter[tuple[NodeId, bool]] = Counter()
+        self._connect_counts: Counter[NodeId] = Counter()  # Of unfinished TCP handshakes
         self._preconnects: dict[NodeId, set[asyncio.Task[None]]] = {}
         self._idle: dict[tuple[NodeId, bool], list[_Connection]] = {}
         self._connection_ids = itertools.count()
@@ -144,7 +147,9 @@ class StreamClient:
         Meanwhile `on_progress` is called at intervals with the number of staged bytes.
         """
         detector = StallDetector(self._paths, node, is_large, stalled or asyncio.Event())
-        monitor = _PullMonitor(detector, self._receivers[is_large], on_progress)
+        monitor = _PullMonitor(
+            detector, self._receivers[is_large], lambda: node in self._connect_counts, on_progress
+        )
         with contextlib.closing(monitor):
             connection = monitor.connection = await self._acquire_connection(node, is_large)
             detector.restart_timeout()
@@ -207,10 +212,13 @@ class StreamClient:
             self._release(await self._open_connection(node, is_large=False))
 
     async def _open_connection(self, node: NodeId, is_large: bool) -> _Connection:
+        self._connect_counts[node] += 1
         try:
             tcp_socket = await self._connect_socket(node)
         except (OSError, UnicodeError) as error:
             raise UnavailableError(f"cannot reach the data port of {node}: {error!r}") from error
+        finally:
+            self._connect_counts -= Counter([node])
         receiver = self._receivers[is_large].acquire()
         connection = _Connection(next(self._connection_ids), node, is_large, tcp_socket, receiver)
         self._connections.add(connection)
