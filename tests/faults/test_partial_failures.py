@@ -70,7 +70,10 @@ def test_node_without_its_majority_is_avoided(testbed, users, usual_ends):
 def test_slow_node_is_avoided(testbed, users, usual_ends):
     sender, _ = usual_ends
     with testbed.slow_down_nodes([sender]):
-        assert any(sender not in list_ends(run_analysis(users), "sender") for _ in range(3))
+        for _ in range(3):
+            run_analysis(users)
+        for _ in range(8):
+            assert sender not in list_ends(run_analysis(users), "sender")
 
 
 def test_client_leaves_a_gateway_that_reaches_no_other_member(testbed, users, usual_ends):

@@ -144,7 +144,7 @@ class Endpoint:
         started_at = self._loop.time()
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                await self.request("GET", "/v1/health/ready", bytes, query={"needs_peers": "true"})
+                await self.request("GET", "/v1/health/ready", bytes, query={"is_strict": "true"})
         except (ConsentryError, TimeoutError):
             return
         # A busy or distant node raises its threshold quickly. One pause only doubles it.

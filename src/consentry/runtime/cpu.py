@@ -1,6 +1,7 @@
 """Tells a node that its event loop is busy, or is kept from running."""
 
 import asyncio
+import logging
 import math
 from collections import deque
 from collections.abc import Callable
@@ -10,8 +11,11 @@ _CPU_WINDOW_SECONDS = 0.25
 _BUSY_CPU_SHARE = 0.7
 _TICK_SECONDS = 0.025
 _LATE_SECONDS = 0.05
-_LATE_TICK_COUNT = 3  # In a row, so that one pause does not count
+_TICK_COUNT = 5
+_LATE_TICK_COUNT_MIN = 4  # Of the last `_TICK_COUNT`, so that one pause does not count
 _ACTIVE_SECONDS = 1.0
+
+_logger = logging.getLogger(__name__)
 
 
 class CpuMeter:
@@ -42,7 +46,8 @@ class StarvationMeter:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._are_late: deque[bool] = deque([False], maxlen=_LATE_TICK_COUNT)
+        self._are_late: deque[bool] = deque([False], maxlen=_TICK_COUNT)
+        self._is_starved = False
         self._use_time = 0.0
         self._is_running = False
 
@@ -51,7 +56,7 @@ class StarvationMeter:
         self._use_time = monotonic()
         if not self._is_running:
             self._start_tick()
-        return all(self._are_late)
+        return self._is_starved
 
     def _start_tick(self) -> None:
         self._is_running = True
@@ -62,6 +67,11 @@ class StarvationMeter:
         self._are_late.append(
             now - process_time() - idle_time_at_start > _TICK_SECONDS + _LATE_SECONDS
         )
+        late_count = sum(self._are_late)
+        if late_count >= _LATE_TICK_COUNT_MIN and not self._is_starved:
+            _logger.warning("the node gets too little CPU time, and asks callers to prefer others")
+        # It takes a whole window of punctual ticks to end, so that callers do not alternate.
+        self._is_starved = late_count >= (1 if self._is_starved else _LATE_TICK_COUNT_MIN)
         self._is_running = False
-        if now - self._use_time < _ACTIVE_SECONDS or self._are_late[-1]:
+        if now - self._use_time < _ACTIVE_SECONDS or late_count:
             self._start_tick()

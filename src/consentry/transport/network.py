@@ -36,7 +36,7 @@ class TlsTransport:
         self._dispatcher = Dispatcher(node.member)
         self._starvation = StarvationMeter()
         self.has_lost_majority: Callable[[], bool] = bool  # Of the local member's ledger
-        self._server = Server(identity, self._dispatcher, self._is_impaired)
+        self._server = Server(identity, self._dispatcher, self.is_impaired)
         self._local_peer = Peer(node, _LOCAL_CONNECTION_ID)
         self._local_calls = PendingCalls(node)
         self._links: dict[NodeId, Link] = {}
@@ -131,23 +131,20 @@ class TlsTransport:
         verdicts = [detector.is_unreachable(extra_seconds) for detector in detectors]
         return all(verdicts)
 
-    def is_cut_off(self) -> bool:
-        """Return whether this node's calls reach no majority of its member, or no other member."""
+    def is_impaired(self) -> bool:
+        """Return whether this node is starved, or reaches no majority or no other member."""
         if (now := monotonic()) - self._isolation_check_time > _ISOLATION_CHECK_SECONDS:
             self._isolation_check_time = now
             is_doubtful = self._is_isolated or self._load.silences.get_timeout_factor(now) > 1
             witnesses = self._list_witnesses() if is_doubtful else []
             self._is_isolated = len(witnesses) > 1 and self.are_unreachable(witnesses)
-        return self._is_isolated or self.has_lost_majority()
+        return self._starvation.is_starved() or self._is_isolated or self.has_lost_majority()
 
     def reset_deliveries(self, node: NodeId) -> None:
         reason = "deliveries were reset"
         self._server.abort_connection(node, Lane.DELIVERY, reason)
         if (link := self._links.get(node)) is not None:
             link.abort(reason, Lane.DELIVERY)
-
-    def _is_impaired(self) -> bool:
-        return self._starvation.is_starved() or self.is_cut_off()
 
     def _list_witnesses(self) -> list[NodeId]:
         """Return one node of each of a few other members, the most recently heard first."""

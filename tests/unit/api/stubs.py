@@ -122,7 +122,7 @@ class StubNode:
             ),
             engine=SimpleNamespace(get_sandbox_error=lambda: None),
             ledger=self.ledger,
-            transport=SimpleNamespace(is_suspected=lambda node: False, is_cut_off=lambda: False),
+            transport=SimpleNamespace(is_suspected=lambda node: False, is_impaired=lambda: False),
             services=SimpleNamespace(
                 gateway=self,
                 deliveries=self,

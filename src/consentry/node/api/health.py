@@ -24,14 +24,14 @@ async def check_liveness(call: Call) -> dict[str, str]:
 
 
 @router.route("GET", "/v1/health/ready", is_public=True, needs_ledger=False)
-async def check_readiness(call: Call, needs_peers: bool = False) -> dict[str, str]:
+async def check_readiness(call: Call, is_strict: bool = False) -> dict[str, str]:
     """Fail with status 503 unless the node is ready. `GET /v1/health` gives the cause.
 
-    With `needs_peers`, also fail while the node's calls reach no other member. Such a node can
+    With `is_strict`, also fail while the node is slow or cut off from its peers. Such a node may
     still record a revocation, so a load balancer should not use this.
     """
-    if needs_peers and call.context.transport.is_cut_off():
-        raise UnavailableError("the node is cut off from its peers")
+    if is_strict and call.context.transport.is_impaired():
+        raise UnavailableError("the node is slow, or cut off from its peers")
     state, _ = _get_state(call.context)
     if state != "ready":
         raise UnavailableError(f"the node is not ready: {state}")
