@@ -5,8 +5,7 @@ import contextlib
 import io
 import itertools
 import os
-from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 
 from consentry.engine.interface import Scan
 from consentry.engine.messages import BucketSegment, SegmentFile, group_by_bucket
@@ -22,20 +21,35 @@ class BucketSpool:
     def __init__(self, scanners: Scanners, scan: Scan, is_compressed: bool) -> None:
         assert scan.bucket_hash is not None
         self.priority = Priority(scan.requester)  # By the size of all buckets
-        self.files: defaultdict[int, list[SegmentFile]] = defaultdict(list)  # By bucket
+        self._outputs: list[dict[int, SegmentFile]] = []  # Each by bucket, in one file
+        self._changed = asyncio.Event()
         self.unsent_buckets = set(range(scan.bucket_hash.bucket_count))
         self.user_count = 0
         self.idle_timer: asyncio.TimerHandle | None = None
         self.is_complete = False
         self.scanning = asyncio.create_task(self._scan_rows(scanners, scan, is_compressed))
+        self.scanning.add_done_callback(lambda _: self._changed.set())
 
     async def write_file(self, input_index: int, data: SegmentFile) -> None:
         if data.segments:
             file = io.FileIO(os.dup(data.file.fileno()))
             located = zip(data.buckets, data.iter_segments(), strict=True)
             items = (BucketSegment(bucket, *location) for bucket, location in located)
-            for bucket, bucket_data in group_by_bucket(file, items).items():
-                self.files[bucket].append(bucket_data)
+            self._outputs.append(group_by_bucket(file, items))
+            self._changed.set()
+
+    async def iter_files(self, buckets: Sequence[int]) -> AsyncIterator[tuple[int, SegmentFile]]:
+        """Yield the rows of `buckets` as they are scanned, each after its index in `buckets`."""
+        for output_index in itertools.count():
+            while output_index == len(self._outputs) and not self.scanning.done():
+                self._changed.clear()
+                await self._changed.wait()
+            if output_index == len(self._outputs):
+                self.scanning.result()
+                return
+            for index, bucket in enumerate(buckets):
+                if (data := self._outputs[output_index].get(bucket)) is not None:
+                    yield index, data
 
     def close(self) -> None:
         if not self.scanning.cancel() and not self.scanning.cancelled():
@@ -51,8 +65,8 @@ class BucketSpool:
         self.is_complete = True
 
     def _close_files(self) -> None:
-        for data in itertools.chain.from_iterable(self.files.values()):
-            data.file.close()
+        for output in self._outputs:
+            next(iter(output.values())).file.close()
 
 
 class BucketSpools:
@@ -62,11 +76,11 @@ class BucketSpools:
         self._scanners = scanners
         self._spools: dict[bytes, BucketSpool] = {}
 
-    @contextlib.asynccontextmanager
-    async def open_spool(
+    @contextlib.contextmanager
+    def open_spool(
         self, run_id: str, scan: Scan, buckets: Sequence[int], is_compressed: bool
-    ) -> AsyncIterator[BucketSpool]:
-        """Yield the complete output of `scan`. The body sends `buckets`."""
+    ) -> Iterator[BucketSpool]:
+        """Yield the spool of `scan`, from which the body sends `buckets`."""
         key = encode((run_id, scan))
         if (spool := self._spools.get(key)) is None:
             spool = self._spools[key] = BucketSpool(self._scanners, scan, is_compressed)
@@ -74,7 +88,6 @@ class BucketSpools:
             spool.idle_timer.cancel()
         spool.user_count += 1
         try:
-            await asyncio.shield(spool.scanning)
             yield spool
             spool.unsent_buckets.difference_update(buckets)
         finally:

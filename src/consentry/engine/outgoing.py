@@ -79,14 +79,22 @@ class Stream:
     async def send_buckets(self, scan: Scan, buckets: Sequence[int], run_id: str) -> None:
         async def write_buckets() -> None:
             spools, is_compressed = self._server.spools, self._connection.is_remote
-            async with spools.open_spool(run_id, scan, buckets, is_compressed) as spool:
-                await self._write_files([spool.files[item] for item in buckets], spool.priority)
+            with spools.open_spool(run_id, scan, buckets, is_compressed) as spool:
+                writer = self._create_writer(spool.priority)
+                async for input_index, data in spool.iter_files(buckets):
+                    await writer.write_file(input_index, data)
 
         self._has_one_release = True
         await self._run_answer(self._send_rows(write_buckets))
 
     async def send_files(self, groups: Sequence[Sequence[SegmentFile]], priority: Priority) -> None:
-        await self._run_answer(self._send_rows(lambda: self._write_files(groups, priority)))
+        async def write_groups() -> None:
+            writer = self._create_writer(priority)
+            for input_index, group in enumerate(groups):
+                for data in group:
+                    await writer.write_file(input_index, data)
+
+        await self._run_answer(self._send_rows(write_groups))
 
     async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
         await self._run_answer(self._end_stream("sender:send_trailer", estimates))
@@ -130,14 +138,6 @@ class Stream:
 
     def _create_writer(self, priority: Priority) -> LinkWriter:
         return LinkWriter(self._server.link, priority, self._write_segment)
-
-    async def _write_files(
-        self, groups: Sequence[Sequence[SegmentFile]], priority: Priority
-    ) -> None:
-        writer = self._create_writer(priority)
-        for input_index, group in enumerate(groups):
-            for data in group:
-                await writer.write_file(input_index, data)
 
     async def _send_rows(self, write_rows: Callable[[], Awaitable[None]]) -> None:
         try:

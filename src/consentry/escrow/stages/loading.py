@@ -17,6 +17,8 @@ from consentry.model.tasks import TaskSet, gather_or_cancel
 
 # Of Arrow data. Each request costs the owner a ledger write, and its buckets arrive together.
 _REQUEST_BYTES = 16 << 20
+# Far more streams overflow the queue of the node's link, which then loses control messages.
+_STREAM_COUNT_MAX = 40
 
 
 class BucketLoader:
@@ -30,12 +32,16 @@ class BucketLoader:
         self._permit_set = encode(execution.held.permit_set)
         # By source and bucket. None once a task has taken the bucket.
         self._pulls: dict[tuple[Source, int], asyncio.Task[dict[int, StagedPart]] | None] = {}
+        self._stream_slots = asyncio.Semaphore(_STREAM_COUNT_MAX)  # Granted in order of buckets
         self._node_indexes = {source: source.node_index for source in scheme.sources}
 
     async def load_bucket(self, task: Task) -> list[tuple[str, StagedPart]]:
         """Return one verified part, with its owner, for each source of the task's fragment."""
         sources = [item for item in self._scheme.sources if item.fragment_name == task.name]
         (bucket,) = task.buckets
+        # Each node starts with other sources, so that all owners start to scan at once.
+        start = self._resources.environment.random.randrange(len(sources))
+        sources = sources[start:] + sources[:start]
         pulls = [self._take_pull(source, bucket, task.later_buckets) for source in sources]
         parts = await gather_or_cancel(map(asyncio.shield, pulls))
         return [(source.owner, item[bucket]) for source, item in zip(sources, parts, strict=True)]
@@ -67,7 +73,8 @@ class BucketLoader:
         nodes = transport.rank_nodes(source.owner)
         nodes = sorted(nodes, key=lambda n: (n.index - self._node_indexes[source]) % len(nodes))
         pull = partial(self._pull_from_node, source, encode(request), len(buckets))
-        stream = await pull_from_owner(self._resources, nodes, pull)
+        async with self._stream_slots:
+            stream = await pull_from_owner(self._resources, nodes, pull)
         return dict(zip(buckets, stream.parts, strict=True))
 
     async def _pull_from_node(

@@ -20,6 +20,7 @@ STAGED_ROWS = -1
 
 _BUCKET_BYTES_MAX = 128 << 20
 _BUCKETS_PER_LIMIT = 2
+_BUCKETS_PER_MEMORY = 16  # Several tasks run at once, each with three times its input
 # An input below this share of a bucket is pulled in one stream instead of one for each node.
 _SOURCES_PER_BUCKET_MAX = 32
 
@@ -115,13 +116,16 @@ async def create_scheme(
     fragment_bytes: Mapping[str, int],
     estimates: Sequence[OwnerEstimate],
     limit_bytes: int,
+    memory_bytes: int,
 ) -> Scheme | None:
     """Return None if the run is one job. `estimates` are of the rows that are not staged yet."""
     byte_count = sum(fragment_bytes.values())
     if byte_count <= limit_bytes:
         return None
     roster, fragments = resources.environment.roster, execution.plan.plan.fragments
-    bucket_bytes = min(limit_bytes // _BUCKETS_PER_LIMIT, _BUCKET_BYTES_MAX)
+    bucket_bytes = min(
+        limit_bytes // _BUCKETS_PER_LIMIT, memory_bytes // _BUCKETS_PER_MEMORY, _BUCKET_BYTES_MAX
+    )
     node_count = len(roster.get_member(resources.member).nodes)
     bucket_count = choose_bucket_count(byte_count, node_count, bucket_bytes)
     size_classes = tuple(
