@@ -58,7 +58,7 @@ _ALLIANCE_OPTIONS = (
         "node_partition_bytes",
         type=_positive,
         callback=lambda _context, _parameter, mebibytes: mebibytes and mebibytes * 2**20,
-        help="Input size above which a run is partitioned.",
+        help="Input size above which a run has stages.",
     ),
 )
 
