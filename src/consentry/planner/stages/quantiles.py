@@ -24,9 +24,9 @@ from consentry.planner.relations import Aggregate, Filter, Join, JoinKind, Proje
 from consentry.planner.stages.aggregates import create_aggregate, get_arguments, split_call
 from consentry.planner.stages.estimates import SizedProject
 
-_BIN_COUNT_ESTIMATE = 20_000  # There are 1,024 bins between two powers of two
-# Rounds to 11 significant bits (Veltkamp's splitting), which keeps the order of the values.
-_BIN_TEMPLATE = f"({{}} * {2**42 + 1} - ({{}} * {2**42 + 1} - {{}}))"
+_BIN_COUNT_ESTIMATE = 5000  # There are 64 bins between two powers of two
+# Rounds to 7 significant bits (Veltkamp's splitting), which keeps the order of the values.
+_BIN_TEMPLATE = f"({{}} * {2**46 + 1} - ({{}} * {2**46 + 1} - {{}}))"
 # `fill` interpolates with the same rounding as `quantile_cont`, and accepts a variable position.
 _INTERPOLATION_TEMPLATE = (
     "CASE WHEN {} = 0 THEN {} {}ELSE (SELECT fill(v ORDER BY p) OVER () FROM "
