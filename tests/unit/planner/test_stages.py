@@ -192,6 +192,7 @@ def test_owners_hash_by_the_keys_that_avoid_exchanges(
         "SELECT kind, count(*), sum(id) FROM alliance.payments WHERE id < 0 GROUP BY ROLLUP (kind)",
         "SELECT account, count(*), count(DISTINCT src) FROM alliance.payments "
         "LEFT JOIN alliance.accounts ON account = src AND id > 50 GROUP BY 1",
+        "SELECT kind, count(DISTINCT (src, dst)) FROM alliance.payments GROUP BY 1",
         "SELECT DISTINCT ON (kind) kind, id FROM alliance.payments ORDER BY kind, amount, id",
         "SELECT id FROM alliance.payments a WHERE amount > "
         "(SELECT avg(amount) FROM alliance.payments b WHERE b.dst = a.src)",

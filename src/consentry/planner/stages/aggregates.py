@@ -7,7 +7,7 @@ from functools import lru_cache
 from msgspec import structs
 
 from consentry.planner.bound_plans import convert_plan
-from consentry.planner.database import SqlError, bind_query
+from consentry.planner.database import RESERVED_PREFIX, SqlError, bind_query
 from consentry.planner.decomposition import is_distinct_call
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
@@ -32,6 +32,7 @@ from consentry.planner.stages.states import find_state_form
 _SELF_MERGING_AGGREGATES = frozenset(
     "any_value bit_and bit_or bit_xor bool_and bool_or max min sum".split()  # noqa: SIM905
 )
+_ROW_FIELD_PREFIX = f"{RESERVED_PREFIX}_field_"  # Of a struct of hashable values
 _DISTINCT_AGGREGATES = ("count", "sum")  # These add up over disjoint sets of values
 
 
@@ -78,7 +79,7 @@ def create_aggregate(
             output, parts = _bind_generated_call(call)
             outputs.append(substitute_columns(output, list(map(add_call, parts))))
         else:
-            outputs.append(add_call(call))
+            outputs.append(add_call(_name_row_fields(call)))
     source = Project((child,), tuple(operands))
     grouped = Aggregate((source,), key_columns, tuple(plain_calls), grouping_sets)
     return Project((grouped,), tuple(outputs))
@@ -117,6 +118,24 @@ def _extract_filter(call: Expression) -> Expression:
     return call
 
 
+def _name_row_fields(call: Expression) -> Expression:
+    """In `count(DISTINCT (a, b))`, replace the row, whose type has no SQL form, by a struct."""
+    if (call.kind, call.name) != ("aggregate", "count") or not is_distinct_call(call):
+        return call
+    (row,) = get_arguments(call)
+    if (row.kind, row.name) != ("function", "row") or not all(map(is_hashable, row.children)):
+        return call
+    fields = {f"{_ROW_FIELD_PREFIX}{index}": item for index, item in enumerate(row.children)}
+    struct = create_generated(
+        f"STRUCT({', '.join(f'{name} {item.type}' for name, item in fields.items())})",
+        f"struct_pack({', '.join(f'{name} := {{}}' for name in fields)})",
+        *row.children,
+    )
+    return structs.replace(
+        call, children=(create_list_clause("DISTINCT ", [struct]), *call.children[1:])
+    )
+
+
 def get_arguments(call: Expression) -> tuple[Expression, ...]:
     return call.children[CallClause.ARGUMENTS].children
 
@@ -127,7 +146,8 @@ def split_call(call: Expression) -> SplitCall | None:
         return None
     arguments, distinct_argument = get_arguments(call), None
     if is_distinct_call(call):
-        if call.name not in _DISTINCT_AGGREGATES or not is_hashable(arguments[0]):
+        is_row = arguments[0].type.startswith(f"STRUCT({_ROW_FIELD_PREFIX}")
+        if call.name not in _DISTINCT_AGGREGATES or not (is_row or is_hashable(arguments[0])):
             return None
         distinct_argument = arguments[0]
     if call.name in ("count", "count_star"):
