@@ -128,6 +128,7 @@ class Checker:
         check_mode("plain", target.run_plain, statement)
         self._check_reference(statement, expected, outcome)
         check_mode("partitioned", target.run_partitioned, statement)
+        check_mode("local joins", target.run_with_local_joins, statement)
         if case.key_name:
             check_mode("shared keys", target.run_with_keys, statement, case.key_name)
         if "select: aggregate" in case.features and case.seed % 3 == 0:

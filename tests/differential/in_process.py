@@ -1,6 +1,7 @@
 """Runs contracts through the product's planner and worker code, without nodes or sockets."""
 
 import hashlib
+import json
 import os
 import tempfile
 from contextlib import ExitStack
@@ -13,10 +14,10 @@ from msgspec.structs import replace
 
 from consentry.engine import database
 from consentry.engine.encryption import ObjectReader
-from consentry.engine.interface import KeyFilter, Scan
+from consentry.engine.interface import JoinKeys, KeyFilter, Scan
 from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
 from consentry.engine.worker import compute
-from consentry.engine.worker.scans import iter_segments
+from consentry.engine.worker.scans import collect_keys, iter_segments
 from consentry.model.contract import Conditions
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
@@ -26,6 +27,7 @@ from consentry.model.plan import (
     ReuseCandidate,
     ReuseRequest,
     TableSchema,
+    format_filtered_sql,
 )
 from consentry.planner import api
 from tests.differential.datasets import OWNERS
@@ -115,14 +117,55 @@ class InProcessTarget:
         with self._files:
             sources = [fragment for fragment in plan.fragments if fragment.name not in flows]
             inputs, _ = self._release_fragments(sources, parameters)
-            for name, flow in flows.items():
-                keys = compute.collect_keys(
-                    _create_job(plan.create_key_plan(flow), parameters, inputs)
-                )
-                fragment = replace(plan.get_fragment(name), sql=flow.reduced_sql)
-                key_filter = KeyFilter(flow.source_column.type, keys)
-                inputs += self._release_fragments([fragment], parameters, key_filter=key_filter)[0]
+            for flow in flows.values():
+                self._release_hops(plan, flow, parameters, inputs)
             return [Run(self._compute_result(_create_job(plan, parameters, inputs)))]
+
+    def _release_hops(self, plan, flow, parameters, inputs):
+        """Add the rows of the flow's target to `inputs`. Only a trace has a second hop."""
+        sent, sql = set(), flow.first_hop_sql or flow.reduced_sql
+        for hop in count():
+            keys = compute.collect_keys(_create_job(plan.create_key_plan(flow), parameters, inputs))
+            added = sorted(set(json.loads(keys.data)) - sent)
+            if hop and not added:
+                return
+            key_filter = KeyFilter(flow.key_type, JoinKeys(json.dumps(added).encode(), len(added)))
+            fragment = replace(plan.get_fragment(flow.target_fragment), sql=sql)
+            inputs += self._release_fragments([fragment], parameters, key_filter=key_filter)[0]
+            sent, sql = sent | set(added), flow.reduced_sql
+
+    def run_with_local_joins(self, statement):
+        request, parameters = self._create_request(statement)
+        plan = _create_plan(request)
+        targets = [plan.get_fragment(join.target_fragment) for join in plan.local_joins]
+        if not targets:
+            return []
+        with self._files:
+            others = [fragment for fragment in plan.fragments if fragment not in targets]
+            inputs, _ = self._release_fragments([*others, *plan.proofs], parameters)
+            is_reduced = False
+            for join, target in zip(plan.local_joins, targets, strict=True):
+                check_plan = join.check and plan.create_check_plan(join)
+                if (
+                    check_plan
+                    and compute.collect_keys(_create_job(check_plan, parameters, inputs)).count
+                ):
+                    inputs += self._release_fragments([target], parameters)[0]
+                    continue
+                is_reduced = True
+                for owner in [target.owner] if target.owner else OWNERS:
+                    inputs += self._release_matching_rows(plan, join, owner, parameters)
+            table = self._compute_result(_create_job(plan, parameters, inputs))
+        return [Run(table, is_mode_used=is_reduced)]
+
+    def _release_matching_rows(self, plan, join, owner, parameters):
+        source, target = map(plan.get_fragment, (join.source_fragment, join.target_fragment))
+        parts = self._parts[source.table][owner] if source.owner in (None, owner) else ()
+        scan = Scan(source, parameters, self._columns[source.table], parts)
+        key_filter = KeyFilter(join.source_key.type, collect_keys(scan, join.keys_sql, owner))
+        sql = format_filtered_sql(target.sql, join.condition_sql)
+        fragment = replace(target, owner=owner, sql=sql)
+        return self._release_fragments([fragment], parameters, key_filter=key_filter)[0]
 
     def run_with_reuse(self, origin, label, statement):
         """Return the run that saves the step `label`, and the later one if it reuses the step."""

@@ -97,6 +97,10 @@ class AllianceTarget:
         is_partitioned = any("buckets" in r.details for r in list_releases(self._alliance, run))
         return [Run(table, is_mode_used=is_partitioned)]
 
+    def run_with_local_joins(self, statement):
+        """Running nodes apply them in every plain run."""
+        return []
+
     def run_with_keys(self, statement, key_name):
         return [Run(self._run_contract(statement, share_join_keys=[key_name])[1])]
 

@@ -10,6 +10,7 @@ from consentry.consent.resources import Resources
 from consentry.engine.interface import Job, JoinKeys, StagedInput, StagedStream
 from consentry.escrow.attempts import Execution
 from consentry.model.contract import Conditions
+from consentry.model.errors import RefusedError
 from consentry.model.identity import NodeId
 from consentry.model.plan import KeyFlow, Plan
 from consentry.model.records import ReleaseClosure, ReleaseRecord
@@ -31,7 +32,7 @@ def list_key_flows(execution: Execution, plan: Plan) -> Sequence[KeyFlow]:
 async def collect_keys(
     execution: Execution, plan: Plan, inputs: Sequence[StagedInput], memory_bytes: int
 ) -> JoinKeys | None:
-    """Return None if there are too many keys. `inputs` include all fragments of `plan`."""
+    """Return None if the keys are too many or their job fails. `inputs` cover its fragments."""
     contract, names = execution.entry.contract, [fragment.name for fragment in plan.fragments]
     job = Job(
         plan=plan,
@@ -42,7 +43,10 @@ async def collect_keys(
         intermediates={},
         memory_bytes=memory_bytes,
     )
-    return await execution.workspace.collect_keys(job)
+    try:
+        return await execution.workspace.collect_keys(job)
+    except RefusedError:  # As for lack of memory. The run's own job does not depend on these keys.
+        return None
 
 
 class KeySender:

@@ -11,6 +11,8 @@ from consentry.escrow.staging import EstimateObserver, Staging
 from consentry.model.plan import Fragment, KeyFlow, LocalJoin, Plan
 from consentry.protocol.key_checks import list_checked_joins
 
+# With more rows, the owners that hold most of them would have too many keys to reduce anything.
+_CHECKED_SOURCE_BYTES_MAX = 256 << 20
 # Past either limit, a traced fragment is released whole.
 _HOP_COUNT_MAX = 16
 _TRACED_KEY_COUNT_MAX = 200_000
@@ -42,9 +44,14 @@ async def _stage_with_checks(
     passed = []
     # A check that lacks any row of its source or proof shows nothing.
     if await staging.stage_moderate_inputs():
+        inputs = staging.list_inputs()
         for join in joins:
-            check_plan = plan.create_check_plan(join)
-            found = await collect_keys(execution, check_plan, staging.list_inputs(), memory_bytes)
+            parts = (item.part for item in inputs if item.fragment_name == join.source_fragment)
+            if sum(part.byte_count for part in parts) > _CHECKED_SOURCE_BYTES_MAX:
+                continue
+            found = await collect_keys(
+                execution, plan.create_check_plan(join), inputs, memory_bytes
+            )
             if found is not None and found.count == 0:
                 passed.append(join.target_fragment)
     staging.discard_fragments(proofs)

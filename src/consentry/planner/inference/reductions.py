@@ -8,7 +8,7 @@ from consentry.model.plan import KeySuggestion, Plan, PlanRequest
 from consentry.planner.inference.key_flows import add_key_flows, choose_routes, list_routes
 from consentry.planner.inference.local_joins import add_local_joins
 from consentry.planner.inference.narrowing import add_inferred_terms, add_unmeasured_sql
-from consentry.planner.inference.reads import FragmentReads
+from consentry.planner.inference.reads import FragmentReads, names_values
 from consentry.planner.lineage import demand_columns
 from consentry.planner.relation_sql import ScanFormatter
 from consentry.planner.relations import Relation, Scan, list_scans
@@ -48,7 +48,9 @@ def _suggest_keys(plan: Plan, reads: FragmentReads) -> tuple[KeySuggestion, ...]
     for route in list_routes(plan, reads, None):
         target, source = route.target.fragment, route.sources[0].fragment
         is_selective = reads.estimate_selectivity(source) > reads.estimate_selectivity(target)
-        if (route.trace or is_selective) and target.name not in local_targets:
+        # A range says little about which side is the short list that may be disclosed.
+        is_lookup = is_selective and any(map(names_values, route.sources[0].scan.filters))
+        if (route.trace or is_lookup) and target.name not in local_targets:
             suggestion = KeySuggestion(tuple(route.key_names), target.name, route.target.text)
             suggestions.setdefault(target.name, suggestion)
     return tuple(suggestions.values())
