@@ -70,7 +70,7 @@ Arrow bytes released, for 4 synthetic banks with a mean of 50,000 transactions:
 | `examples/fraud/inflow_bursts.yaml`, two keys | 800,118 | 839,428 |
 
 The first guess allowed two keys, and all three such queries grew. The limit is now one key besides
-`_owner`. Statistics would decide better, but they are data, and a plan cannot depend on data.
+`_owner` ([since raised](static-inference.md)). Statistics would decide better, but they are data, and a plan cannot depend on data.
 `avg` and floating-point sums are not split, because the merged value could round differently.
 
 [Planner versions](planner-versions.md) has the later gains in bytes and time.
