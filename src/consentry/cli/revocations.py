@@ -28,6 +28,7 @@ _SCOPE_OPTIONS = (
     click.option("--counterparty", metavar="MEMBER", help="Contracts that involve this member."),
     click.option("--escrow", metavar="MEMBER", help="Contracts that may run in this escrow."),
     click.option("--rule", metavar="NAME", help="Contracts that this policy rule approved."),
+    click.option("--retention", metavar="TABLE", help="Only what escrows retain of this table."),
 )
 
 
@@ -42,7 +43,7 @@ def _select_scope(arguments: dict[str, str | None]) -> dict[str, str]:
     if len(given) != 1:
         raise click.UsageError(
             "Give exactly one of CONTRACT_ID, --contract, --table, --purpose, --counterparty, "
-            "--escrow, --rule."
+            "--escrow, --rule, --retention."
         )
     ((name, value),) = given
     return {"contract_id" if name == "positional_id" else name: value}
@@ -105,7 +106,7 @@ def revocations() -> None:
 @click.command(cls=Command)
 @limit_option
 def holdings(limit: int) -> None:
-    """List the results and intermediates that escrows store of this member's data."""
+    """List the results, intermediates and retained inputs that escrows store of our data."""
     objects = connect().list_holdings(limit)
     headers = ("Contract", "Escrow", "Kind", "Label", "Tables", "Expires")
     rows = (

@@ -39,6 +39,7 @@ class ScopeArguments(TypedDict, total=False):
     counterparty: str | None
     escrow: str | None
     rule: str | None
+    retention: str | None  # A table, whose retained inputs end. No approval is withdrawn
 
 
 _SCOPE_KINDS: dict[str, ScopeKind] = {
@@ -48,6 +49,7 @@ _SCOPE_KINDS: dict[str, ScopeKind] = {
     "counterparty": "counterparty",
     "escrow": "escrow",
     "rule": "rule",
+    "retention": "retention",
 }
 
 

@@ -58,6 +58,14 @@ def get_review_prefix(contract_id: str) -> str:
     return f"review/{contract_id}/"
 
 
+def _create_approval(
+    entry: SignedContract, slot: int, pin: SlotRecord, decision: DecisionRecord
+) -> Approval:
+    return Approval(
+        entry.contract_id, pin.run_id, slot, pin.snapshots, decision.escrows, decision.retention
+    )
+
+
 class Approvals:
     def __init__(
         self, resources: Resources, contracts: Contracts, decisions: Decisions, permits: Permits
@@ -129,11 +137,8 @@ class Approvals:
         record = pin_record and ledger.get_last_local(get_decision_prefix(entry.contract_id))
         if pin_record is None or record is None:
             return None
-        pin, escrows = (
-            decode(pin_record.value, SlotRecord),
-            decode(record.value, DecisionRecord).escrows,
-        )
-        return Approval(entry.contract_id, pin.run_id, attempt.slot, pin.snapshots, escrows)
+        pin, decision = decode(pin_record.value, SlotRecord), decode(record.value, DecisionRecord)
+        return _create_approval(entry, attempt.slot, pin, decision)
 
     def _create_reply(self, approval: Approval | None) -> ApprovalReply:
         return ApprovalReply(
@@ -183,7 +188,7 @@ class Approvals:
             check_approved(member, decision)
             self._contracts.cache_contract(entry)
         slot, pin = await self._pin_run(entry, request, tables)
-        return Approval(entry.contract_id, request.run_id, slot, pin.snapshots, decision.escrows)
+        return _create_approval(entry, slot, pin, decision)
 
     async def _handle_preview(self, peer: Peer, request: PreviewDecision) -> DecisionPreview:
         member = self._resources.member

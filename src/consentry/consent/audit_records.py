@@ -91,6 +91,7 @@ def _read_release(record: Record) -> _Fields:
         "buckets": release.buckets,
         "partition": release.partition,
         "recipient": release.recipient,
+        "retention": msgspec.to_builtins(release.retention),
     }
     return {
         "kind": release.kind,

@@ -111,7 +111,7 @@ class Coverage:
             return ()
         if scope.kind in MEMBER_SCOPE_KINDS:
             return [member.name for member in self._resources.environment.roster]
-        if scope.kind == "table":
+        if scope.kind in ("table", "retention"):
             return await self._resources.tables.list_tables()
         return _list_policy_names((await self._policies.get_policy()).policy, scope)
 

@@ -18,6 +18,7 @@ from consentry.model.records import (
     COVERAGE_TOPIC,
     ESCROW_USE_TOPIC,
     POLICY_PREFIX,
+    RETENTION_USE_TOPIC,
     VOID_PREFIX,
     CoverageRecord,
     DecisionRecord,
@@ -26,8 +27,10 @@ from consentry.model.records import (
     get_sequence_key,
     get_sequence_number,
 )
+from consentry.model.retention import RetentionTerm
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_review
+from consentry.policy.retention import iter_terms
 from consentry.protocol.approving import check_approved, get_coverage_end, renew_approval
 
 _DAY_SECONDS = 86400.0
@@ -72,8 +75,10 @@ class Decisions:
                 evaluation = await self.evaluate_rules(entry.contract, known.policy)
             scopes = list_scopes(entry.contract_id, entry.contract, member, evaluation)
             prefixes = [get_scope_prefix(scope) for scope in scopes]
+            tables = entry.contract.get_tables(member) if known.policy.retained_inputs else []
+            retention_prefixes = [get_scope_prefix(Scope("retention", name)) for name in tables]
             records = await self._resources.ledger.read_last(
-                [POLICY_PREFIX, VOID_PREFIX, decision_prefix, *prefixes]
+                [POLICY_PREFIX, VOID_PREFIX, decision_prefix, *prefixes, *retention_prefixes]
             )
             if self._policies.get_known_policy(records.get(POLICY_PREFIX)) is known:
                 break
@@ -81,6 +86,22 @@ class Decisions:
             get_generation(scope, records.get(prefix))
             for scope, prefix in zip(scopes, prefixes, strict=True)
         ]
+        generations = {
+            table: current.generation
+            for table, prefix in zip(tables, retention_prefixes, strict=True)
+            for current, is_revoked in [
+                get_generation(Scope("retention", table), records.get(prefix))
+            ]
+            if not is_revoked
+        }
+        terms = iter_terms(
+            known.policy.retained_inputs,
+            entry.contract,
+            member,
+            evaluation.escrows,
+            known.retention_generation,
+            generations,
+        )
         void, decision = records.get(VOID_PREFIX), records.get(decision_prefix)
         proposal = DecisionRecord(
             is_approved=evaluation.action == "approve",
@@ -92,6 +113,7 @@ class Decisions:
             escrows=evaluation.escrows,
             scopes=tuple(generation for generation, _ in states),
             void_number=get_sequence_number(get_next_void_key(void)),
+            retention=tuple(terms),
         )
         return Assessment(
             evaluation,
@@ -100,6 +122,13 @@ class Decisions:
             next((generation.scope for generation, is_revoked in states if is_revoked), None),
             decode(decision.value, DecisionRecord) if decision else None,
         )
+
+    async def preview_retention(self, entry: SignedContract) -> tuple[RetentionTerm, ...]:
+        """Return the terms that an officer's approval would state."""
+        record = self._resources.ledger.get_last_local(POLICY_PREFIX)
+        if not self._policies.get_known_policy(record).policy.retained_inputs:
+            return ()
+        return (await self.assess_contract(entry, is_by_officer=True)).proposal.retention
 
     async def evaluate_rules(self, contract: Contract, policy: Policy) -> Evaluation:
         """Like `evaluate_contract`, with the planner's proof of form if a rule needs one."""
@@ -124,17 +153,20 @@ class Decisions:
         coverage = CoverageRecord(
             contract_id, contract.title, contract.requester, proposal.escrows, proposal.scopes
         )
+        # A revocation must find the contract for as long as an escrow may keep what it added.
+        ends = (contract.expires_at + term.retention_seconds for term in proposal.retention)
+        coverage_end = max([get_coverage_end(contract), *ends])
         index_records = [
             Record(
                 get_sequence_key(f"coverage/{contract_id}/", number),
                 encode(coverage),
-                get_coverage_end(contract),
+                coverage_end,
                 topic=COVERAGE_TOPIC,
                 subject=contract_id,
             )
         ]
         # Rounded up to a whole day, so that most approvals repeat a record that is already stored.
-        use_end = (get_coverage_end(contract) // _DAY_SECONDS + 1) * _DAY_SECONDS
+        use_end = (coverage_end // _DAY_SECONDS + 1) * _DAY_SECONDS
         index_records += [
             Record(
                 f"{ESCROW_USE_TOPIC}/{escrow}/{use_end:.0f}",
@@ -143,6 +175,17 @@ class Decisions:
                 topic=ESCROW_USE_TOPIC,
             )
             for escrow in proposal.escrows
+        ]
+        index_records += [
+            Record(
+                f"{RETENTION_USE_TOPIC}/{use_end:012.0f}/{escrow}",
+                encode(escrow),
+                use_end,
+                topic=RETENTION_USE_TOPIC,
+            )
+            for escrow in dict.fromkeys(
+                name for term in proposal.retention for name in term.escrows
+            )
         ]
         if contract.reuse is not None:
             origin_key = get_origin_key(get_origin_id(contract_id))

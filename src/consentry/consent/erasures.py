@@ -1,8 +1,9 @@
-"""After a purge, has the escrows delete the saved steps that may hold the erased rows.
+"""After a purge, has the escrows delete the saved steps and cells that may hold the erased rows.
 
 No new run can use such a step, because it pins another snapshot. Safety does not depend on this.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 
@@ -12,9 +13,10 @@ from msgspec.structs import replace
 from consentry.consent.holdings import list_escrows
 from consentry.consent.messages import DeleteSavedSteps, ListHoldings
 from consentry.consent.resources import Resources
+from consentry.consent.retained_inputs import RetentionTerms
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError
+from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.tables import TableChange
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import Holding
@@ -22,6 +24,7 @@ from consentry.transport.hedging import call_member
 
 _PENDING_GROUP = "pending_erasure"
 _PAGE_COUNT_MAX = 1000
+_CELL_DELETION_TIMEOUT_SECONDS = 5.0
 _SWEEP_INTERVAL_SECONDS = 60.0
 # A run that has already received the rows may still save a step during this time.
 _REPETITION_PERIOD_SECONDS = 3600.0
@@ -33,8 +36,9 @@ class _EscrowOutcome(Struct, frozen=True):
 
 
 class Erasures:
-    def __init__(self, resources: Resources) -> None:
+    def __init__(self, resources: Resources, terms: RetentionTerms) -> None:
         self._resources = resources
+        self._terms = terms
 
     def start(self) -> None:
         # The nodes repeat at different rates, so that one usually suffices.
@@ -68,7 +72,7 @@ class Erasures:
         transport = self._resources.transport
         results: list[Holding] = []
         with contextlib.suppress(ConsentryError):
-            step_count = await call_member(transport, escrow, request)
+            step_count = await self._delete_copies(escrow, request)
             cursor = None
             for _ in range(_PAGE_COUNT_MAX):
                 listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids)
@@ -79,6 +83,19 @@ class Erasures:
                 cursor = page[-1].position
         return None
 
+    async def _delete_copies(self, escrow: str, request: DeleteSavedSteps) -> int:
+        """Return the number of deleted steps."""
+        step_count = await call_member(self._resources.transport, escrow, request)
+        # The deletion of cells continues until it has its receipts.
+        deletion = self._resources.tasks.start(
+            self._terms.delete_erased_cells(escrow, request.table)
+        )
+        await asyncio.wait([deletion], timeout=_CELL_DELETION_TIMEOUT_SECONDS)
+        if not deletion.done():
+            raise UnavailableError(f"{escrow} has not deleted the retained cells yet")
+        deletion.result()
+        return step_count
+
     async def _repeat_deletions(self) -> None:
         resources = self._resources
         for record in resources.ledger.list_open_local(_PENDING_GROUP):
@@ -87,7 +104,7 @@ class Erasures:
             for escrow in await list_escrows(resources):
                 is_deleted = False
                 with contextlib.suppress(ConsentryError):
-                    await call_member(resources.transport, escrow, request)
+                    await self._delete_copies(escrow, request)
                     is_deleted = True
                 is_final &= is_deleted
             if is_final:

@@ -101,7 +101,7 @@ class Holdings:
         for requester, contract_ids in by_requester.items():
             notify_requester(resources, requester, contract_ids)
         # An escrow's error is its final answer, and must not cancel the other requests.
-        tasks = [resources.tasks.start(self._collect_receipts(*item)) for item in by_escrow.items()]
+        tasks = [resources.tasks.start(self.collect_receipts(*item)) for item in by_escrow.items()]
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _sweep_deletions(self) -> None:
@@ -120,19 +120,22 @@ class Holdings:
         finally:
             self._repeated_keys.remove(record.key)
 
-    async def _collect_receipts(self, escrow: str, contract_ids: Sequence[str]) -> None:
+    async def collect_receipts(
+        self, escrow: str, contract_ids: Sequence[str], object_ids: tuple[str, ...] | None = None
+    ) -> None:
+        """Send `DeleteDerivedData` until `escrow` answers, and record its receipts."""
         starts = iter(range(0, len(contract_ids), _DELETION_BATCH_SIZE))
 
         async def delete_batches() -> None:
             for start in starts:
-                await self._delete_batch(escrow, contract_ids[start : start + _DELETION_BATCH_SIZE])
+                batch = tuple(contract_ids[start : start + _DELETION_BATCH_SIZE])
+                await self._delete_batch(escrow, DeleteDerivedData(batch, object_ids))
 
         await gather_or_cancel(delete_batches() for _ in range(_DELETION_CONCURRENCY))
 
-    async def _delete_batch(self, escrow: str, contract_ids: Sequence[str]) -> None:
+    async def _delete_batch(self, escrow: str, request: DeleteDerivedData) -> None:
         resources = self._resources
         random = resources.environment.random
-        request = DeleteDerivedData(tuple(contract_ids))
         # Not hedged: a second node would sign a second receipt for the same objects.
         nodes = cycle(resources.transport.rank_nodes(escrow))
         receipts = await retry_while_unavailable(
@@ -141,7 +144,7 @@ class Holdings:
         records = []
         for signed in receipts:
             contract_id = resources.signer.verify(signed, DeletionReceipt).contract_id
-            if signed.member == escrow and contract_id in contract_ids:
+            if signed.member == escrow and contract_id in request.contract_ids:
                 key = f"deletion/{contract_id}/{escrow}/{signed.digest[:16]}"
                 records.append(
                     resources.create_record(key, signed, topic=AUDIT_TOPIC, subject=contract_id)

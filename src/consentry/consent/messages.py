@@ -9,6 +9,7 @@ from consentry.engine.interface import JoinKeys
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Attempt, FenceReceipt
 from consentry.model.identity import NodeId
+from consentry.model.retention import CellSet
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
 from consentry.model.stages import FragmentLayout
@@ -19,6 +20,7 @@ from consentry.transport.interface import Lane, Request
 CATALOG_LIFETIME_SECONDS = 30.0
 ATTEMPT_COUNT_MAX = 256  # Per request
 BUCKET_COUNT_MAX = 160  # A stage's output has up to the square of this many pieces
+CELL_SET_COUNT_MAX = 4096  # Per input
 _INPUT_COUNT_MAX = 1024
 
 _AttemptId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -143,6 +145,8 @@ class InputRequest(Struct, frozen=True):
     keys: JoinKeys | None = None  # For the target of a `KeyFlow`
     is_first_hop: bool = False  # With `keys`: asks for `KeyFlow.first_hop_sql`
     is_matched: bool = False  # For the target of a `LocalJoin`, whose check has passed
+    # Asks for a selection of cells instead of rows, and lists those that the node holds
+    cells: Annotated[tuple[CellSet, ...], Meta(max_length=CELL_SET_COUNT_MAX)] | None = None
 
 
 class BucketRequest(Struct, frozen=True):
@@ -241,6 +245,7 @@ class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
     """Approver to escrow, after a revocation. Returns each `DeletionReceipt` issued so far."""
 
     contract_ids: tuple[str, ...]
+    object_ids: tuple[str, ...] | None = None  # Only these of the contracts' objects
 
 
 class ListHoldings(Request[tuple[Holding, ...]], frozen=True):

@@ -20,6 +20,8 @@ class PolicyVersion(Struct, frozen=True):
     policy: Policy
     user: str
     proposed_by: str | None = None  # The first officer, if the version needed two
+    # The last version that may be stricter than its predecessor, and so ended all retention terms
+    retention_generation: int = 0
 
     @property
     def successor_key(self) -> str:
@@ -82,7 +84,12 @@ class Policies:
                 proposed_by = await self._find_first_officer(user, policy, current)
             if base_version <= current.version:
                 key = get_sequence_key(POLICY_PREFIX, base_version + 1)
-                proposal = PolicyVersion(base_version + 1, policy, user.name, proposed_by)
+                generation = current.retention_generation
+                if current.policy.retained_inputs and list_loosenings(policy, current.policy):
+                    generation = base_version + 1
+                proposal = PolicyVersion(
+                    base_version + 1, policy, user.name, proposed_by, generation
+                )
                 chosen = await resources.ledger.decide(
                     [resources.create_record(key, proposal, topic=AUDIT_TOPIC)]
                 )

@@ -20,7 +20,7 @@ from consentry.consent.scopes import get_generation
 from consentry.ledger.interface import Record
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract, is_recipient
-from consentry.model.description import describe_flows, summarize_contract
+from consentry.model.description import describe_flows, describe_terms, summarize_contract
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
@@ -317,6 +317,7 @@ class Reviews:
             decided_by = [item.user for item in await self._list_endorsements(contract_id)]
             message = decode(review.value, ReviewRecord).message if review else ""
             conditions = Conditions()
+            terms = await self._decisions.preview_retention(entry) if state == "pending" else ()
         else:
             decision = decode(decision_record.value, DecisionRecord)
             if not decision.is_approved:
@@ -327,7 +328,7 @@ class Reviews:
             decided_by = decision.officers or [
                 f"rule:{decision.rule}" if decision.rule else "policy"
             ]
-            message, conditions = decision.message, decision.conditions
+            message, conditions, terms = decision.message, decision.conditions, decision.retention
         is_expired = self._resources.environment.get_time() >= contract.expires_at
         return ContractInfo(
             contract_id=contract_id,
@@ -340,7 +341,10 @@ class Reviews:
             message=message,
             conditions=conditions,
             flows=describe_flows(contract),
-            summary=summarize_contract(contract),
+            summary=(
+                *summarize_contract(contract),
+                *describe_terms(contract, self._resources.member, terms),
+            ),
             template_hash=get_template_hash(contract),
             function_hash=get_function_hash(contract),
             contract=contract,

@@ -18,6 +18,7 @@ from consentry.model.plan import (
     PlanRequest,
     ReuseRequest,
 )
+from consentry.model.retention import CellSet, StoredCellSet
 from consentry.model.stages import FragmentKeys, Stage, StagePlan, StageRequest
 from consentry.model.storage import Blob
 from consentry.runtime.priority import Priority
@@ -60,6 +61,16 @@ class ScanEstimate(Struct, frozen=True):
     output_row_bytes: float  # The Arrow size of the output, per such row
 
 
+class CellScan(Struct, frozen=True, kw_only=True):
+    """Makes a scan output a selection, keys and missing cells, for `Workspace.load_cells`."""
+
+    projection: str  # From `find_projection`
+    secret: bytes  # From which the keys of this table and escrow derive
+    contract_id: str
+    retained: dict[int, CellSet]  # Those whose keys may be sent, by index in the request
+    fills: dict[str, tuple[str, float]]  # By column: the term id and the expiry of new cells
+
+
 class Scan(Struct, frozen=True):
     """Evaluates `fragment.sql` with the relation `source` bound to the given Parquet parts."""
 
@@ -71,6 +82,7 @@ class Scan(Struct, frozen=True):
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` reads `JOIN_KEYS_RELATION`
     requester: str = ""  # "member/user". Requesters share the workers fairly
     estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
+    cells: CellScan | None = None
 
     def estimate_output_bytes(self) -> float:
         if self.estimate is None:
@@ -98,6 +110,22 @@ class StagedStream(Struct, frozen=True):
 
     parts: tuple[StagedPart, ...]
     estimates: tuple[InputEstimate, ...] = ()
+
+
+class CellLoad(Struct, frozen=True, kw_only=True):
+    part: StagedPart  # The output of a scan with a `CellScan`
+    columns: tuple[Column, ...]
+    retained: list[tuple[str, StoredCellSet]]  # As in the request, with the id of each one's object
+    object_id: str  # For the new cells that have a term
+    object_bytes_max: int  # Past this size, or on a full disk, no new cell is kept
+    requester: str
+
+
+class LoadedCells(Struct, frozen=True):
+    part: StagedPart | None  # None if the sets in `set_indexes` are missing or damaged
+    set_indexes: list[int]  # Those of `CellLoad.retained` that were read
+    stored: list[StoredCellSet]  # The contents of the new object
+    object_bytes: int
 
 
 class StagedInput(Struct, frozen=True):
@@ -197,6 +225,12 @@ class Workspace(Protocol):
         for a broken stream. Cancellation resets the connection and discards the partial data.
         """
 
+    async def load_cells(self, load: CellLoad) -> LoadedCells:
+        """Stage exactly the selected rows. Raises `UnavailableError` for a malformed answer.
+
+        Whatever the outcome, the caller must record or delete the object `load.object_id`.
+        """
+
     async def compute(self, job: Job) -> JobOutput:
         """Run the job in the sandbox.
 
@@ -234,7 +268,21 @@ class Workspace(Protocol):
         """Like `stop`, but also wait until the workers have exited, and wipe the staged data."""
 
 
+class CellStore(Protocol):
+    """The objects of retained cells on this node's disk. It holds none of their keys."""
+
+    def list_objects(self) -> list[str]: ...
+
+    async def read_index(self, object_id: str) -> list[StoredCellSet]:
+        """Return no set if the object is missing or its index is damaged."""
+
+    async def delete_object(self, object_id: str) -> None: ...
+
+
 class Engine(Protocol):
+    @property
+    def cells(self) -> CellStore: ...
+
     async def find_tables(
         self, queries: tuple[tuple[str, str], ...]
     ) -> list[tuple[str | None, str]]:

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, TypeVar, cast
 
+from consentry.engine.cell_store import FileCellStore
 from consentry.engine.config import EngineConfig
 from consentry.engine.encryption import ObjectReader
 from consentry.engine.incoming import StreamClient
@@ -65,6 +66,7 @@ class WorkerEngine:
         self._server = StreamServer(config, self._scanners, self._create_sender)
         self._client = StreamClient(config, environment.roster, self._create_receiver)
         self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
+        self.cells = FileCellStore(config, self._spawner, self._supervisor)
         self._members = tuple(environment.roster)
         environment.roster.add_listener(self._apply_roster)
 
@@ -168,7 +170,7 @@ class WorkerEngine:
     def create_workspace(self) -> Workspace:
         self._spawner.check_sandbox()
         self._runner.pool.prestart()
-        return AttemptWorkspace(self._client, self._runner, self._supervisor)
+        return AttemptWorkspace(self._client, self._runner, self._supervisor, self.cells)
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         try:

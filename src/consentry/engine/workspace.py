@@ -1,17 +1,21 @@
 """The staged inputs and running operations of one attempt."""
 
 import asyncio
+import contextlib
 import io
 from collections import Counter
 from collections.abc import Coroutine, Iterable, Sequence
 from itertools import count
 from typing import Any, TypeVar, cast
 
+from consentry.engine.cell_store import FileCellStore
 from consentry.engine.incoming import StreamClient
 from consentry.engine.interface import (
+    CellLoad,
     Job,
     JobOutput,
     JoinKeys,
+    LoadedCells,
     OutgoingStream,
     StagedPart,
     StagedStream,
@@ -29,7 +33,10 @@ ResultT = TypeVar("ResultT")
 
 
 class AttemptWorkspace:
-    def __init__(self, client: StreamClient, runner: JobRunner, supervisor: Supervisor) -> None:
+    def __init__(
+        self, client: StreamClient, runner: JobRunner, supervisor: Supervisor, cells: FileCellStore
+    ) -> None:
+        self._cells = cells
         self._client = client
         self._runner = runner
         self._supervisor = supervisor
@@ -50,6 +57,9 @@ class AttemptWorkspace:
     ) -> StagedStream:
         staging = self._stage_stream(node, request, input_count, is_large, stalled)
         return await self._run_operation(staging, is_stream=True)
+
+    async def load_cells(self, load: CellLoad) -> LoadedCells:
+        return await self._run_operation(self._stage_cells(load))
 
     async def compute(self, job: Job) -> JobOutput:
         return await self._run_operation(self._runner.run(job, self._get_inputs(job)))
@@ -94,6 +104,18 @@ class AttemptWorkspace:
         if files:
             # Closing frees the files' pages, which takes time.
             asyncio.get_running_loop().run_in_executor(None, _close_files, files)
+
+    async def _stage_cells(self, load: CellLoad) -> LoadedCells:
+        with contextlib.ExitStack() as cleanup:
+            file = cleanup.enter_context(self._cells.create_output_file())
+            output = await self._cells.load_cells(self._get_part(load.part), load, file)
+            if output.segments is None:
+                return LoadedCells(None, output.set_indexes, [], 0)
+            cleanup.pop_all()
+        data = SegmentFile(file, output.segments)
+        self._staged_bytes += data.byte_count
+        part = self._add_part(data)
+        return LoadedCells(part, output.set_indexes, output.stored, output.object_bytes)
 
     async def _stage_task(
         self, job: Job, inputs: list[InputPart], task: StageTask

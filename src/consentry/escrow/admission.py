@@ -13,6 +13,8 @@ from consentry.model.views import Phase
 from consentry.runtime.priority import Priority, PrioritySemaphore
 from consentry.runtime.timings import enter_phase
 
+RETAINED_BYTES = 3 << 30
+
 _JOB_MEMORY_BYTES_MIN = 1 << 30
 _SMALL_ATTEMPT_COUNT = 64  # Each has a connection and a file per owner
 _STAGED_BYTES_PER_MEMORY_BYTE = 4
@@ -25,6 +27,7 @@ class EscrowLimits:
     job_count: int
     intermediate_bytes: int
     partition_bytes: int
+    retained_bytes: int = RETAINED_BYTES
 
 
 def format_requester(contract: Contract) -> str:

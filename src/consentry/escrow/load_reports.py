@@ -11,6 +11,7 @@ from consentry.escrow.executions import Executions
 from consentry.escrow.history import RunHistory
 from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.messages import GetNodeLoad, Level, NodeLoad, Offer, ProbeEscrow
+from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.model.errors import PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.runs import get_requester
@@ -33,12 +34,14 @@ class LoadReports:
         admission: Admission,
         executions: Executions,
         intermediates: Intermediates,
+        retained: RetainedInputs,
     ) -> None:
         self._resources = resources
         self._policies = policies
         self._admission = admission
         self._executions = executions
         self._intermediates = intermediates
+        self._retained = retained
         # The time, the run id and the offered node
         self._offers: deque[tuple[float, str, NodeId]] = deque(maxlen=_OFFER_COUNT_MAX)
 
@@ -98,7 +101,11 @@ class LoadReports:
 
     def _has_inputs(self, requester: str, probe: ProbeEscrow) -> bool:
         """Return whether the run may share data with earlier or concurrent runs at this escrow."""
-        return probe.saves_steps or self._intermediates.has_steps(requester, probe.approvers)
+        return (
+            probe.saves_steps
+            or self._intermediates.has_steps(requester, probe.approvers)
+            or self._retained.has_cells(probe.approvers)
+        )
 
     def _count_offers(self, node: NodeId) -> int:
         oldest_time = asyncio.get_running_loop().time() - _OFFER_SECONDS

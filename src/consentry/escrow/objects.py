@@ -10,12 +10,14 @@ from consentry.model.contract import Conditions, ReuseTerms
 from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
 from consentry.model.plan import Parameter, Step
+from consentry.model.retention import RetentionTerm
 from consentry.model.storage import Blob
 
 RESULT_GROUP = "result"
 RESULT_TOPIC = "result"
 RESULT_ORIGIN_TOPIC = "result_origin"
 INTERMEDIATE_GROUP = "intermediate"
+RETAINED_GROUP = "retained_input"
 PARTIAL_OUTPUT_GROUP = "partial_output"
 
 
@@ -94,6 +96,19 @@ class Intermediate(StoredObject, frozen=True, kw_only=True):
     owners: tuple[str, ...]
     step: Step
     parameters: tuple[Parameter, ...]
+
+
+class RetainedCells(StoredObject, frozen=True, kw_only=True):
+    """Cells of one owner's table, on one node. No later result derives from `contract_id`."""
+
+    group: ClassVar[str] = RETAINED_GROUP
+    node: NodeId
+    terms: tuple[RetentionTerm, ...]
+    part_ids: tuple[str, ...]
+
+    @property
+    def owner(self) -> str:
+        return next(iter(self.snapshots))
 
 
 class PartialOutput(StoredObject, frozen=True, kw_only=True):

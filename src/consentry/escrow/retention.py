@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from itertools import chain
+from typing import Literal
 
 from consentry.consent.messages import DeleteDerivedData, DeleteSavedSteps, ListHoldings
 from consentry.consent.resources import Resources
@@ -12,12 +13,15 @@ from consentry.escrow.objects import (
     RESULT_GROUP,
     RESULT_ORIGIN_TOPIC,
     RESULT_TOPIC,
+    RETAINED_GROUP,
     Intermediate,
     PartialOutput,
+    RetainedCells,
     StoredObject,
     StoredResult,
     get_result_key,
 )
+from consentry.escrow.retained_inputs import list_retained_cells
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
@@ -28,6 +32,10 @@ from consentry.transport.interface import Peer
 
 _SWEEP_INTERVAL_SECONDS = 60.0
 _RECEIPT_TOPIC = "issued_receipt"
+_HOLDING_KINDS: dict[str, Literal["result", "intermediate", "retained_input"]] = {
+    RESULT_GROUP: "result",
+    RETAINED_GROUP: "retained_input",
+}
 
 
 class Retention:
@@ -62,12 +70,13 @@ class Retention:
             await self._resources.ledger.append(closures, is_urgent=False)
 
     async def _list_intermediates(self) -> list[StoredObject]:
-        """Return the saved steps and the partial outputs."""
+        """Return the saved steps, the partial outputs and the retained cells."""
         groups = map(self._resources.ledger.list_open, (INTERMEDIATE_GROUP, PARTIAL_OUTPUT_GROUP))
         steps, outputs = await gather_or_cancel(groups)
         return [
             *(decode(record.value, Intermediate) for record in steps),
             *(decode(record.value, PartialOutput) for record in outputs),
+            *await list_retained_cells(self._resources),
         ]
 
     async def _select_stored(self, results: Iterable[StoredResult]) -> list[StoredResult]:
@@ -91,7 +100,7 @@ class Retention:
         await gather_or_cancel(
             resources.blobs.delete(item.blob)
             for item in objects
-            if not isinstance(item, Intermediate)
+            if not isinstance(item, Intermediate | RetainedCells)
         )
         closures = [resources.create_closure(item.key) for item in objects]
         await resources.ledger.append([*closures, *receipts])
@@ -128,7 +137,7 @@ class Retention:
             Holding(
                 resources.member,
                 item.blob.blob_id,
-                "result" if isinstance(item, StoredResult) else "intermediate",
+                _HOLDING_KINDS.get(item.group, "intermediate"),
                 item.label,
                 item.contract_id,
                 tuple(item.snapshots[peer.member]),
@@ -141,6 +150,10 @@ class Retention:
 
     async def _handle_deletion(self, peer: Peer, request: DeleteDerivedData) -> tuple[Signed, ...]:
         derived = await self._find_derived(peer.member, request.contract_ids)
+        if request.object_ids is not None:
+            object_ids = set(request.object_ids)
+            for items in derived.values():
+                items[:] = [item for item in items if item.blob.blob_id in object_ids]
         # Read after the objects, so that it finds the receipt of each one that was seen as deleted.
         subjects = (f"{peer.member}/{contract_id}" for contract_id in derived)
         earlier = await self._list_records(_RECEIPT_TOPIC, subjects)

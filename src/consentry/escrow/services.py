@@ -14,6 +14,7 @@ from consentry.escrow.jobs import Jobs
 from consentry.escrow.join_keys import KeySender
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
+from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.retention import Retention
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.staging import Stager
@@ -30,15 +31,18 @@ def start_escrow(
 ) -> None:
     cancellations = Cancellations(resources)
     runner = AttemptRunner(resources, contracts, attempts)
-    stager = Stager(resources, attempts, KeySender(resources, releases), admission.partition_bytes)
+    retained = RetainedInputs(resources, limits.retained_bytes)
+    key_sender = KeySender(resources, releases)
+    stager = Stager(resources, attempts, key_sender, retained, admission.partition_bytes)
     intermediates = Intermediates(resources, contracts.plans, limits.intermediate_bytes)
     retention = Retention(resources, intermediates)
     sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner)
     jobs = Jobs(resources, contracts, admission, runner, stager, sessions, intermediates, retention)
     executions = Executions(resources, contracts, policies, cancellations, jobs, intermediates)
     executions.start()
-    LoadReports(resources, policies, admission, executions, intermediates).start()
+    LoadReports(resources, policies, admission, executions, intermediates, retained).start()
     cancellations.start()
     sessions.start()
     ResultSender(resources, attempts, releases).start()
     retention.start()
+    retained.start()

@@ -10,7 +10,9 @@ from consentry.consent.messages import InputRequest, ReleaseRequest
 from consentry.consent.resources import Resources
 from consentry.engine.interface import InputEstimate, StagedInput, StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
+from consentry.escrow.cell_pulls import CellPuller
 from consentry.escrow.join_keys import KeySender, KeySet
+from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.stream_hedging import pull_from_replicas
 from consentry.escrow.stripes import (
     OwnerEstimate,
@@ -61,19 +63,27 @@ async def pull_from_owner(
 
 class Stager:
     def __init__(
-        self, resources: Resources, attempts: Attempts, key_sender: KeySender, large_bytes: int
+        self,
+        resources: Resources,
+        attempts: Attempts,
+        key_sender: KeySender,
+        retained: RetainedInputs,
+        large_bytes: int,
     ) -> None:
         """Inputs that may exceed `large_bytes` together wait until every owner has answered."""
         self._resources = resources
         self._attempts = attempts
         self._key_sender = key_sender
+        self._retained = retained
         self._large_bytes = large_bytes
 
     async def run_staging(
         self, execution: Execution, operation: Callable[["Staging"], Awaitable[None]]
     ) -> list[StagedInput]:
         """Return what `operation` stages, by owner, or raise once an approver is unavailable."""
-        staging = Staging(self._resources, self._key_sender, execution, self._large_bytes)
+        staging = Staging(
+            self._resources, self._key_sender, self._retained, execution, self._large_bytes
+        )
         await wait_for_first([operation(staging), self._attempts.watch_approvers(execution.held)])
         return staging.list_inputs()
 
@@ -82,8 +92,14 @@ class Staging:
     """Asks one node of each owner, which sends either the rows or estimates and stripes."""
 
     def __init__(
-        self, resources: Resources, key_sender: KeySender, execution: Execution, large_bytes: int
+        self,
+        resources: Resources,
+        key_sender: KeySender,
+        retained: RetainedInputs,
+        execution: Execution,
+        large_bytes: int,
     ) -> None:
+        self._retained = retained
         self.execution = execution
         self._resources = resources
         self._key_sender = key_sender
@@ -199,6 +215,21 @@ class Staging:
         is_large: bool = False,
     ) -> Sequence[InputEstimate]:
         """Stage `inputs` from any replica, or return the estimates that it sends instead."""
+        puller = CellPuller(self._resources, self._retained, self.execution, owner)
+        pull = partial(self._pull_from_owner, owner, node_offset, is_large)
+        stream = await puller.pull_stream(inputs, unannounced_bytes_max, pull)
+        for item, part in zip(inputs, stream.parts, strict=False):
+            self._parts[owner][item.fragment_name, self._round_index, item.stripe.start] = part
+        return stream.estimates
+
+    async def _pull_from_owner(
+        self,
+        owner: str,
+        node_offset: int,
+        is_large: bool,
+        inputs: Sequence[InputRequest],
+        unannounced_bytes_max: int | None,
+    ) -> StagedStream:
         execution, transport = self.execution, self._resources.transport
         tags = execution.held.get_tags(owner)
         payload = encode(
@@ -218,10 +249,7 @@ class Staging:
             return stream
 
         nodes = rank_from_node(transport, execution.held.approvers[owner])
-        stream = await pull_from_owner(self._resources, nodes, pull_from_node, node_offset)
-        for item, part in zip(inputs, stream.parts, strict=False):
-            self._parts[owner][item.fragment_name, self._round_index, item.stripe.start] = part
-        return stream.estimates
+        return await pull_from_owner(self._resources, nodes, pull_from_node, node_offset)
 
     def _count_nodes(self, owner: str) -> int:
         return len(self._resources.transport.rank_nodes(owner))

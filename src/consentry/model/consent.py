@@ -7,8 +7,9 @@ from msgspec import Struct
 from consentry.model.contract import Conditions
 from consentry.model.encoding import compute_digest
 from consentry.model.identity import NodeId
+from consentry.model.retention import RetentionTerm
 
-ScopeKind = Literal["contract", "table", "purpose", "counterparty", "escrow", "rule"]
+ScopeKind = Literal["contract", "table", "purpose", "counterparty", "escrow", "rule", "retention"]
 MEMBER_SCOPE_KINDS: tuple[ScopeKind, ...] = ("counterparty", "escrow")
 
 # owner -> table -> snapshot id
@@ -33,6 +34,7 @@ class Approval(Struct, frozen=True):
     slot: int
     snapshots: dict[str, str]
     escrows: tuple[str, ...]  # The contract's escrows that this approver accepts
+    retention: tuple[RetentionTerm, ...] = ()  # What those escrows may keep of its releases
 
 
 class PartitionScheme(Struct, frozen=True):
@@ -85,6 +87,7 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     epoch: int = 0  # Of the issuer's latest hold. Its next hold voids the permit
     plan_id: str = ""  # Execution only: names the plan that the issuer derived from the contract
     has_column_limits: bool = False  # Execution only: the issuer limits a table that is read
+    retention: tuple[RetentionTerm, ...] = ()  # Execution only: its terms with this escrow
 
 
 class FenceReceipt(Struct, frozen=True):

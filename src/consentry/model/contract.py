@@ -80,6 +80,7 @@ class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     reuse: ReuseDraft | None = None
     share_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
     omit_small_groups: bool = False  # Groups below `min_group_size` then do not refuse the run
+    retain_inputs: bool = True  # If false, the run adds nothing to an escrow's retained inputs
 
 
 class ReuseTerms(Struct, frozen=True):
@@ -115,6 +116,7 @@ class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     plan: Flows  # The approved upper bound. `consent.plans` derives what a run executes.
     conditions: Conditions = Conditions()
     reuse: ReuseTerms | None = None
+    retain_inputs: bool = True
     max_runs: int
     created_at: float
     expires_at: float

@@ -11,6 +11,7 @@ from consentry.model.flows import FragmentFlow, JoinKeyFlow
 from consentry.model.hashes import get_function_hash
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Fragment
+from consentry.model.retention import RetentionTerm
 from consentry.model.views import Flow, SharedKeys
 
 # A longer value is referenced by name, because a filter may repeat it once for every owner.
@@ -43,6 +44,24 @@ def summarize_contract(contract: Contract) -> tuple[str, ...]:
         *_describe_retention(contract),
         *_describe_conditions(contract),
     )
+
+
+def describe_terms(contract: Contract, owner: str, terms: Iterable[RetentionTerm]) -> Iterator[str]:
+    """Yield a sentence for each retention term of the approval of `owner`."""
+    for term in terms:
+        escrows = _join_names(term.escrows, "or")
+        cells = f"{_name_items('column', term.columns)} of its table {term.table}"
+        if contract.retain_inputs:
+            yield (
+                f"The policy of {owner} lets {escrows} keep the released cells of {cells}, "
+                f"encrypted, for {format_duration(term.retention_seconds)}. Another run can read "
+                f"them only under its own approval, for which {owner} sends the keys again."
+            )
+        else:
+            yield (
+                f"Where {escrows} already keeps cells of {cells}, {owner} sends their keys "
+                "instead. This contract adds nothing to what it keeps."
+            )
 
 
 def describe_fragment_failure(fragment: Fragment, owner: str) -> str:
@@ -244,7 +263,8 @@ def _describe_retention(contract: Contract) -> Iterator[str]:
     )
     result_retention = "The escrow keeps the result, encrypted, until the contract expires"
     if (reuse := contract.reuse) is None:
-        yield f"{result_retention}, and nothing else after the run."
+        inputs = ", unless an owner lets it retain that owner's cells" * contract.retain_inputs
+        yield f"{result_retention}, and nothing else after the run{inputs}."
         return
     yield f"{result_retention}."
     yield (

@@ -44,6 +44,7 @@ id, if any, as their subject.
 | `event/<id>` *                           | `EventRecord`                                |
 | `audit_index/<field>=<value>/<time>`     | Empty; see `get_audit_index_fields`          |
 | `escrow_use/<escrow>/<time>`             | Escrow name; an approval names it until then |
+| `retention_use/<time>/<escrow>`          | Escrow name; it may retain cells until then  |
 """
 
 from typing import Any, Literal
@@ -55,6 +56,7 @@ from consentry.model.consent import Attempt, Scope, ScopeKind
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason
 from consentry.model.identity import MemberInfo, NodeId
+from consentry.model.retention import RetentionTerm
 from consentry.model.signing import Signed
 
 AUDIT_TOPIC = "audit"
@@ -63,6 +65,7 @@ AUDIT_INDEX_PERIOD_SECONDS = 60.0
 CONTRACT_TOPIC = "contract"
 COVERAGE_TOPIC = "coverage"
 ESCROW_USE_TOPIC = "escrow_use"
+RETENTION_USE_TOPIC = "retention_use"
 POLICY_PREFIX = "policy/"
 ROSTER_PREFIX = "roster/"
 VOID_PREFIX = "void/"
@@ -143,6 +146,7 @@ class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     escrows: tuple[str, ...] = ()
     scopes: tuple[ScopeGeneration, ...] = ()
     void_number: int = 0  # The number of the `void/` record that would void this approval
+    retention: tuple[RetentionTerm, ...] = ()
 
 
 class CoverageRecord(Struct, frozen=True):
@@ -176,6 +180,13 @@ class PermitSet(Struct, frozen=True):
     permits: tuple[Signed, ...]  # `Permit` documents, one for each approver
 
 
+class RetentionNote(Struct, frozen=True):
+    """Says that a release sent a selection of cells, so its byte count is only what was new."""
+
+    reused_columns: tuple[str, ...]  # The escrow may have been sent keys of cells of these
+    retained_until: dict[str, float]  # By column: until when it may keep the new cells
+
+
 class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """An owner's rows of a fragment or their size estimate, or an escrow's join keys or result."""
 
@@ -193,6 +204,7 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     buckets: str | None = None  # Such as "2, 7 of 10", if the stream has only these hash buckets
     partition: str | None = None  # Such as "2 of 5". Only in records of releases up to 0.3.0
     recipient: str | None = None  # Delivery only: "<member>/<user>"
+    retention: RetentionNote | None = None
 
     def list_index_terms(self) -> list[str]:
         table_terms = [f"table={self.table}"] if self.table else []

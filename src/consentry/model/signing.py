@@ -56,6 +56,11 @@ class Signer:
         signature = self._key.sign(_build_message(type(document), payload)).signature
         return Signed(self._member, payload, signature)
 
+    def derive_key(self, context: bytes) -> bytes:
+        """Return 32 secret bytes that are equal on all nodes of the member."""
+        key, person = bytes(self._key), b"consentry/derive"
+        return hashlib.blake2b(context, key=key, person=person, digest_size=32).digest()
+
     def create_tags(
         self, signed: Signed, document_type: type, members: Iterable[str]
     ) -> dict[str, bytes]:

@@ -191,7 +191,7 @@ class Holding(Struct, frozen=True):
 
     escrow: str
     object_id: str
-    kind: Literal["result", "intermediate"]
+    kind: Literal["result", "intermediate", "retained_input"]
     label: str
     contract_id: str
     tables: tuple[str, ...]

@@ -11,6 +11,7 @@ import psutil
 from msgspec import Struct, field
 
 from consentry.engine.config import JOB_DISK_BYTES, JOB_TIMEOUT_SECONDS, RESULT_BYTES
+from consentry.escrow.admission import RETAINED_BYTES
 from consentry.model.conversion import convert_document
 from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.model.files import check_format_version, read_versioned_file
@@ -42,6 +43,7 @@ class NodeLimits(Struct, frozen=True, kw_only=True):
     thread_count: int = field(default_factory=_get_core_count)  # Per job
     job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
     intermediate_bytes: int = 20 * 1024**3
+    retained_bytes: int = RETAINED_BYTES  # Of the cells that owners allow this node to keep
     partition_bytes: int = 256 * 1024**2  # Arrow size of the inputs above which a run has stages
     job_disk_bytes: int = JOB_DISK_BYTES
     result_bytes: int = RESULT_BYTES

@@ -167,7 +167,11 @@ def _create_context(
     blobs = ReplicatedBlobStore(environment, transport, ledger, blob_directory)
     tables = TableStore(environment, ledger, blobs, engine)
     escrow_limits = EscrowLimits(
-        limits.memory_bytes, limits.job_count, limits.intermediate_bytes, limits.partition_bytes
+        limits.memory_bytes,
+        limits.job_count,
+        limits.intermediate_bytes,
+        limits.partition_bytes,
+        limits.retained_bytes,
     )
     return NodeContext(
         config=config,

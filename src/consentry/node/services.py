@@ -19,6 +19,7 @@ from consentry.consent.permits import Permits
 from consentry.consent.policies import Policies
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
+from consentry.consent.retained_inputs import RetentionTerms
 from consentry.consent.reviews import Reviews
 from consentry.consent.revocations import Revocations
 from consentry.consent.witnesses import Witnesses
@@ -71,7 +72,8 @@ class Services:
         self.catalog = CatalogPublisher(resources, self.policies)
         self.reviews = Reviews(resources, contracts, decisions)
         self.holdings = Holdings(resources)
-        self.erasures = Erasures(resources)
+        terms = RetentionTerms(resources, self.policies, self.holdings)
+        self.erasures = Erasures(resources, terms)
         coverage = Coverage(resources, contracts, self.policies)
         older_attempts = OlderAttempts(resources, attempts, releases)
         self.witnesses = Witnesses(resources)
@@ -96,7 +98,7 @@ class Services:
             drafter.start,
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
-            FragmentSender(resources, contracts, releases).start,
+            FragmentSender(resources, contracts, releases, terms).start,
             partial(
                 start_escrow,
                 resources,
@@ -113,6 +115,7 @@ class Services:
             coordinator.start,
             self.reviews.start,
             self.holdings.start,
+            terms.start,
             self.erasures.start,
             self.revocations.start,
             self.deliveries.start,

@@ -8,12 +8,14 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ReleaseRequest
 from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
+from consentry.consent.retained_inputs import RetentionTerms
 from consentry.engine.interface import OutgoingStream
 from consentry.model.consent import get_permitted_snapshots
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError
-from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord, RetentionNote
 from consentry.model.tasks import gather_or_cancel
+from consentry.owner.cells import create_cell_release
 from consentry.owner.scans import add_bucket_hash, create_release_scan
 from consentry.owner.stripes import estimate_inputs
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
@@ -21,7 +23,14 @@ from consentry.transport.dispatch import DECODE_ERRORS
 
 
 class FragmentSender:
-    def __init__(self, resources: Resources, contracts: Contracts, releases: ReleaseLog) -> None:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        releases: ReleaseLog,
+        terms: RetentionTerms,
+    ) -> None:
+        self._terms = terms
         self._resources = resources
         self._contracts = contracts
         self._releases = releases
@@ -68,6 +77,15 @@ class FragmentSender:
             if request.unannounced_bytes_max is not None:
                 node_count = len(resources.environment.roster.get_member(resources.member).nodes)
                 estimates = estimate_inputs(scans, node_count, request.unannounced_bytes_max)
+            notes: list[RetentionNote | None] = [None] * len(scans)
+            for index, item in enumerate(request.inputs):
+                if item.cells is not None and not (estimates or buckets):
+                    state, own = self._terms.get_state(), permits[resources.member]
+                    cells = create_cell_release(
+                        resources, state, contract, attempt, own, item, scans[index]
+                    )
+                    scans[index], notes[index] = cells.scan, cells.note
+                    guard = list(dict.fromkeys(guard + cells.guard))
             stream_id = resources.environment.create_id()
             records = [
                 ReleaseRecord(
@@ -83,8 +101,9 @@ class FragmentSender:
                     snapshot_id=snapshots[scan.fragment.table],
                     stream_id=stream_id,
                     buckets=str(buckets) if buckets else None,
+                    retention=note,
                 )
-                for scan in scans
+                for scan, note in zip(scans, notes, strict=True)
             ]
             async with self._log_releases(stream, records, permit_set, guard):
                 if buckets:

@@ -16,6 +16,7 @@ from consentry.model.plan import ColumnUse
 from consentry.model.views import DecisionAction
 from consentry.policy.parameter_limits import ParameterLimits, normalize_limits
 from consentry.policy.preconditions import check_preconditions
+from consentry.policy.retention import RetentionEntry, normalize_entry
 from consentry.policy.variables import RULE_DIALECT
 
 ValueT = TypeVar("ValueT")
@@ -62,6 +63,7 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     tables: dict[str, TableLimits] = {}  # Table and column names are in lower case
     rules: tuple[Rule, ...] = ()
     templates: tuple[Template, ...] = ()
+    retained_inputs: tuple[RetentionEntry, ...] = ()
     intended_names: tuple[str, ...] = ()  # Members, tables and `table.column` that may not exist
 
     @property
@@ -134,6 +136,10 @@ def parse_policy(document: Mapping[str, Any] | str | bytes) -> Policy:
                 name: _normalize_table(name, limits)
                 for name, limits in _normalize_names("tables", policy.tables).items()
             },
+            retained_inputs=tuple(
+                normalize_entry(f"retained_inputs[{index}]", entry)
+                for index, entry in enumerate(policy.retained_inputs)
+            ),
             templates=tuple(
                 _normalize_template(f"templates[{index}]", template)
                 for index, template in enumerate(policy.templates)

@@ -30,6 +30,11 @@ def list_loosenings(old: Policy, new: Policy) -> list[str]:
         changes.append(f"required_officers falls to {new.required_officers}")
     for table in dict.fromkeys([*old.tables, *new.tables]):
         changes += _compare_table(old, new, table)
+    changes += [
+        f"escrows may retain more of table {entry.table}"
+        for entry in new.retained_inputs
+        if not any(map(entry.is_within, old.retained_inputs))
+    ]
     return [*changes, *_compare_entries(old.entries, new.entries)]
 
 

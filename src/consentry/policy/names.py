@@ -89,6 +89,10 @@ def _iter_names(policy: Policy) -> Iterator[tuple[str, NameKind]]:
         for column in (*(limits.columns or ()), limits.subject):
             if column not in (None, WILDCARD):
                 yield f"{table}.{column}", "column"
+    for retained in policy.retained_inputs:
+        yield retained.table, "table"
+        yield from ((escrow, "member") for escrow in retained.escrows)
+        yield from ((f"{retained.table}.{c}", "column") for c in retained.columns if c != WILDCARD)
     for entry in policy.entries:
         for match in (item for p in _COMPARISONS for item in p.finditer(entry.when or "")):
             for name in list_string_literals(match["literals"]):

@@ -31,6 +31,7 @@ from consentry.protocol.approving import (
     get_coverage_end,
     get_guard_keys,
 )
+from consentry.protocol.retaining import get_term_scope, list_permit_terms
 
 ORIGIN_COUNT_MAX = 64
 OPEN_ATTEMPT_COUNT_MAX = 256  # Per run and holder
@@ -105,7 +106,8 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     if attempt.kind == "delivery" and len(origins) < len(state.origins):
         raise create_revoked_error(issuer, None)
     # 7. P2, P5: the append fails if any of these decisions has been withdrawn or superseded.
-    guarded = guard_permit(attempt, [state.decision, *origins.values()], state.policy_version)
+    decisions = [state.decision, *origins.values()]
+    guarded = guard_permit(attempt, decisions, state.policy_version, state.stored_keys)
     snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
     permit = Permit(
         attempt.attempt_id,
@@ -116,16 +118,23 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         state.epoch,
         state.plan_id,
         state.has_column_limits,
+        retention=list_permit_terms(attempt, state.decision, state.stored_keys),
     )
     return permit, guarded
 
 
 def guard_permit(
-    attempt: Attempt, decisions: Sequence[DecisionRecord], policy_version: int
+    attempt: Attempt,
+    decisions: Sequence[DecisionRecord],
+    policy_version: int,
+    stored_keys: Sequence[str] = (),
 ) -> GuardedPermit:
     """Step 7. Either the append sees a revocation, or that revocation sees the record's scopes."""
-    scopes = tuple(dict.fromkeys(scope for item in decisions for scope in item.scopes))
+    retained = list(map(get_term_scope, list_permit_terms(attempt, decisions[0], stored_keys)))
+    approved = [scope for item in decisions for scope in item.scopes]
+    scopes = tuple(dict.fromkeys(approved + retained))
     guard = [name for item in decisions for name in get_guard_keys(item)]
+    guard += [scope.revocation_key for scope in retained]
     guard.append(get_sequence_key(POLICY_PREFIX, policy_version + 1))
     return GuardedPermit(PermitRecord(attempt, scopes), compute_digest(scopes)[:16], tuple(guard))
 

@@ -106,6 +106,7 @@ class Drafter:
             plan=create_flows(plan),
             conditions=draft.conditions,
             reuse=_create_reuse_terms(draft, recipients),
+            retain_inputs=draft.retain_inputs,
             max_runs=draft.max_runs,
             created_at=now,
             expires_at=now + parse_duration(draft.valid_for),

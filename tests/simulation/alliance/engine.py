@@ -17,6 +17,7 @@ from consentry.model.errors import (
 )
 from consentry.model.storage import Blob
 from tests.simulation.alliance import planner
+from tests.simulation.alliance.cells import FakeCellStore
 from tests.simulation.alliance.data import (
     FAILING_FUNCTION,
     RESULT_CHUNK_COUNT,
@@ -188,6 +189,7 @@ class FakeWorkspace:
 class FakeEngine:
     def __init__(self, machine):
         self._machine = machine
+        self.cells = FakeCellStore()
         self.handler = None
         self.streams = {}  # Outgoing
         self.intermediate_ids = set()

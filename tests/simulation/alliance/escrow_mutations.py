@@ -250,7 +250,7 @@ MUTATIONS = {
     **group_mutations(
         flow_scenarios.share_keys,
         keys_sent_without_log=[
-            Edit("escrow.staging:Staging._pull_stream", "if key_sets:", "if False:")
+            Edit("escrow.staging:Staging._pull_from_owner", "if key_sets:", "if False:")
         ],
         keys_of_one_owner_only=[
             Edit(

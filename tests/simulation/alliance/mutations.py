@@ -180,8 +180,8 @@ MUTATIONS = {
         snapshots_not_pinned=[
             Edit(
                 "consent.approvals:Approvals._approve_run",
-                "pin.snapshots, decision",
-                "self._create_pin(entry.contract, '', tables).snapshots, decision",
+                "slot, pin, decision",
+                "slot, self._create_pin(entry.contract, request.run_id, tables), decision",
             )
         ],
     ),

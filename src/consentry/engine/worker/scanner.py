@@ -8,7 +8,7 @@ from consentry.engine import database
 from consentry.engine.interface import JoinKeys, Scan, ScanEstimate
 from consentry.engine.messages import ScanOutput
 from consentry.engine.part_file_system import URL_PREFIX
-from consentry.engine.worker import estimates, sandbox, scans
+from consentry.engine.worker import cell_scans, estimates, sandbox, scans
 from consentry.engine.worker.segments import EncodedSegment
 from consentry.engine.worker.spool import Spool
 from consentry.model.errors import UnavailableError
@@ -52,7 +52,10 @@ def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput
     """Return the first segments of `scan`. `continue_scan` returns the next."""
     global _segments
     database.apply_settings(threads=thread_count)
-    _segments = scans.iter_bucket_segments(scan, _member, is_compressed)
+    if scan.cells is None:
+        _segments = scans.iter_bucket_segments(scan, _member, is_compressed)
+    else:
+        _segments = cell_scans.iter_cell_segments(scan, _member)
     return continue_scan()
 
 

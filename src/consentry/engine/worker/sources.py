@@ -11,6 +11,7 @@ from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.errors import InvalidRequestError
 from consentry.model.part_files import PartFile
 from consentry.model.plan import JOIN_KEY_COUNT_MAX, JOIN_KEYS_RELATION, Column
+from consentry.model.retention import ROW_INDEX_COLUMN
 from consentry.model.sql import quote_identifier
 
 _IDLE_CURSOR_COUNT_MAX = 32
@@ -21,13 +22,19 @@ _idle_cursors: list[tuple[object, database.Cursor]] = []  # With the key of `sou
 @contextlib.contextmanager
 def open_source(scan: Scan, row_count_max: int | None = None) -> Iterator[database.Cursor]:
     """Yield a connection with the relations of `scan`. It is reused unless the body fails."""
-    key = (tuple(part.blob_id for part in scan.parts), scan.table_columns, row_count_max)
+    has_row_index = scan.cells is not None
+    key = (
+        tuple(part.blob_id for part in scan.parts),
+        scan.table_columns,
+        row_count_max,
+        has_row_index,
+    )
     index = next((i for i, item in enumerate(_idle_cursors) if item[0] == key), None)
     cursor = None if index is None else _idle_cursors.pop(index)[1]
     with mount_parts(scan.parts), contextlib.ExitStack() as on_failure:
         if cursor is None:
             cursor = on_failure.enter_context(database.open_cursor())
-            sql = format_source(scan.parts, scan.table_columns)
+            sql = format_source(scan.parts, scan.table_columns, has_row_index)
             limit = "" if row_count_max is None else f"LIMIT {row_count_max}"
             cursor.execute(f"CREATE TEMP VIEW source AS {sql} {limit}")
         else:
@@ -39,14 +46,17 @@ def open_source(scan: Scan, row_count_max: int | None = None) -> Iterator[databa
     del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
 
 
-def format_source(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
+def format_source(
+    parts: Sequence[PartFile], columns: Sequence[Column], has_row_index: bool = False
+) -> str:
     """Return a query for `columns` of the mounted `parts`, with their declared types."""
     if parts:
         relation = format_relation(parts, columns)
     else:
         names = (quote_identifier(column.name) for column in columns)
         relation = f"(SELECT {', '.join(f'NULL AS {name}' for name in names)} LIMIT 0)"
-    return f"SELECT {database.format_casts(columns)} FROM {relation}"
+    row_index = f", {ROW_INDEX_COLUMN}" if has_row_index else ""
+    return f"SELECT {database.format_casts(columns)}{row_index} FROM {relation}"
 
 
 @contextlib.contextmanager

@@ -17,10 +17,13 @@ const SCOPE_LABELS = {
   counterparty: "A counterparty",
   escrow: "An escrow",
   rule: "A policy rule or template",
+  retention: "Only what escrows retain of a table",
 };
 
 async function listScopeNames(kind) {
-  if (kind === "table") return (await callApi("GET", "tables")).map((table) => table.name);
+  if (kind === "table" || kind === "retention") {
+    return (await callApi("GET", "tables")).map((table) => table.name);
+  }
   if (kind === "counterparty" || kind === "escrow") {
     return (await callApi("GET", "roster")).entries.map((entry) => entry.member.name);
   }

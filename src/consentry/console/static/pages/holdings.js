@@ -26,7 +26,7 @@ export async function renderPage({ signal }) {
   return [
     createPageHeader(
       "Holdings",
-      `Results and saved steps that derive from the data of ${session.member}, as the escrows report them.`,
+      `Results, saved steps and retained inputs that derive from the data of ${session.member}, as the escrows report them.`,
     ),
     await createPagedTable({
       path: "holdings",

@@ -1,0 +1,56 @@
+"""Arguments and results of a loader's calls, and the index that ends an object of cells."""
+
+import io
+import os
+import struct
+from collections.abc import Sequence
+
+import msgspec
+from msgspec import Struct
+
+from consentry.engine.messages import Segment, SegmentFile
+from consentry.model.plan import Column
+from consentry.model.retention import StoredCellSet
+
+_FORMAT_VERSION = 1
+_FOOTER = struct.Struct("<II")  # Size of the index, format version
+
+
+class OpenCellSet(Struct, frozen=True, array_like=True):
+    file_index: int  # In `LoadRequest.files`
+    stored: StoredCellSet
+
+
+class LoadRequest(Struct, frozen=True, kw_only=True):
+    data: SegmentFile  # The owner's answer
+    columns: tuple[Column, ...]
+    files: list[io.FileIO]
+    retained: list[OpenCellSet]  # In the order of the request to the owner
+    output: io.FileIO  # An empty file for the selected rows
+    target: io.FileIO  # An empty file for the cells to retain
+    target_bytes_max: int
+
+
+class LoadOutput(Struct, frozen=True):
+    segments: list[Segment] | None  # None if the one set in `set_indexes` is missing or damaged
+    set_indexes: list[int]  # The retained sets that were read
+    stored: list[StoredCellSet]
+    object_bytes: int = 0
+
+
+def encode_index(stored: Sequence[StoredCellSet]) -> bytes:
+    data = msgspec.msgpack.encode(stored)
+    return data + _FOOTER.pack(len(data), _FORMAT_VERSION)
+
+
+def read_index(file: io.FileIO) -> list[StoredCellSet]:
+    """Raises `ValueError` or `OSError` if the index is damaged or has another format version."""
+    file.seek(-_FOOTER.size, os.SEEK_END)
+    byte_count, version = _FOOTER.unpack(file.read(_FOOTER.size))
+    if version != _FORMAT_VERSION:
+        raise ValueError(f"the object has format version {version}, not {_FORMAT_VERSION}")
+    file.seek(-_FOOTER.size - byte_count, os.SEEK_END)
+    try:
+        return msgspec.msgpack.decode(file.read(byte_count), type=list[StoredCellSet])
+    except msgspec.DecodeError as error:
+        raise ValueError(f"malformed index: {error}") from None

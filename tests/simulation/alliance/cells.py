@@ -1,0 +1,6 @@
+"""Simulated retained cells."""
+
+
+class FakeCellStore:
+    def list_objects(self):
+        return []
