@@ -77,9 +77,7 @@ class TaskGraph:
         if has_conflict(
             self._execution_ids, execution_ids
         ):  # The consumers of the lost output must run again
-            self._spent += self._remove_outputs(
-                lambda item: has_conflict(execution_ids, item.execution_ids)
-            )
+            self._remove_outputs(lambda item: has_conflict(execution_ids, item.execution_ids))
             self._execution_ids |= execution_ids
         self.add_output(output)
 
@@ -91,7 +89,6 @@ class TaskGraph:
         if has_conflict(self._execution_ids, output.execution_ids) or not outputs.keys().isdisjoint(
             output.buckets
         ):
-            self._spent.append(output)
             return
         self._execution_ids |= output.execution_ids
         outputs |= dict.fromkeys(output.buckets, output)
@@ -108,13 +105,11 @@ class TaskGraph:
         spent, self._spent = self._spent, []
         return spent
 
-    def _remove_outputs(self, is_selected: Callable[[TaskOutput], bool]) -> list[TaskOutput]:
-        removed = {}
+    def _remove_outputs(self, is_selected: Callable[[TaskOutput], bool]) -> None:
+        """They stay on their nodes, since a running task may be reading them."""
         for outputs in self._outputs.values():
             for bucket in [bucket for bucket, output in outputs.items() if is_selected(output)]:
-                output = outputs.pop(bucket)
-                removed[output.output_id] = output
-        return list(removed.values())
+                del outputs[bucket]
 
     def _find_needed_buckets(self) -> dict[str, set[int]]:
         """Return the task buckets whose output a consumer has yet to read."""
