@@ -75,6 +75,17 @@ def test_lost_bucket_is_repeated_on_the_pinned_snapshots(testbed, users, fault):
         assert assert_delivered(users, proposal) == expected
 
 
+def test_run_survives_an_owner_node_and_an_escrow_node_killed_in_one_transfer(testbed, users):
+    expected = assert_delivered(users, submit_analysis(users, "wires_outer"))
+    with ExitStack() as faults:
+        with ExitStack() as hold:
+            started_at = time.time()
+            proposal, holder = start_held_bucket(testbed, users, hold)
+            sender = wait_for_transfer(testbed, OTHER_OWNER, started_at, [holder])["sender"]
+            faults.enter_context(testbed.stop_nodes([sender, holder]))
+        assert assert_delivered(users, proposal) == expected
+
+
 def test_revocation_stops_every_stage_while_one_of_their_nodes_is_paused(testbed, users):
     with ExitStack() as pause, ExitStack() as hold:
         proposal, holder = start_held_bucket(testbed, users, hold)
