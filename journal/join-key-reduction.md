@@ -111,3 +111,31 @@ seeds of each:
 | NULL keys must be proved irrelevant | 1 | 1 |
 | Every read of the fragment must allow it | 8 | 1 |
 | No permission passes a `LIMIT`, or a window on other keys | 5 | 2 |
+
+## Outer joins, expressions and traces
+
+The proof is now part of [static inference](static-inference.md), which also lifted three limits: a preserved side can
+reduce the other, a key can be an expression, and a reduced fragment can be a source. `explain` now suggests the term
+where the source names values, since the SQL then shows which side is short.
+
+| Option for traces | Verdict |
+|---|---|
+| Send every new value of the column in the released rows | Not built. It needs the hop limit as a number, which may be a parameter, and sends the keys of payments that the query drops |
+| **Evaluate the recursion on the rows so far, and send its new keys** | Chosen. The recursion's own filter ends the trace. Owners also learn each key's hop, which the summary states |
+
+An expression has one flow for each column that it reads, so a policy that names a column still sees it.
+
+`python -m bench.reference local --passes each --scale 0.01 --banks 10`, one run each with `--contract-fields`, with the
+same owners and parameters on both sides. Every result equalled pooled DuckDB's. The bytes are those that owners released.
+
+| Analysis | Shape | MB without | MB with |
+|---|---|---|---|
+| `trace_funds` | Recursion, three hops | 3.41 | 0.027 |
+| `unknown_payees` | Left join | 0.73 | 0.015 |
+| `name_screening` | `lower(customer_name)` | 0.59 | 0.014 |
+| `account_counterparties` | Inner join | 5.64 | 0.006 |
+| `watchlist_payments` | Inner join | 2.65 | 0.007 |
+| `mule_fan_in` | Inner join, both sides filtered | 0.50 | 0.29 |
+
+Each hop scans the table again and costs a round trip: the trace took 0.93 s instead of 0.66 s on loopback. Among 1,998
+generated joins, 281 plans with a trace, 115 with an expression and 1,253 with a column all equalled pooled DuckDB.

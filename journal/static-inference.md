@@ -61,6 +61,8 @@ same rows serve as the other side of its self-join.
 
 - Bounds on a literal were silently dropped. DuckDB respells a literal that is a function's argument, so no
   text bound to the derived tree, and the check of generated SQL rejected it. A test of the row count found this.
+- DISTINCT first applied wherever it was exact. For the 50 GB join under distinct counts, owners would have hashed every
+  payment by its amount, to drop almost none. It now takes the same guess as partial aggregates: no continuous column.
 - A derived bound served as the start of the next derivation, and came back as `(until - 1 day) + 1 day`.
 
 ## Not built

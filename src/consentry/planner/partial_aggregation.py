@@ -41,7 +41,7 @@ from consentry.planner.relations import (
 # Without statistics, a continuous key or many keys suggest almost one group per row. See
 # journal/static-inference.md for the measurement.
 _KEY_COUNT_MAX = 3
-_CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
+CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
 
 
 @dataclass(frozen=True)
@@ -157,7 +157,7 @@ class _Splitter:
     def _add_key(self, key: Expression) -> Expression:
         if key.kind == "column" and key.index >= len(self.scan.table.columns):
             return create_column(1, OWNER_COLUMN.type)
-        if key.kind == "column" and key.type.startswith(_CONTINUOUS_TYPES):
+        if key.kind == "column" and key.type.startswith(CONTINUOUS_TYPES):
             raise UnsupportedError("a key is continuous")
         if not has_exact_equality(key.type) or not get_column_indexes(key):
             raise UnsupportedError("a key is constant or has an inexact type")

@@ -122,6 +122,11 @@ def test_owner_releases_every_row_that_can_affect_the_result(banks, sql):
     assert count_rows(banks, sql, "logins") == (60, 60)
 
 
+def test_owner_seeks_no_duplicates_among_timestamps(banks):
+    (fragment,) = banks.plan("SELECT DISTINCT name, booked FROM alliance.logins").fragments
+    assert fragment.unmeasured_sql is None
+
+
 def test_inferred_terms_change_neither_flows_nor_row_counts(banks):
     plan = banks.plan(PAIRS.format("JOIN", f"l.booked > p.booked WHERE {SINCE}"))
     (fragment,) = (item for item in plan.fragments if item.table == "logins")

@@ -23,11 +23,13 @@ from consentry.planner.inference.ranges import Bound, ignore_failed_bounds, list
 from consentry.planner.inference.reads import FragmentReads
 from consentry.planner.inference.restrictions import Predicates, merge_restrictions
 from consentry.planner.lineage import Demand
+from consentry.planner.partial_aggregation import CONTINUOUS_TYPES
 from consentry.planner.predicates import rejects_nulls
 from consentry.planner.relations import Relation, Scan
 from consentry.planner.total_expressions import find_partial_operation
 
 _TERM_COUNT_MAX = 16
+_DISTINCT_KEY_COUNT_MAX = 4
 
 
 def add_inferred_terms(plan: Plan, reads: FragmentReads, sources: Collection[str]) -> Plan:
@@ -185,6 +187,10 @@ def _format_distinct(fragment: Fragment, scan: Scan, observed: Sequence[Expressi
     names = {scan.names[index] for index in get_column_indexes(*keys)}
     if not all(has_exact_equality(column.type) for column in fragment.columns):
         raise UnsupportedError("equal values of a column can be distinguished")
+    if len(keys) > _DISTINCT_KEY_COUNT_MAX or any(
+        key.kind == "column" and key.type.startswith(CONTINUOUS_TYPES) for key in keys
+    ):
+        raise UnsupportedError("almost no row would be a duplicate")
     if not names <= {*fragment.source_columns, "_owner"}:
         raise UnsupportedError("a key reads a column that the fragment does not have")
     grouped_names = {scan.names[index] for index in columns}
