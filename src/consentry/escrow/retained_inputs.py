@@ -32,14 +32,6 @@ class LocalObject:
     index_bytes: int
 
 
-async def list_retained_cells(resources: Resources) -> list[RetainedCells]:
-    """Return those of all nodes. A replica that has never seen one skips the majority read."""
-    if resources.ledger.get_last_local(f"{RETAINED_GROUP}/") is None:
-        return []
-    records = await resources.ledger.list_open(RETAINED_GROUP)
-    return [decode(record.value, RetainedCells) for record in records]
-
-
 class RetainedInputs:
     def __init__(self, resources: Resources, quota_bytes: int) -> None:
         self.quota_bytes = quota_bytes
@@ -142,10 +134,11 @@ class RetainedInputs:
     async def _handle_listing(
         self, peer: Peer, request: ListRetainedInputs
     ) -> tuple[RetainedInput, ...]:
+        records = await self._resources.ledger.list_open(RETAINED_GROUP)
         return tuple(
             RetainedInput(
                 item.blob.blob_id, item.contract_id, item.terms, item.part_ids, item.expires_at
             )
-            for item in await list_retained_cells(self._resources)
+            for item in (decode(record.value, RetainedCells) for record in records)
             if item.owner == peer.member
         )

@@ -21,7 +21,6 @@ from consentry.escrow.objects import (
     StoredResult,
     get_result_key,
 )
-from consentry.escrow.retained_inputs import list_retained_cells
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
@@ -71,12 +70,15 @@ class Retention:
 
     async def _list_intermediates(self) -> list[StoredObject]:
         """Return the saved steps, the partial outputs and the retained cells."""
-        groups = map(self._resources.ledger.list_open, (INTERMEDIATE_GROUP, PARTIAL_OUTPUT_GROUP))
-        steps, outputs = await gather_or_cancel(groups)
+        groups = map(
+            self._resources.ledger.list_open,
+            (INTERMEDIATE_GROUP, PARTIAL_OUTPUT_GROUP, RETAINED_GROUP),
+        )
+        steps, outputs, cells = await gather_or_cancel(groups)
         return [
             *(decode(record.value, Intermediate) for record in steps),
             *(decode(record.value, PartialOutput) for record in outputs),
-            *await list_retained_cells(self._resources),
+            *(decode(record.value, RetainedCells) for record in cells),
         ]
 
     async def _select_stored(self, results: Iterable[StoredResult]) -> list[StoredResult]:

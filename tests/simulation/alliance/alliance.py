@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 from collections import Counter
 from dataclasses import replace
+from functools import cached_property
 from unittest import mock
 
 from nacl.exceptions import BadSignatureError
@@ -13,6 +14,8 @@ from consentry.consent.messages import FenceAttempts
 from consentry.escrow.admission import EscrowLimits
 from consentry.model import signing
 from consentry.node.services import Services
+from tests.simulation.alliance.cell_checker import CellChecker
+from tests.simulation.alliance.cells import FakeCellStore
 from tests.simulation.alliance.checker import Checker
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.engine import FakeEngine
@@ -25,6 +28,9 @@ class _HashKey:
 
     def __init__(self, key):
         self._key = key
+
+    def __bytes__(self):
+        return self._key
 
     def share_key(self, other_key):
         return b"/".join(sorted([self._key, other_key]))
@@ -62,6 +68,10 @@ class _ObservedSigner(signing.Signer):
 
 class AllianceMachine(ClockMachine):
     services = signer = engine = None
+
+    @cached_property
+    def cell_store(self):
+        return FakeCellStore(self.world)
 
     @property
     def is_serving(self):
@@ -131,6 +141,7 @@ class Alliance(World):
         self.counts = Counter()
         self.released_slices = Counter()  # By complete streams
         self.checker = Checker(self)
+        self.cell_checker = CellChecker(self)
         self.event_listeners = []
 
     def enlarge_tables(self, owners):

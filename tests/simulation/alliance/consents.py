@@ -12,6 +12,7 @@ from consentry.policy.document import parse_policy
 
 RULE_NAME = "standard"
 NEVER = float("inf")
+RETAINED_PURPOSE, RETENTION_SECONDS = "fraud", 400
 
 
 @dataclass(frozen=True)
@@ -19,6 +20,7 @@ class PolicyTerms:
     purposes: tuple[str, ...]  # Approved by rule; an officer reviews the others
     trusted_escrows: tuple[str, ...]
     max_result_rows: int | None = None
+    retaining_escrows: tuple[str, ...] = ()  # They may retain all tables, for `RETAINED_PURPOSE`
 
 
 @cache
@@ -27,9 +29,12 @@ def create_policy(terms):
     when = " || ".join(f'contract.purpose == "{name}"' for name in terms.purposes) or "false"
     rule = {"name": RULE_NAME, "when": when, "action": "approve", "conditions": conditions}
     rule["allow_join_keys"] = True
-    return parse_policy(
-        {"trusted_escrows": list(terms.trusted_escrows), "host_for": ["*"], "rules": [rule]}
-    )
+    policy = {"trusted_escrows": list(terms.trusted_escrows), "host_for": ["*"], "rules": [rule]}
+    if terms.retaining_escrows:
+        entry = {"table": "*", "columns": ["*"], "escrows": list(terms.retaining_escrows)}
+        entry |= {"purposes": [RETAINED_PURPOSE], "retention": f"{RETENTION_SECONDS}s"}
+        policy["retained_inputs"] = [entry]
+    return parse_policy(policy)
 
 
 @dataclass
@@ -45,6 +50,7 @@ class Review:
 class Generation:
     recorded_step: float = NEVER
     acknowledged_step: float = NEVER
+    reinstatement_step: float = NEVER  # Of the first call to reinstate
     # The member's approvals at the first call to reinstate, or None before that call
     approvals: dict | None = None
 
@@ -53,6 +59,7 @@ class Generation:
 class MemberConsents:
     member: str
     policies: list = field(default_factory=list)  # [terms, step of its acknowledgment]
+    policy_start_steps: list = field(default_factory=list)  # Of the calls that applied them
     reviews: dict = field(default_factory=lambda: defaultdict(Review))  # By contract id
     generations: dict = field(default_factory=lambda: defaultdict(Generation))  # (scope, number)
     approvals: dict = field(default_factory=dict)  # Contract id -> escrows that it signed for
@@ -103,4 +110,5 @@ class MemberConsents:
             "table": tables if self.member in contract.owners else [],
             "counterparty": [*contract.approvers, *recipients, escrow],
             "escrow": [escrow],
+            "retention": [],
         }[kind]

@@ -17,7 +17,6 @@ from consentry.model.errors import (
 )
 from consentry.model.storage import Blob
 from tests.simulation.alliance import planner
-from tests.simulation.alliance.cells import FakeCellStore
 from tests.simulation.alliance.data import (
     FAILING_FUNCTION,
     RESULT_CHUNK_COUNT,
@@ -61,6 +60,16 @@ class FakeWorkspace:
         self._parts[part_id] = rows
         slices = [piece for item in rows for piece in item.slices]
         return StagedPart(part_id, math.ceil(sum(_get_bytes(self._world, s) for s in slices)))
+
+    async def load_cells(self, load):
+        self._world.report_event("load", self.machine)
+        await self._world.sleep_in_worker()
+        self._verify_open()
+        (answer,) = self._list_rows([load.part])
+        loaded = self._engine.cells.load_cells(load, answer, self._stage_part)
+        if loaded.stored:
+            self._world.report_event("fill", self.machine)
+        return loaded
 
     async def send_parts(self, stream, groups, priority):
         self._verify_open()
@@ -189,7 +198,7 @@ class FakeWorkspace:
 class FakeEngine:
     def __init__(self, machine):
         self._machine = machine
-        self.cells = FakeCellStore()
+        self.cells = machine.cell_store
         self.handler = None
         self.streams = {}  # Outgoing
         self.intermediate_ids = set()

@@ -7,6 +7,7 @@ from tests.simulation.alliance import (
     delegation,
     escrow_mutations,
     restore_scenarios,
+    retention_scenarios,
     returns,
     scenarios,
 )
@@ -31,6 +32,7 @@ def _omit_evidence(name):
 MUTATIONS = {
     **escrow_mutations.MUTATIONS,
     **restore_scenarios.MUTATIONS,
+    **retention_scenarios.MUTATIONS,
     **group_mutations(
         scenarios.revoke_during_execution,
         acknowledged_without_closing=[

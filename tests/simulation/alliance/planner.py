@@ -21,8 +21,14 @@ from consentry.model.plan import (
 from consentry.model.stages import FragmentKeys, FragmentLayout, Stage, StageInput, StagePlan
 
 COLUMNS = (Column("account_id", "BIGINT"),)
+_SQL, _COUNT_SQL = "SELECT account_id FROM source", "SELECT count(*) FROM source"
 _KEY_FLOW = KeyFlow(
-    "_fragment_1", COLUMNS[0], "_fragment_0", "account_id", "FROM keys", "FROM reduced"
+    "_fragment_1",
+    COLUMNS[0],
+    "_fragment_0",
+    "account_id",
+    "FROM keys",
+    format_filtered_sql(_SQL, "keyed"),
 )
 _PROOF = Fragment("_fragment_1_keys", None, "accounts", "FROM proof", COLUMNS, ("account_id",))
 _LOCAL_JOIN = LocalJoin(
@@ -55,7 +61,7 @@ def create_plan(request):
     tables = tuple(find_tables(request.queries))
     return Plan(
         tuple(
-            Fragment(f"_fragment_{index}", None, table, "FROM source", COLUMNS, ("account_id",))
+            Fragment(f"_fragment_{index}", None, table, _SQL, COLUMNS, ("account_id",), _COUNT_SQL)
             for index, (_, table) in enumerate(tables)
         ),
         tuple(Query(name, sql, COLUMNS) for name, sql in request.queries),

@@ -7,7 +7,7 @@ from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.dishonest import DishonestRequester
 from tests.simulation.alliance.outages import run_outage, wait_for_closed_permits
 from tests.simulation.alliance.restores import run_rollback, take_snapshot
-from tests.simulation.alliance.workload import MEMBERS, OWNERS, Workload
+from tests.simulation.alliance.workload import MEMBERS, OWNERS, RETAINING_POLICY, Workload
 from tests.simulation.faults import FaultInjector
 
 FAULT_SECONDS_MAX = 15.0
@@ -15,6 +15,7 @@ FAULT_SECONDS_MAX = 15.0
 LIVENESS_SECONDS = 180.0
 # Bytes that are still buffered when the last call returns are checked during this time.
 _SETTLING_SECONDS = 3.0
+_RETENTION_PROBABILITY = 0.3
 _OUTAGE_PROBABILITY = 0.05
 _ROLLBACK_PROBABILITY = 0.1
 
@@ -57,6 +58,9 @@ async def run_schedule(seed):
                 world.engine_versions[random.choice(list(world.machines))] = "2"
         workload = Workload(world)
         await workload.set_up()
+        for owner in OWNERS:
+            if random.random() < _RETENTION_PROBABILITY:
+                await workload.officers[owner].apply_policy(RETAINING_POLICY)
         snapshot = take_snapshot(world, random.choice(OWNERS))
         injector = FaultInjector(world, random.choice([100, 400, 2000]))
         if random.random() < 0.25:

@@ -7,6 +7,7 @@ from consentry.consent.messages import ReleaseRequest
 from consentry.model.encoding import decode
 from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
 from consentry.model.records import PermitSet
+from tests.simulation.alliance.cells import select_cells
 from tests.simulation.alliance.data import Rows, Slice, select_bucket
 from tests.simulation.loop import NO_PROCESS
 from tests.simulation.network import BROKEN_CONNECTION_SECONDS
@@ -37,6 +38,7 @@ class Stream:
         self.start_step, self.start_time = world.loop.step_count, world.loop.now
         self.inputs = []  # The fragment and the slices of each scan
         self.has_released = False
+        self._cell_answers = {}  # By input index: the scan and its `CellRows`
         self.received = world.loop.create_future()
         self._receiver_process, self._sender_process = receiver.process, sender.process
         self._is_reset = False
@@ -62,6 +64,11 @@ class Stream:
 
     async def send(self, scans):
         self.inputs = [(scan.fragment, list_slices(scan)) for scan in scans]
+        self._cell_answers = {
+            index: (scan, select_cells(scan, self.attempt, list_slices(scan), self.world.random))
+            for index, scan in enumerate(scans)
+            if scan.cells is not None
+        }
         await self._send_inputs()
 
     async def send_buckets(self, scan, buckets, run_id):
@@ -80,7 +87,10 @@ class Stream:
 
     async def _send_inputs(self):
         attempt = self.attempt
-        await self._send_outcome(([[Rows(attempt, tuple(s))] for _, s in self.inputs], ()))
+        groups = [[Rows(attempt, tuple(slices))] for _, slices in self.inputs]
+        for index, (_, answer) in self._cell_answers.items():
+            groups[index] = [answer]
+        await self._send_outcome((groups, ()))
         self.world.released_slices.update(item for _, slices in self.inputs for item in slices)
 
     async def send_estimates(self, estimates):
@@ -145,6 +155,8 @@ class Stream:
             self.world.checker.observe_exchange(self)
         elif is_intact:
             self.world.checker.observe_release(self)
+            for scan, answer in self._cell_answers.values():
+                self.world.cell_checker.observe_release(self, scan, answer)
             self.has_released = True
             self.world.report_event("batch", self.sender, self.receiver)
         if not departed.done():

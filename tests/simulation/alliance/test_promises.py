@@ -5,6 +5,7 @@ import pytest
 from tests.simulation.alliance.flow_scenarios import FLOW_SCENARIOS
 from tests.simulation.alliance.mutations import MUTATIONS
 from tests.simulation.alliance.restore_scenarios import RESTORE_SCENARIOS
+from tests.simulation.alliance.retention_scenarios import RETENTION_SCENARIOS
 from tests.simulation.alliance.returns import RETURN_SCENARIOS
 from tests.simulation.alliance.scenarios import ALL_SCENARIOS
 from tests.simulation.runner import find_violation, run_seed, run_seeds, run_simulation
@@ -22,7 +23,8 @@ def test_seed_replays_identically():
 
 
 @pytest.mark.parametrize(
-    "scenario", [*ALL_SCENARIOS, *FLOW_SCENARIOS, *RETURN_SCENARIOS, *RESTORE_SCENARIOS]
+    "scenario",
+    [*ALL_SCENARIOS, *FLOW_SCENARIOS, *RETURN_SCENARIOS, *RESTORE_SCENARIOS, *RETENTION_SCENARIOS],
 )
 def test_scenario_has_no_violation(scenario):
     for seed in range(12):

@@ -36,6 +36,7 @@ class Officer:
             policies, policy = self._consents.policies, create_policy(terms)
             version = len(policies)
             policies.append([terms, NEVER])
+            self._consents.policy_start_steps.append(self._world.loop.step_count)
             self._world.loop.trace(self._member, "applies", terms)
             await self._call(lambda node: node.policies.apply_policy(OFFICER, policy, version))
             policies[version][1] = self._world.loop.step_count
@@ -85,6 +86,7 @@ class Officer:
         generation = self._consents.generations[scope, number]
         if generation.approvals is None:
             generation.approvals = dict(self._consents.approvals)
+            generation.reinstatement_step = self._world.loop.step_count
         await self._call(lambda node: node.revocations.reinstate(OFFICER, scope, number))
 
     async def verify_durability(self):

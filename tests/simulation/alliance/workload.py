@@ -15,6 +15,7 @@ from tests.simulation.loop import NO_PROCESS
 REQUESTER, OWNERS, ESCROW = "requester", ("owner_1", "owner_2"), "escrow"
 MEMBERS = (REQUESTER, *OWNERS, ESCROW)
 INITIAL_POLICY = PolicyTerms(("fraud", "audit"), MEMBERS)
+RETAINING_POLICY = replace(INITIAL_POLICY, retaining_escrows=(ESCROW,))
 _FUNCTION = Function("train", "def train(context): return context.read('rows')")
 _RACE_EVENTS = ("Approval", "Permit", "send", "batch", "keys", "compute", "read", "write")
 
@@ -203,6 +204,7 @@ class Workload:
                 Scope("counterparty", random.choice([name for name in MEMBERS if name != member])),
                 Scope("escrow", contract.escrows[0]),
                 Scope("rule", RULE_NAME),
+                Scope("retention", TABLES[0]),
             ]
         )
         self.disturb(machines)
