@@ -80,13 +80,14 @@ def test_proposal_approval_result_and_revocation(alliance, open_console, save_sc
 
     auditor = open_console("bank_02", "auditor", f"#/audit?contract_id={run.contract_id}")
     expect(auditor.locator("tbody")).to_contain_text("Approval")
-    auditor.get_by_text("accounts → bank_04").click()
+    auditor.get_by_text("accounts → bank_04").first.click()
     save_screenshot(auditor, "audit")
     auditor.get_by_label("Kind").select_option("release")
     auditor.get_by_role("textbox", name="Table").fill("accounts")
     click(auditor, "Search")
-    expect(auditor.locator("tbody tr")).to_have_count(1)
-    expect(auditor.locator("tbody tr")).to_contain_text("bank_04")
+    # The bounds of the key check, and then the rows
+    expect(auditor.locator("tbody tr")).to_contain_text(["bank_04", "bank_04"])
+    expect(auditor.locator("tbody tr")).to_have_count(2)
     assert run.contract_id in download_file(auditor, "Download signed export").read_text()
 
 
