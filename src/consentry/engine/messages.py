@@ -36,20 +36,16 @@ class StreamSettings(Struct, frozen=True):
 
 
 class Segment(Struct, frozen=True, array_like=True):
-    """A self-contained Arrow IPC stream with one record batch."""
+    """A self-contained record batch: an Arrow IPC stream, or packed columns."""
 
     row_count: int
     byte_count: int
     uncompressed_byte_count: int | None = None  # Set if the segment is a zstd frame
-    unpacked_byte_count: int | None = None  # Set if columns may have narrower types than declared
+    unpacked_byte_count: int | None = None  # Set if columns are packed; their size as Arrow
 
     @property
     def arrow_byte_count(self) -> int:
         return self.unpacked_byte_count or self.uncompressed_byte_count or self.byte_count
-
-    @property
-    def has_byte_planes(self) -> bool:
-        return self.uncompressed_byte_count is not None and self.unpacked_byte_count is not None
 
     @property
     def padded_byte_count(self) -> int:

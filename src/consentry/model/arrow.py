@@ -10,6 +10,11 @@ def validate_batch(batch: pyarrow.RecordBatch) -> None:
     """
     batch.validate()
     for column in batch.columns:
-        # Every bit pattern of a fixed-width value is safe to read.
-        if not (pyarrow.types.is_primitive(column.type) or pyarrow.types.is_decimal(column.type)):
-            column.validate(full=True)
+        validate_column(column)
+
+
+def validate_column(column: pyarrow.Array) -> None:
+    """Check the values of a column whose batch has passed `RecordBatch.validate`."""
+    # Every bit pattern of a fixed-width value is safe to read.
+    if not (pyarrow.types.is_primitive(column.type) or pyarrow.types.is_decimal(column.type)):
+        column.validate(full=True)

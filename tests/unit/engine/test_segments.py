@@ -4,6 +4,7 @@ from decimal import Decimal
 
 import pyarrow
 import pytest
+from msgspec.structs import replace
 
 from consentry.engine.messages import Segment
 from consentry.engine.worker.segments import (
@@ -88,39 +89,35 @@ def test_constant_high_bytes_cost_almost_nothing():
     assert encode_batch(batch, is_compressed=True)[0].byte_count < 2.15 * len(batch)
 
 
-def test_byte_planes_with_a_short_buffer_are_refused():
-    batch = pyarrow.record_batch({"id": [2**40] * 10_000})
-    _, data = encode_batch(batch)
-    data = data.replace(struct.pack("<q", 10_000), struct.pack("<q", 20_000))
-    frame = pyarrow.Codec("zstd").compress(data)
-    with pytest.raises(ValueError, match="too small"):
-        decode_segment(Segment(20_000, len(frame), len(data), len(data)), frame)
-
-
-def create_dictionary(index, value, row_count=10_000):
-    indexes = pyarrow.array([index] * row_count, pyarrow.int8())
-    return pyarrow.DictionaryArray.from_arrays(indexes, [value], safe=False)
-
-
+@pytest.mark.parametrize("row_count", [10, 10_000])
 @pytest.mark.parametrize(
     ("column", "column_type"),
     [
-        pytest.param(create_dictionary(5, "a"), pyarrow.string(), id="index_out_of_range"),
-        pytest.param(create_dictionary(0, "a" * 100_000), pyarrow.string(), id="large_value"),
-        pytest.param(create_dictionary(0, "a", 200_000), pyarrow.string(), id="row_count"),
-        pytest.param(create_dictionary(0, "1"), pyarrow.int64(), id="text_for_integer"),
-        pytest.param(pyarrow.array([1] * 10_000), pyarrow.float64(), id="integer_for_float"),
-        pytest.param(pyarrow.array([2**40] * 10_000), pyarrow.int32(), id="wider_integer"),
+        pytest.param(["1"], pyarrow.int64(), id="text_for_integer"),
+        pytest.param([1], pyarrow.float64(), id="integer_for_float"),
+        pytest.param([2**40], pyarrow.int32(), id="wider_integer"),
     ],
 )
-def test_invalid_packed_column_is_refused(column, column_type):
-    batch, sink = pyarrow.record_batch([column], ["value"]), pyarrow.BufferOutputStream()
-    with pyarrow.ipc.new_stream(sink, batch.schema) as writer:
-        writer.write_batch(batch)
-    data = sink.getvalue()
-    segment = Segment(len(batch), len(data))
-    with pytest.raises(ValueError, match=r"column types|out of bounds"):
+def test_column_of_another_type_is_refused(column, column_type, row_count):
+    segment, data = encode_batch(pyarrow.record_batch({"value": column * row_count}))
+    with pytest.raises(ValueError, match="column types"):
         read_segment(segment, data, [column_type], [0])
+
+
+@pytest.mark.parametrize("change", [{"unpacked_byte_count": 1000}, {"row_count": 200_000}])
+def test_packed_columns_beyond_the_declared_sizes_are_refused(change):
+    segment, data = encode_batch(pyarrow.record_batch({"value": [7] * 10_000}))
+    with pytest.raises(ValueError, match="do not fit"):
+        decode_segment(replace(segment, **change), data)
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_packed_segment_keeps_columns_without_an_encoding_in_order(is_compressed):
+    columns = {"list": [[1], None], "id": [1, 2], "flag": [True, None], "text": ["a", "b"]}
+    batch = pyarrow.record_batch({name: values * 3000 for name, values in columns.items()})
+    segment, data = encode_batch(batch, is_compressed=is_compressed)
+    assert segment.unpacked_byte_count
+    assert decode_segment(segment, data).equals(batch)
 
 
 def test_oversized_batch_is_split_in_order():
@@ -138,7 +135,7 @@ def test_wrong_row_count_is_refused():
 
 def test_decompression_stops_at_the_declared_size():
     segment, data = encode_batch(BATCH, is_compressed=True)
-    with pytest.raises(OSError, match="ZSTD"):
+    with pytest.raises(ValueError, match="byte_count=100"):
         decode_segment(Segment(1000, segment.byte_count, 100), data)
 
 
@@ -161,8 +158,10 @@ def test_string_offset_outside_its_buffer_is_refused():
         validate_batch(decode_segment(segment, data))
 
 
-def test_corrupt_metadata_raises_only_expected_errors():
-    segment, data = encode_batch(BATCH.slice(0, 4))
+@pytest.mark.parametrize("row_count", [4, 3000])
+def test_corrupt_metadata_raises_only_expected_errors(row_count):
+    batch = pyarrow.concat_batches([BATCH] * 3).slice(0, row_count)
+    segment, data = encode_batch(batch, is_compressed=row_count > 4)
     generator = random.Random(1)
     refusal_count = 0
     for _ in range(2000):

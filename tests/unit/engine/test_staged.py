@@ -14,7 +14,7 @@ from consentry.model.plan import STAGED_ROW_ID
 
 
 def create_batch(row_count, scale):
-    """`scale` decides the packed type of both columns."""
+    """`scale` decides the encoding of both columns."""
     numbers = [index % 100 * scale for index in range(row_count)]
     texts = [str(index % (3 * scale)) if index else None for index in range(row_count)]
     return pyarrow.record_batch({"number": numbers, "text": texts})

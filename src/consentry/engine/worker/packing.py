@@ -1,4 +1,4 @@
-"""Narrows columns, at a lower cost than writing or sending the bytes that it saves."""
+"""Narrows the columns of a saved step, at a lower cost than writing the bytes that it saves."""
 
 from typing import TypeAlias
 
@@ -6,8 +6,6 @@ import pyarrow
 import pyarrow.compute
 
 DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int8(), pyarrow.string())
-# Holds any string column. DuckDB scans a dictionary several times faster than its decoded strings.
-WIDE_DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int32(), pyarrow.string())
 DECIMAL32_DIGIT_COUNT = 9
 
 _DICTIONARY_SIZE_MAX = 128
@@ -21,7 +19,7 @@ def pack_column(column: ArrowColumn) -> ArrowColumn:
     """Return `column` as narrower integers or as `DICTIONARY_TYPE` if possible, else unchanged."""
     if column.type == pyarrow.string():
         return _pack_strings(column)
-    if is_stored_as_integer(column.type):
+    if _is_stored_as_integer(column.type):
         return _pack_integers(column)
     return column
 
@@ -29,25 +27,18 @@ def pack_column(column: ArrowColumn) -> ArrowColumn:
 def unpack_column(
     column: pyarrow.ChunkedArray, column_type: pyarrow.DataType
 ) -> pyarrow.ChunkedArray:
-    """Reverse `pack_column`. For strings, `column_type` may be `WIDE_DICTIONARY_TYPE`."""
+    """Reverse `pack_column`."""
     if column.type == column_type:
         return column
     if column.type == DICTIONARY_TYPE:
         return column.cast(column_type, safe=False)
-    if column_type == WIDE_DICTIONARY_TYPE:
-        return pyarrow.chunked_array(map(_wrap_in_dictionary, column.chunks), column_type)
     return _reinterpret(column.cast(_INTEGER_TYPES[column_type.bit_width]), column_type)
 
 
-def is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
+def _is_stored_as_integer(column_type: pyarrow.DataType) -> bool:
     types = pyarrow.types
     predicates = (types.is_signed_integer, types.is_decimal, types.is_temporal)
     return any(test(column_type) for test in predicates) and column_type.bit_width <= 64
-
-
-def _wrap_in_dictionary(strings: pyarrow.Array) -> pyarrow.Array:
-    indices = pyarrow.arange(0, len(strings)).cast(pyarrow.int32())
-    return pyarrow.DictionaryArray.from_arrays(indices, strings, safe=False)
 
 
 def _reinterpret(column: ArrowColumn, column_type: pyarrow.DataType) -> ArrowColumn:

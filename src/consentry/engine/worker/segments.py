@@ -2,26 +2,26 @@
 
 import struct
 from collections.abc import Iterator, Sequence
-from itertools import groupby
+from dataclasses import dataclass
 
+import msgspec
 import pyarrow
 from pyarrow.compute import call_function
 
 from consentry.engine.messages import Segment
-from consentry.engine.worker.byte_planes import join_planes, split_planes
-from consentry.engine.worker.packing import (
-    DICTIONARY_TYPE,
-    is_stored_as_integer,
-    pack_column,
-    unpack_column,
+from consentry.engine.worker.blocks import decode_block, encode_block
+from consentry.engine.worker.column_codec import (
+    STRING_DICTIONARY_TYPE,
+    EncodedColumn,
+    decode_column,
+    encode_column,
+    is_encodable,
 )
-from consentry.model.arrow import validate_batch
+from consentry.model.arrow import validate_column
 
 _SEGMENT_BYTES_TARGET = 16 << 20
-# Packing does not pay below this range. Its end and the dictionary size bound the unpacked size.
-_PACKED_ROW_COUNTS = range(8192, 1 << 17)
-_DICTIONARY_BYTES_MAX = 2048
-_CODEC = pyarrow.Codec("zstd", compression_level=1)
+# Below this range, the fixed cost of packing a column exceeds that of sending the bytes it saves.
+_PACKED_ROW_COUNTS = range(2048, (1 << 17) + 1)
 _WRITE_OPTIONS = pyarrow.ipc.IpcWriteOptions(use_threads=False)
 _READ_OPTIONS = pyarrow.ipc.IpcReadOptions(
     use_threads=False, ensure_alignment=pyarrow.ipc.Alignment.DataTypeSpecific
@@ -31,6 +31,46 @@ _MESSAGE_HEADER_FIELD, _DICTIONARY_DATA_FIELD, _BATCH_COMPRESSION_FIELD = 2, 1, 
 _OFFSET, _VTABLE_ENTRY = struct.Struct("<i"), struct.Struct("<H")
 
 EncodedSegment = tuple[Segment, memoryview]
+
+
+class _PackedBatch(msgspec.Struct, frozen=True, array_like=True):
+    """The contents of a segment that has `unpacked_byte_count`."""
+
+    schema: bytes
+    columns: list[EncodedColumn]  # Those of an encodable type
+    stream_byte_count: int
+    stream: memoryview  # A block with an Arrow IPC stream of the other columns, if there are any
+
+
+_PACKED_BATCH_DECODER = msgspec.msgpack.Decoder(_PackedBatch)
+
+
+@dataclass(frozen=True, slots=True)
+class ParsedSegment:
+    """Its values are not decoded or validated until a query reads their column."""
+
+    row_count: int
+    schema: pyarrow.Schema
+    columns: list[pyarrow.Array | EncodedColumn]
+
+    def has_string_dictionary(self, index: int) -> bool:
+        column = self.columns[index]
+        is_string = self.schema.field(index).type == pyarrow.string()
+        return is_string and isinstance(column, EncodedColumn) and column.dictionary is not None
+
+    def read_column(self, index: int, output_type: pyarrow.DataType) -> pyarrow.Array:
+        """`output_type` is the column's type, or `STRING_DICTIONARY_TYPE` for strings."""
+        column = self.columns[index]
+        if isinstance(column, EncodedColumn):
+            column = decode_column(column, self.row_count, self.schema.field(index).type)
+        else:
+            validate_column(column)
+        if column.type == output_type:
+            return column
+        if column.type == STRING_DICTIONARY_TYPE:
+            return column.dictionary_decode()
+        indices = pyarrow.arange(0, len(column)).cast(pyarrow.int32())
+        return pyarrow.DictionaryArray.from_arrays(indices, column, safe=False)
 
 
 def split_batch(
@@ -77,89 +117,94 @@ def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
 
 
 def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSegment:
-    unpacked_byte_count = None
-    # Columns of type NULL have no buffers, and a receiver refuses a size of 0.
-    if batch.num_rows in _PACKED_ROW_COUNTS and batch.get_total_buffer_size():
-        batch, unpacked_byte_count = _pack_batch(batch)
-        if is_compressed:
-            batch = split_planes(batch)
-    # One copy costs less than a handoff of the GIL for each buffer that is hashed and encrypted.
+    row_count = batch.num_rows
+    if row_count not in _PACKED_ROW_COUNTS or not any(map(is_encodable, batch.schema.types)):
+        stream = _write_stream(batch)
+        data = encode_block(stream, is_compressed)
+        return Segment(row_count, len(data), None if data is stream else len(stream)), data
+    columns, other_indexes, stream = [], [], memoryview(b"")
+    for index, column in enumerate(batch.columns):
+        if is_encodable(column.type):
+            columns.append(encode_column(column, is_compressed))
+        else:
+            other_indexes.append(index)
+    if other_indexes:
+        stream = _write_stream(batch.select(other_indexes))
+    schema, block = batch.schema.serialize().to_pybytes(), encode_block(stream, is_compressed)
+    data = memoryview(msgspec.msgpack.encode(_PackedBatch(schema, columns, len(stream), block)))
+    unpacked_byte_count = len(stream) + sum(column.byte_count for column in columns)
+    return Segment(row_count, len(data), None, unpacked_byte_count), data
+
+
+def _write_stream(batch: pyarrow.RecordBatch) -> memoryview:
     sink = pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:
         writer.write_batch(batch)
-    data, uncompressed_byte_count = sink.getvalue(), None
-    if is_compressed:
-        data, uncompressed_byte_count = _CODEC.compress(data), len(data)
-    segment = Segment(batch.num_rows, len(data), uncompressed_byte_count, unpacked_byte_count)
-    return segment, memoryview(data).cast("B")
+    return memoryview(sink.getvalue()).cast("B")
 
 
 def decode_checked_segment(
     segment: Segment, data: pyarrow.Buffer | bytes, column_types: list[pyarrow.DataType]
-) -> pyarrow.RecordBatch:
-    """Return a batch for `read_columns`, whose columns have `column_types` or their packed forms.
-
-    Raises `ValueError` or `OSError` if `data` is malformed.
-    """
-    batch = decode_segment(segment, data)
-    if batch.schema.types != column_types:
-        for column, column_type in zip(batch.columns, column_types, strict=True):
-            if column.type != column_type and not _is_packed_form(column, column_type):
-                raise ValueError("unexpected column types")
-    return batch
+) -> ParsedSegment:
+    """Raises `ValueError` or `OSError` if `data` is malformed, or lacks `column_types`."""
+    parsed = _parse_segment(segment, data)
+    if parsed.schema.types != column_types:
+        raise ValueError("unexpected column types")
+    return parsed
 
 
 def read_columns(
-    batches: Sequence[pyarrow.RecordBatch],
+    segments: Sequence[ParsedSegment],
     indexes: Sequence[int],
     output_types: Sequence[pyarrow.DataType],
 ) -> list[pyarrow.ChunkedArray]:
     """Validate and unpack the columns `indexes`. Raises `ValueError` if they are malformed."""
-    chunks: list[list[pyarrow.Array]] = [[] for _ in indexes]
-    for _, run in groupby(batches, lambda batch: batch.schema):
-        table = pyarrow.Table.from_batches(run).select(indexes)
-        validate_batch(table)
-        for column_chunks, column, index in zip(chunks, table.columns, indexes, strict=True):
-            column_chunks += unpack_column(column, output_types[index]).chunks
     return [
-        pyarrow.chunked_array(column_chunks, output_types[index])
-        for column_chunks, index in zip(chunks, indexes, strict=True)
+        pyarrow.chunked_array(
+            [item.read_column(index, output_types[index]) for item in segments], output_types[index]
+        )
+        for index in indexes
     ]
 
 
-def _pack_batch(batch: pyarrow.RecordBatch) -> tuple[pyarrow.RecordBatch, int]:
-    """Return the packed batch, and its size with the declared types."""
-    columns = [_pack_column(column) for column in batch.columns]
-    fields = (field.with_type(item.type) for field, item in zip(batch.schema, columns, strict=True))
-    return pyarrow.RecordBatch.from_arrays(columns, schema=pyarrow.schema(fields)), batch.nbytes
-
-
-def _pack_column(column: pyarrow.Array) -> pyarrow.Array:
-    packed = pack_column(column)
-    return packed if _is_packed_form(packed, column.type) else column
-
-
-def _is_packed_form(column: pyarrow.Array, column_type: pyarrow.DataType) -> bool:
-    if len(column) not in _PACKED_ROW_COUNTS:
-        return False
-    if column.type == DICTIONARY_TYPE:
-        byte_count = column.dictionary.get_total_buffer_size()
-        return bool(column_type == pyarrow.string() and byte_count <= _DICTIONARY_BYTES_MAX)
-    return bool(
-        pyarrow.types.is_signed_integer(column.type)
-        and is_stored_as_integer(column_type)
-        and column.type.bit_width < column_type.bit_width
-    )
-
-
 def decode_segment(segment: Segment, data: pyarrow.Buffer | bytes) -> pyarrow.RecordBatch:
-    """Raises `ValueError` or `OSError` if `data` is malformed. Does not check the values."""
-    if segment.uncompressed_byte_count is not None:
-        data = _CODEC.decompress(data, segment.uncompressed_byte_count)
-    batches = list(open_untrusted_stream(data))
-    if [batch.num_rows for batch in batches] != [segment.row_count]:
-        raise ValueError(f"expected one batch with row_count={segment.row_count}")
-    return join_planes(batches[0]) if segment.has_byte_planes else batches[0]
+    """Raises `ValueError` or `OSError` if `data` is malformed."""
+    parsed = _parse_segment(segment, data)
+    columns = [parsed.read_column(*item) for item in enumerate(parsed.schema.types)]
+    return pyarrow.RecordBatch.from_arrays(columns, schema=parsed.schema)
+
+
+def _parse_segment(segment: Segment, data: pyarrow.Buffer | bytes) -> ParsedSegment:
+    block, row_count = memoryview(data).cast("B"), segment.row_count
+    if segment.unpacked_byte_count is None:
+        batch = _read_stream(block, segment.arrow_byte_count, row_count)
+        return ParsedSegment(row_count, batch.schema, batch.columns)
+    packed = _PACKED_BATCH_DECODER.decode(block)
+    sizes = [packed.stream_byte_count, *(column.byte_count for column in packed.columns)]
+    if (
+        row_count not in _PACKED_ROW_COUNTS
+        or min(sizes) < 0
+        or sum(sizes) > segment.arrow_byte_count
+    ):
+        raise ValueError(f"the packed columns do not fit {segment}")
+    schema, others = pyarrow.ipc.read_schema(pyarrow.py_buffer(packed.schema)), []
+    if packed.stream_byte_count:
+        others = _read_stream(packed.stream, packed.stream_byte_count, row_count).columns
+    other_types = [item for item in schema.types if not is_encodable(item)]
+    column_count = len(packed.columns) + len(others)
+    if [column.type for column in others] != other_types or column_count != len(schema):
+        raise ValueError("unexpected column types")
+    encoded_columns, other_columns = iter(packed.columns), iter(others)
+    columns = [next(encoded_columns if is_encodable(t) else other_columns) for t in schema.types]
+    return ParsedSegment(row_count, schema, columns)
+
+
+def _read_stream(block: memoryview, byte_count: int, row_count: int) -> pyarrow.RecordBatch:
+    batches = list(open_untrusted_stream(pyarrow.py_buffer(decode_block(block, byte_count))))
+    if [batch.num_rows for batch in batches] != [row_count]:
+        raise ValueError(f"expected one batch with row_count={row_count}")
+    batches[0].validate()
+    return batches[0]
 
 
 def open_untrusted_stream(data: pyarrow.Buffer | bytes) -> pyarrow.RecordBatchReader:

@@ -13,9 +13,10 @@ import pyarrow
 from consentry.engine import database
 from consentry.engine.interface import Relation
 from consentry.engine.messages import InputPart, Segment
-from consentry.engine.worker.packing import DICTIONARY_TYPE, WIDE_DICTIONARY_TYPE
+from consentry.engine.worker.column_codec import STRING_DICTIONARY_TYPE
+from consentry.engine.worker.packing import DICTIONARY_TYPE
 from consentry.engine.worker.relations import BatchSource, group_by_size
-from consentry.engine.worker.segments import decode_checked_segment, read_columns
+from consentry.engine.worker.segments import ParsedSegment, decode_checked_segment, read_columns
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import STAGED_ROW_ID
 
@@ -33,9 +34,9 @@ class _StagedSegment:
     segment: Segment
     data: pyarrow.Buffer
     column_types: list[pyarrow.DataType]
-    batch: pyarrow.RecordBatch | None = None  # Refers to `data`; its values are not validated
+    batch: ParsedSegment | None = None  # Refers to `data`
 
-    def decode(self) -> pyarrow.RecordBatch:
+    def decode(self) -> ParsedSegment:
         if self.batch is not None:
             return self.batch
         with _refuse_malformed_data(self.owner):
@@ -118,9 +119,10 @@ def _choose_output_types(
     sample = next((item for item in staged if item.segment.unpacked_byte_count), None)
     if sample is None or pyarrow.string() not in column_types:
         return column_types
+    parsed = sample.decode()
     return [
-        WIDE_DICTIONARY_TYPE if pair == (pyarrow.string(), DICTIONARY_TYPE) else pair[0]
-        for pair in zip(column_types, sample.decode().schema.types, strict=True)
+        STRING_DICTIONARY_TYPE if parsed.has_string_dictionary(index) else column_type
+        for index, column_type in enumerate(column_types)
     ]
 
 
