@@ -30,7 +30,7 @@ from tests.integration.engine.harness import (
 )
 
 SMALL_SCAN = create_scan("SELECT range AS n FROM range(1000)")
-ENDLESS_SCAN = create_scan("SELECT range AS n FROM range(1000000000000)")
+ENDLESS_SCAN = create_scan("SELECT hash(range) AS n FROM range(1000000000000)")
 
 
 def serve_scan(owner, scan):

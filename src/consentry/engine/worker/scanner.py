@@ -14,6 +14,7 @@ from consentry.engine.worker.spool import Spool
 from consentry.model.errors import UnavailableError
 
 _OUTPUT_BYTES_PER_CALL = 64 << 20
+_ARROW_BYTES_PER_CALL = 256 << 20  # Some rows take almost no bytes once encoded
 
 _member: str
 _spill_directory: str
@@ -61,12 +62,14 @@ def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput
 
 def continue_scan() -> ScanOutput:
     spool, buckets, is_last = Spool(_spill_directory), [], True
+    arrow_bytes = 0
     try:
         for bucket, (segment, data) in _segments:
             spool.start_segment(segment)
             spool.write(data)
             buckets.append(bucket)
-            if spool.byte_count >= _OUTPUT_BYTES_PER_CALL:
+            arrow_bytes += segment.arrow_byte_count
+            if spool.byte_count >= _OUTPUT_BYTES_PER_CALL or arrow_bytes >= _ARROW_BYTES_PER_CALL:
                 is_last = False
                 break
     except OSError as error:
