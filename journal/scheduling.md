@@ -54,3 +54,16 @@ Priority by writability alone does nothing: the sender is faster than the link, 
 bounded. A delay-based scavenger for bulk streams would also yield to other nodes on the host, and to the receiver's other senders. It was not built, because it
 needs a control loop tuned on real links. A per-run window of streams at the escrow was rejected: the largest bank's stripes would hold the window while they wait in
 its queue. Instead each owner gets a number of stripes in proportion to its bytes.
+
+## The first wave at full size
+
+On 40 hosts and 360 million transactions (b03be47, one wave, 1% faults), the small p50 and p99 were 23.5 and 47.7 s, against 54 and 144 s for cf38b7c.
+Wrong guess: that the largest bank's links were the limit. Its hosts ran at 7.5 of 8 cores for 25 s while sending 20 MB/s, and then at 4.5 cores and 35 MB/s.
+`perf` on one of them gave scanners 55%, node processes 18% and receivers 10%. The causes:
+
+| Cause | Change |
+|---|---|
+| A worker was demoted after 1 s of wall time and then killed. On a saturated host that hit the smallest tasks: 57 scanners started in 18 s, each with cold footers | Demotion counts CPU time |
+| Every waiting stream polled its receiver 20 times a second | The interval grows to 0.4 s |
+| Each stripe ran the whole fragment on a sample | The sample is counted first, which reads only the filter's columns |
+| Bulk scans had half the scanners at equal CPU priority. They slowed the small ones first, and left cores idle later | A pool of their own, of the full size, at niceness 15 |

@@ -6,6 +6,7 @@ snapshot a run pinned, yet a run that misses an acknowledged append is wrong.
 """
 
 import asyncio
+import inspect
 import math
 import time
 from collections.abc import Iterator, Sequence
@@ -86,8 +87,11 @@ class Background:
             self._record.violations.append(f"run {run.run_id} was delivered after {scope=}")
 
         officer, is_acknowledged = self._clients.get_client(bank, "officer"), False
+        # The contract may not have reached the bank yet. Release 0.3.0 needs no option for that.
+        has_option = "in_advance" in inspect.signature(officer.revoke).parameters
+        options = {"in_advance": True} if has_option else {}
         with self._record_seconds(label):
-            await officer.revoke(timeout_seconds=_REVOCATION_TIMEOUT_SECONDS, **scope)
+            await officer.revoke(timeout_seconds=_REVOCATION_TIMEOUT_SECONDS, **scope, **options)
             is_acknowledged = True
         if is_acknowledged:
             await asyncio.gather(*map(check_refused, runs))

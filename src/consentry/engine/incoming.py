@@ -31,6 +31,9 @@ _STREAMS_PER_SMALL_RECEIVER = 16
 _STREAMS_PER_LARGE_RECEIVER = 8
 _IDLE_CONNECTIONS_PER_NODE = 8
 _PROGRESS_INTERVAL_SECONDS = 0.05
+# In a wave, thousands of streams wait at their owners for seconds.
+_PROGRESS_INTERVAL_SECONDS_MAX = 0.4
+_PROGRESS_INTERVAL_GROWTH = 1.25
 _PROBE_TIMEOUT_SECONDS = 3.0
 
 _PullReply = tuple[ReceivedStream | None, ErrorInfo | None]
@@ -78,6 +81,7 @@ class _PullMonitor:
             self._detector.check_timeout(is_handshake=not self._is_connecting())
             await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
         previous_bytes, arguments = 0, (self.connection.connection_id,)
+        interval_seconds = _PROGRESS_INTERVAL_SECONDS
         with contextlib.suppress(ConsentryError):  # The pull fails too
             while (worker := self.connection.receiver.worker) is not None:
                 # The peer is judged only by an answer, so a hung receiver is not held against it.
@@ -89,7 +93,8 @@ class _PullMonitor:
                     self._detector.record_progress()
                 else:
                     self._detector.check_timeout()
-                await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
+                await asyncio.sleep(min(interval_seconds, _PROGRESS_INTERVAL_SECONDS_MAX))
+                interval_seconds *= _PROGRESS_INTERVAL_GROWTH
 
 
 class StreamClient:

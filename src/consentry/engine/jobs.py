@@ -34,6 +34,7 @@ from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
 from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
 from consentry.engine.workers import (
+    BULK_NICENESS,
     WORKER_FAILURE_COUNT_MAX,
     Worker,
     WorkerFailedError,
@@ -48,7 +49,6 @@ from consentry.runtime.timings import enter_phase
 ResultT = TypeVar("ResultT")
 
 _LOAD_ERROR_LENGTH_MAX = 500
-_LARGE_JOB_NICENESS = 15  # A tenth of the CPU share of other workers
 _PARALLEL_INPUT_BYTES_MIN = 1 << 20  # A job with less has one thread anyway
 _STRIPE_BYTES = 16 << 20
 _STRIPE_COUNT_MAX = 8
@@ -314,7 +314,7 @@ class JobRunner:
 
     async def _create_large_worker(self) -> Worker:
         worker = await self._create_compute_worker()
-        worker.set_niceness(_LARGE_JOB_NICENESS)
+        worker.set_niceness(BULK_NICENESS)
         return worker
 
     def _get_private_paths(self) -> list[str]:

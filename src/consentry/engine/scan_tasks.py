@@ -27,6 +27,10 @@ class ScanTask:
     def is_long(self) -> bool:
         return self.cost > 2 * _TASK_COST
 
+    @property
+    def is_bulk(self) -> bool:
+        return self.cost > 8 * _TASK_COST
+
     def split_by_part(self) -> list["ScanTask"]:
         count = len(self.scan.parts)
         scans = (replace(self.scan, parts=(part,)) for part in self.scan.parts)

@@ -12,12 +12,18 @@ from consentry.engine.pools import ExclusivePool
 from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, list_scan_tasks
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
-from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, Worker, WorkerFailedError
+from consentry.engine.workers import (
+    BULK_NICENESS,
+    WORKER_FAILURE_COUNT_MAX,
+    Worker,
+    WorkerFailedError,
+)
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
-from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.runtime.priority import Priority
 
 # Below this stored size, an estimate costs about as much as the scan.
 _ESTIMATED_BYTES_MIN = 4 << 20
+_LONG_TASK_THREAD_COUNT = 4
 _KEY_SOURCE_BYTES_MAX = 64 << 20  # More rows would have too many keys
 _CHEAP_KEY_SCAN_COST = 256 << 20  # Worth spending to release fewer rows, however few bytes that is
 
@@ -30,11 +36,11 @@ class Scanners:
     def __init__(
         self, member: str, config: EngineConfig, spawner: Spawner, supervisor: Supervisor
     ) -> None:
-        self.pool = ExclusivePool(
-            self._create_worker, config.scanner_count, config.idle_timeout_seconds
-        )
-        # The other scanners are a lane that small scans never share with bulk scans.
-        self.bulk_slots = PrioritySemaphore(max(config.scanner_count // 2, 1))
+        count, timeout_seconds = config.scanner_count, config.idle_timeout_seconds
+        self.pool = ExclusivePool(self._create_worker, count, timeout_seconds)
+        # The kernel prefers small scans to these, including those of other nodes on the host.
+        self._bulk_pool = ExclusivePool(self._create_bulk_worker, count, timeout_seconds)
+        self.bulk_slots = self._bulk_pool.slots
         self._member = member
         self._config = config
         self._spawner = spawner
@@ -87,16 +93,18 @@ class Scanners:
         *,
         is_bulk: bool,
         is_compressed: bool,
-        thread_count: int,
+        is_long: bool,
     ) -> None:
         """Pass the output of `scan` to `consume`. Only a very large one keeps its worker waiting.
 
         Raises `LimitError`, `ScannerFailedError`, or an error of the scan. Cancellation kills the
         worker.
         """
-        lane = self.bulk_slots.hold(priority, thread_count) if is_bulk else contextlib.nullcontext()
-        async with lane, self._acquire_worker(priority) as worker:
-            arguments = (scan, is_compressed, thread_count)
+        async with self._acquire_worker(priority, is_bulk) as worker:
+            # Threads shorten a long task, but add CPU time that other tasks could use.
+            is_idle = self.pool.slots.used_weight + self.bulk_slots.used_weight == 1
+            thread_count = min(_LONG_TASK_THREAD_COUNT, self._config.thread_count)
+            arguments = (scan, is_compressed, thread_count if is_long and is_idle else 1)
             output = await worker.call("scanner:start_scan", arguments, ScanOutput)
             while not output.is_last:
                 await consume(output.data)
@@ -122,8 +130,10 @@ class Scanners:
             return await worker.call("scanner:count_rows", (scan,), int)
 
     @contextlib.asynccontextmanager
-    async def _acquire_worker(self, priority: Priority) -> AsyncIterator[Worker]:
-        async with self.pool.acquire(priority=priority) as worker:
+    async def _acquire_worker(
+        self, priority: Priority, is_bulk: bool = False
+    ) -> AsyncIterator[Worker]:
+        async with (self._bulk_pool if is_bulk else self.pool).acquire(priority=priority) as worker:
             activity = Activity(
                 requester=priority.requester,
                 worker=worker,
@@ -144,6 +154,11 @@ class Scanners:
             f"the part of the SQL that {self._member} evaluates on table {scan.fragment.table} "
             f"{cause}. Read fewer rows, or compute smaller values.",
         )
+
+    async def _create_bulk_worker(self) -> Worker:
+        worker = await self._create_worker()
+        worker.set_niceness(BULK_NICENESS)
+        return worker
 
     async def _create_worker(self) -> Worker:
         self._spawner.check_sandbox()

@@ -24,8 +24,9 @@ _CHECK_INTERVAL_SECONDS = 0.05
 _LARGE_JOB_MARGIN_BYTES = 512 << 20
 _LARGE_JOB_DISK_BYTES = 64 << 20
 _SMALL_JOB_DISK_BYTES = 1 << 20  # Less than this is no threat to the reserve
-_DEMOTION_SECONDS = 10.0
-_CONTENDED_DEMOTION_SECONDS = 1.0
+# CPU time, since on a busy host even the smallest job can take seconds.
+_DEMOTION_CPU_SECONDS = 30.0
+_CONTENDED_DEMOTION_CPU_SECONDS = 3.0
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -40,10 +41,12 @@ class Activity:
     get_staged_bytes: Callable[[], int] = int
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Entry:
     started_at: float
     interrupt: Callable[[Exception], None]
+    initial_cpu_seconds: float | None = None  # Of the worker, at the first check
+    cpu_seconds: float = 0.0
 
 
 def format_size(byte_count: int) -> str:
@@ -67,7 +70,7 @@ class Supervisor:
         loop = asyncio.get_running_loop()
         async with allow_interruption() as interrupt:
             if activity.worker is not None:
-                self._demote_competitors(activity.requester, loop.time())
+                self._demote_competitors(activity.requester)
             self._entries[activity] = _Entry(loop.time(), interrupt)
             if self._timer is None:
                 self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_activities)
@@ -79,11 +82,11 @@ class Supervisor:
         if error := self._check_sizes(activity, _count_file_bytes(activity)):
             raise error
 
-    def _demote_competitors(self, requester: str, now: float) -> None:
+    def _demote_competitors(self, requester: str) -> None:
         for activity, entry in self._entries.items():
             if (
                 activity.requester != requester
-                and now - entry.started_at > _CONTENDED_DEMOTION_SECONDS
+                and entry.cpu_seconds > _CONTENDED_DEMOTION_CPU_SECONDS
             ):
                 _demote_worker(activity)
 
@@ -98,12 +101,13 @@ class Supervisor:
             worker, disk_bytes = activity.worker, _count_file_bytes(activity)
             if worker is not None:
                 disk_bytes += worker.get_spill_bytes()
+                _record_cpu_time(entry, worker)
             error: ConsentryError | None = self._check_sizes(activity, disk_bytes)
             if worker is not None and worker.get_private_bytes() > activity.memory_bytes_max:
                 error = MemoryLimitError("the memory limit")
             elif disk_bytes > _SMALL_JOB_DISK_BYTES and get_free_bytes() < _get_floor(disk_bytes):
                 error = error or DiskWriteError("the node's disk has no free space for the job")
-            if error := error or self._check_duration(activity, loop.time() - entry.started_at):
+            if error := error or self._check_duration(loop.time() - entry.started_at):
                 if worker is not None:
                     worker.kill()
                 del self._entries[activity]
@@ -119,12 +123,19 @@ class Supervisor:
             return LimitError(f"the disk limit of {size} (limits.job_disk_bytes)")
         return None
 
-    def _check_duration(self, activity: Activity, elapsed_seconds: float) -> LimitError | None:
+    def _check_duration(self, elapsed_seconds: float) -> LimitError | None:
         if elapsed_seconds > (seconds := self._config.job_timeout_seconds):
             return LimitError(f"the time limit of {seconds:g} s (limits.job_timeout_seconds)")
-        if elapsed_seconds > _DEMOTION_SECONDS:
-            _demote_worker(activity)
         return None
+
+
+def _record_cpu_time(entry: _Entry, worker: Worker) -> None:
+    cpu_seconds = worker.get_cpu_seconds()
+    if entry.initial_cpu_seconds is None:
+        entry.initial_cpu_seconds = cpu_seconds
+    entry.cpu_seconds = cpu_seconds - entry.initial_cpu_seconds
+    if entry.cpu_seconds > _DEMOTION_CPU_SECONDS:
+        worker.demote()
 
 
 def _demote_worker(activity: Activity) -> None:

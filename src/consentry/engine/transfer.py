@@ -86,8 +86,7 @@ class Transfer:
 
     def _start_tasks(self) -> None:
         """The tasks ahead of the one that is being sent bound the spooled bytes."""
-        scanners = self._scanners
-        count = scanners.bulk_slots.capacity + 1 if self._is_bulk else scanners.pool.slots.capacity
+        count = self._scanners.pool.slots.capacity
         while self._pending and len(self._running) < (1 if self._is_sequential else count):
             running = _RunningTask(self._pending.popleft())
             self._running.append((running, asyncio.create_task(self._run_task(running))))
@@ -138,9 +137,9 @@ class Transfer:
             task.scan,
             self._scan_priority,
             write_output,
-            is_bulk=self._is_bulk or task.is_long,
+            is_bulk=self._is_bulk or task.is_bulk,
             is_compressed=self._is_compressed,
-            thread_count=self._scanners.bulk_slots.capacity if task.is_long else 1,
+            is_long=task.is_long,
         )
 
     def _record_output(self, running: _RunningTask, data: SegmentFile) -> None:

@@ -20,6 +20,7 @@ from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 ResultT = TypeVar("ResultT")
 
 WORKER_FAILURE_COUNT_MAX = 3  # Of one job. A further attempt would probably fail too
+BULK_NICENESS = 15  # A tenth of the CPU share of other workers
 _DEMOTED_NICENESS = 19
 
 _logger = logging.getLogger(__name__)

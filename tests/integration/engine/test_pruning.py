@@ -78,7 +78,9 @@ def create_random_predicate(generator, depth=0):
 
 def create_filtered_scan(scan, predicate):
     source = f"FROM source WHERE {predicate}"
-    fragment = replace(scan.fragment, sql=f"SELECT id {source}", count_sql=f"SELECT 1 {source}")
+    fragment = replace(
+        scan.fragment, sql=f"SELECT id {source}", count_sql=f"SELECT count(*) {source}"
+    )
     scan = replace(scan, fragment=fragment)
     return replace(scan, estimate=estimate_scan(scan, "bank_01"))
 

@@ -91,7 +91,8 @@ def test_small_scan_finishes_while_endless_bulk_scans_wait(run_scenario, list_wo
         request = encode([create_bulk_scan(owner, 4, SILENT_SCAN.fragment.sql)])
         async with open_workspace(escrow) as workspace:
             pulls = [asyncio.create_task(workspace.pull(owner.node, request)) for _ in range(8)]
-            await wait_until(lambda: len(list_busy_scanners(list_workers)) == 2)
+            await wait_until(lambda: len(list_busy_scanners(list_workers)) == 4)
+            assert [worker.nice() for worker in list_busy_scanners(list_workers)] == [15] * 4
             assert (await workspace.pull(owner.node, encode([SMALL_SCAN]))).parts
             assert not any(pull.done() for pull in pulls)
         await asyncio.gather(*pulls, return_exceptions=True)
@@ -159,7 +160,7 @@ def test_killed_scanner_costs_only_its_task(run_scenario, list_workers):
     @run_scenario(thread_count=4)
     async def _(escrow, owner):
         serve_scans(owner)
-        delay = "(SELECT count(*) FROM range(100000000) WHERE hash(range) = 1)"
+        delay = "(SELECT count(*) FROM range(600000000) WHERE hash(range) = 1)"
         scan = create_bulk_scan(owner, 4, f"SELECT n + {delay} AS n FROM source")
         async with open_workspace(escrow) as workspace:
             pull = asyncio.create_task(workspace.pull(owner.node, encode([scan])))

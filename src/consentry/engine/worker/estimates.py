@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 
 import duckdb
@@ -34,23 +35,34 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
     if len(candidates) > 1 and sum(row_counts) * output_row_bytes > _SAMPLED_OUTPUT_BYTES_MIN:
         # A time window covers its middle part entirely.
         index = candidates[len(candidates) // 2]
-        row_count = min(row_counts[index], _SAMPLE_ROW_COUNT)
-        byte_count = _measure_sample(replace(scan, parts=(scan.parts[index],)), row_count, values)
-        output_row_bytes = output_row_bytes if byte_count is None else byte_count / row_count
+        sample = _Sample(replace(scan, parts=(scan.parts[index],)), row_counts[index], values)
+        # Only a logged release may tell the escrow of a failure, which depends on the rows.
+        with suppress(duckdb.Error, pyarrow.ArrowException, OSError, MemoryError):
+            # Counting reads only the filter's columns, and settles a selective scan.
+            output_row_bytes *= sample.measure_selectivity()
+            if sum(row_counts) * output_row_bytes > _SAMPLED_OUTPUT_BYTES_MIN:
+                output_row_bytes = sample.measure_output_row_bytes()
     filter_row_bytes = max(_estimate_row_bytes(row_filter.columns), _NARROW_VALUE_BYTES)
     return ScanEstimate(tuple(row_counts), filter_row_bytes, output_row_bytes)
 
 
-def _measure_sample(scan: Scan, row_count: int, values: Mapping[str, Any]) -> int | None:
-    """Return None if the statement fails. Only a logged release may tell the escrow of that."""
-    try:
-        with (
-            open_source(scan, row_count) as cursor,
-            database.open_reader(cursor, scan.fragment.sql, values) as reader,
-        ):
-            return int(sum(batch.nbytes for batch in reader))
-    except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError):
-        return None
+class _Sample:
+    """The first rows of one part."""
+
+    def __init__(self, scan: Scan, part_row_count: int, values: Mapping[str, Any]) -> None:
+        self._scan = scan
+        self._row_count = min(part_row_count, _SAMPLE_ROW_COUNT)
+        self._values = values
+
+    def measure_selectivity(self) -> float:
+        return int(self._run_query(self._scan.fragment.count_sql)[0][0].as_py()) / self._row_count
+
+    def measure_output_row_bytes(self) -> float:
+        return int(self._run_query(self._scan.fragment.sql).nbytes) / self._row_count
+
+    def _run_query(self, sql: str) -> pyarrow.Table:
+        with open_source(self._scan, self._row_count) as cursor:
+            return database.open_reader(cursor, sql, self._values).read_all()
 
 
 def _estimate_row_bytes(columns: Iterable[Column]) -> int:

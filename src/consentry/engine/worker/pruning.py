@@ -23,7 +23,7 @@ from consentry.model.sql import quote_identifier
 from consentry.planner.database import Json, SqlError, parse_statements
 from consentry.planner.syntax import contains_class, format_expression, iter_nodes
 
-_BOUNDS_COUNT_MAX = 1 << 16
+_BOUNDS_COUNT_MAX = 1 << 17
 _PARTS_PER_STATEMENT = 32
 _COMPARISON_COUNT_MAX = 64
 # The types whose bounds in a footer are exact. DuckDB would scan any other column to find them.
@@ -43,8 +43,8 @@ _CONDITIONS = {
     "COMPARE_GREATERTHANOREQUALTO": (_ABOVE, _BELOW),
 }
 
-# By blob id and columns: the row count, then each column's minimum and maximum, all as text
-_bounds: LruCache[tuple[str, tuple[Column, ...]], list[str | None]] = LruCache(_BOUNDS_COUNT_MAX)
+# By blob id and aggregate, as text
+_aggregates: LruCache[tuple[str, str], tuple[str | None]] = LruCache(_BOUNDS_COUNT_MAX)
 
 
 @dataclass(frozen=True, slots=True)
@@ -146,33 +146,40 @@ class _Rewriter:
 
 
 def _get_bounds(parts: Sequence[PartFile], columns: tuple[Column, ...]) -> list[list[str | None]]:
-    bounds = {part: item for part in parts if (item := _bounds.get((part.blob_id, columns)))}
-    missing_parts = [part for part in parts if part not in bounds]
-    for offset in range(0, len(missing_parts), _PARTS_PER_STATEMENT):
-        batch = missing_parts[offset : offset + _PARTS_PER_STATEMENT]
-        try:
-            bounds |= _load_bounds(batch, columns, ())
-        except duckdb.BinderException:  # A part was written before one of `columns` was added
-            bounds |= _load_bounds(batch, columns, columns)
-    return [bounds[part] for part in parts]
-
-
-def _load_bounds(
-    parts: Sequence[PartFile], columns: tuple[Column, ...], schema: Sequence[Column]
-) -> dict[PartFile, list[str | None]]:
-    """DuckDB scans a part only if `schema` is given, or if the footer has no statistics."""
-    extremes = (
+    """Return for each part its row count, and then each column's minimum and maximum."""
+    aggregates = ["count(*)"]
+    aggregates += (
         f"CAST({function}({quote_identifier(column.name)}) AS {column.type})"
         for column in columns
         for function in ("min", "max")
     )
-    items = ", ".join(f"CAST({item} AS VARCHAR)" for item in ("count(*)", *extremes))
+    bounds: dict[str, list[str | None]] = {}
+    for part in parts:
+        cached = [item for sql in aggregates if (item := _aggregates.get((part.blob_id, sql)))]
+        if len(cached) == len(aggregates):
+            bounds[part.blob_id] = [value for (value,) in cached]
+    missing_parts = [part for part in parts if part.blob_id not in bounds]
+    for offset in range(0, len(missing_parts), _PARTS_PER_STATEMENT):
+        batch = missing_parts[offset : offset + _PARTS_PER_STATEMENT]
+        try:
+            bounds |= _load_bounds(batch, aggregates, ())
+        except duckdb.BinderException:  # A part was written before one of `columns` was added
+            bounds |= _load_bounds(batch, aggregates, columns)
+    return [bounds[part.blob_id] for part in parts]
+
+
+def _load_bounds(
+    parts: Sequence[PartFile], aggregates: Sequence[str], schema: Sequence[Column]
+) -> dict[str, list[str | None]]:
+    """DuckDB scans a part only if `schema` is given, or if the footer has no statistics."""
+    items = ", ".join(f"CAST({item} AS VARCHAR)" for item in aggregates)
     sql = " UNION ALL ".join(
         f"SELECT {index}, [{items}] FROM {format_relation([part], schema)}"
         for index, part in enumerate(parts)
     )
     with mount_parts(parts), database.open_cursor() as cursor:
-        bounds = {parts[index]: item for index, item in cursor.execute(sql).fetchall()}
-    for part, item in bounds.items():
-        _bounds.put((part.blob_id, columns), item)
+        bounds = {parts[index].blob_id: item for index, item in cursor.execute(sql).fetchall()}
+    for blob_id, values in bounds.items():
+        for aggregate, value in zip(aggregates, values, strict=True):
+            _aggregates.put((blob_id, aggregate), (value,))
     return bounds
