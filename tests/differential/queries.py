@@ -105,7 +105,9 @@ class QueryGenerator:
             case "aggregate":
                 values, suffix, row_count = self._create_grouping(source)
             case "window":
-                values, suffix = self._create_windows(source, scope, source.unique_keys or scope)
+                values, suffix = self._create_windows(
+                    source, scope, source.unique_keys or scope, source.has_duplicates
+                )
             case _:
                 readable = [*scope, *outer] if expressions.draw(0.2) else scope
                 values = [
@@ -183,15 +185,15 @@ class QueryGenerator:
             readable = [*keys, expressions.create_aggregate(scope), *aggregates]
             suffix += f" HAVING {expressions.create_predicate(readable, 0)}"
         if keys and form == "keys" and expressions.draw(0.15, "window: over groups"):
-            windows, clauses = self._create_windows(source, keys + aggregates, keys)
+            windows, clauses = self._create_windows(source, keys + aggregates, keys, False)
             values, suffix = values + windows, suffix + clauses
         return values, suffix, source.row_count if keys else 1
 
-    def _create_windows(self, source, scope, unique_keys):
+    def _create_windows(self, source, scope, unique_keys, has_duplicates):
         expressions, random = self.expressions, self._random
         windows = WindowGenerator(expressions, scope, unique_keys)
         values = random.sample(scope, min(len(scope), random.randint(1, 2)))
-        calls = [windows.create_call() for _ in range(random.randint(1, 2))]
+        calls = windows.create_calls(random.randint(1, 2), has_duplicates)
         if any(
             not call.sql.startswith(("count", "sum", "min", "max", "row", "rank", "la", "le"))
             for call in calls

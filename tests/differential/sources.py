@@ -25,6 +25,7 @@ class Relation(NamedTuple):
     row_count: int  # An estimate
     unique_keys: list[Value] | None = None  # Default: all columns
     is_join: bool = False
+    has_duplicates: bool = True  # Whether two rows can be equal in `unique_keys`
 
 
 def check_row_count(row_count, row_count_max=ROW_COUNT_MAX):
@@ -123,7 +124,7 @@ class SourceGenerator:
         source = self.add_alias(
             f"{owner or 'alliance'}.{table.name}", Relation("", columns, row_count)
         )
-        return source._replace(unique_keys=source.columns[:1])
+        return source._replace(unique_keys=source.columns[:1], has_duplicates=False)
 
     def _create_subquery(self, depth, outer=()):
         query = self._create_query(depth, outer)
@@ -236,7 +237,9 @@ class SourceGenerator:
         if kind in ("SEMI", "ANTI"):
             return left._replace(sql=sql, is_join=True)
         keys = (left.unique_keys or left.columns) + (right.unique_keys or right.columns)
-        return Relation(sql, merged + left.columns + right.columns, row_count, keys, is_join=True)
+        columns = merged + left.columns + right.columns
+        has_duplicates = left.has_duplicates or right.has_duplicates
+        return Relation(sql, columns, row_count, keys, is_join=True, has_duplicates=has_duplicates)
 
     def _rename_key(self, source, key, name):
         others = self._random.sample(source.columns, min(3, len(source.columns)))

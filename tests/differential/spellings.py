@@ -26,7 +26,7 @@ def respell_statement(expressions, sql):
                 sql = re.sub(rf" AS {alias}\b", "", sql)
                 sql = re.sub(rf'\b{alias}(?=\.")', qualifier, sql)
                 sql = re.sub(rf"\b{alias}\b", table, sql)
-        case "unnamed items":
+        case "unnamed items" if "¦" not in sql:  # The reference's other text gives other names
             for name in re.findall(r" AS (c\d+)\b", sql):
                 if len(re.findall(rf"\b{name}\b", sql)) == 1:
                     sql = re.sub(rf" AS {name}\b", "", sql)

@@ -37,8 +37,19 @@ QUERIES = {
             SELECT DISTINCT branch, hops + 1 FROM walk JOIN alliance.facts_0 ON node = account
             WHERE hops < 3)
         FROM walk""",
+    "unused_distinct_aggregate_that_fails_on_null": """
+        SELECT name FROM (
+            SELECT name, avg(DISTINCT array_distance([id, 1]::DOUBLE[2], [1, 2]::DOUBLE[2]))
+            FROM alliance.facts_0 GROUP BY name)""",
+    "unused_distinct_aggregate_of_a_projection_that_fails_on_null": """
+        SELECT name FROM (
+            SELECT name, count(DISTINCT pairs)
+            FROM (SELECT name, MAP {id: 1} AS pairs FROM alliance.facts_0) GROUP BY name)""",
 }
 REFUSED_QUERIES = {
+    "remove that aggregate": """
+        SELECT list_transform([name], lambda x: x || 'a') FROM (
+            SELECT name, count(DISTINCT MAP {id: 1}) FROM alliance.facts_0 GROUP BY name)""",
     "needs its range": "SELECT bitstring_agg(branch % 9)::VARCHAR FROM alliance.facts_0",
     "TRY cannot enclose": """
         SELECT id FROM alliance.facts_0 WHERE TRY(list_distance([score, 1], [1, score])) >= 0""",

@@ -22,16 +22,30 @@ class WindowGenerator:
         self._expressions, self._random = expressions, expressions.random
         self._scope, self._unique_keys = scope, unique_keys
         self._definitions = []
+        self._has_total_order = False  # Of the latest call
         self._partition_keys = self._create_keys(self._random.choice([0, 1, 1, 1, 2]))
 
     def format_clause(self):
         items = [f"w{index} AS ({sql})" for index, sql in enumerate(self._definitions)]
         return f" WINDOW {', '.join(items)}" if items else ""
 
-    def create_call(self):
+    def create_calls(self, count, has_duplicates):
+        """Two calls may number duplicate rows differently, so only one may tell them apart."""
+        calls, has_total_order = [], False
+        while len(calls) < count:
+            self._has_total_order = False
+            call = self._create_call()
+            if not (has_duplicates and has_total_order and self._has_total_order):
+                calls.append(call)
+            has_total_order |= self._has_total_order
+        return calls
+
+    def _create_call(self):
         expressions, random = self._expressions, self._random
         value = expressions.create_value(self._scope)
-        kinds = {"aggregate": 8, "ranking": 2, "numbering": 2, "offset": 2, "value": 2, "fill": 0.2}
+        kinds = {"aggregate": 8, "ranking": 2, "numbering": 2, "offset": 2, "value": 2}
+        if len(self._unique_keys) == 1:  # `fill` takes one sort key
+            kinds["fill"] = 0.3
         kind = expressions.choose("window function", kinds)
         if kind == "aggregate":
             return expressions.create_aggregate(self._scope, self._create_window)
@@ -78,6 +92,7 @@ class WindowGenerator:
         return self._random.choice("0123")
 
     def _format_order(self, is_total):
+        self._has_total_order |= is_total
         keys = (
             self._create_keys(self._random.randint(not is_total, 2)) + self._unique_keys * is_total
         )

@@ -17,9 +17,14 @@ from consentry.planner.expressions import (
 # Functions that raise an error for some values of a column.
 _PARTIAL_FUNCTIONS = frozenset(
     """acos asin atanh chr decode error factorial from_base64 from_hex from_json gamma lgamma ln
-    log log10 log2 make_date make_time make_timestamp sqrt strptime unhex""".split()  # noqa: SIM905
+    log log10 log2 make_date make_time make_timestamp map sqrt strptime unhex""".split()  # noqa: SIM905
+).union(
+    f"{prefix}_{name}"  # These refuse a NULL element
+    for prefix in ("array", "list")
+    for name in """cosine_distance cosine_similarity cross_product distance dot_product
+    inner_product negative_dot_product negative_inner_product""".split()  # noqa: SIM905
 )
-_DIVISIONS = ("//", "%", "divide", "mod")
+_DIVISIONS = ("//", "%", "decimal_division", "divide", "mod")
 _STRICT_COMPARISONS = ("=", "!=", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*")
 
 

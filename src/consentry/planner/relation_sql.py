@@ -80,8 +80,11 @@ class _Formatter:
         self.ctes: list[str] = []
         self.sources: dict[Relation, str] = {}  # A CTE name or a parenthesized query
         self._format_scan = format_scan
-        self._demands = trace_columns({root: demand_columns(range(column_count))})
         relations = list_relations([root])
+        cte_indexes = {item.cte_index for item in relations if isinstance(item, Recursion)}
+        if any(isinstance(r, WorkingTable) and r.cte_index not in cte_indexes for r in relations):
+            raise UnsupportedError("a part of a recursive term has no rows of its own")
+        self._demands = trace_columns({root: demand_columns(range(column_count))})
         consumer_counts = Counter(child for relation in relations for child in relation.inputs)
         depths: dict[Relation, int] = {}
         open_recursions: dict[Relation, set[int]] = {}  # Whose working tables a relation reads
@@ -188,9 +191,19 @@ class _Formatter:
                 return get_column_sql(index)
             if join.kind == "MARK":
                 return _format_mark(join, right, get_column_sql)
-            return f"(SELECT {get_column_sql(index)} FROM {right} r WHERE {condition})"
+            return format_subquery(get_column_sql(index))
+
+        def format_subquery(item: str) -> str:
+            return f"(SELECT {item} FROM {right} r WHERE {condition})"
 
         condition = _format_conjunction(join.conditions, get_column_sql)
+        right_indexes = sorted(index for index in self._demands[join] if index >= width)
+        if join.kind == "SINGLE" and len(right_indexes) > 1:
+            # One subquery per column would multiply the text and the work at each nesting level.
+            fields = ", ".join(f"c{index} := {get_column_sql(index)}" for index in right_indexes)
+            items = self._format_items(join, lambda i: f"l.c{i}" if i < width else f"l._match.c{i}")
+            match = format_subquery(f"struct_pack({fields})")
+            return f"SELECT {items} FROM (SELECT *, {match} AS _match FROM {left} l) l"
         if join.kind in ("MARK", "SINGLE"):
             return f"SELECT {self._format_items(join, get_output_sql)} FROM {left} l"
         items = self._format_items(join, get_column_sql)

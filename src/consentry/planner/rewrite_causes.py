@@ -1,11 +1,13 @@
-"""Finds the constructs for which DuckDB returns wrong rows if a statement runs as written.
+"""Finds the constructs for which DuckDB returns wrong rows, or fails, if a statement runs as written.
 
 Such a statement runs as SQL that is generated from its relations, or is refused.
 """
 
 from consentry.planner.database import Json, SqlError
+from consentry.planner.decomposition import is_distinct_call
 from consentry.planner.lineage import demand_columns, trace_columns
-from consentry.planner.relations import Relation, list_scans
+from consentry.planner.predicates import can_fail
+from consentry.planner.relations import Aggregate, Project, Relation, list_relations, list_scans
 from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import get_position
 
@@ -28,6 +30,11 @@ def find_rewrite_cause(statement: Json, root: Relation) -> SqlError | None:
             f"count(<table>.*) over an outer join {_CONTEXT}; count a join key of that table",
             get_position(call),
         )
+    if _has_failing_unused_aggregate(root):
+        return SqlError(
+            "a DISTINCT aggregate that the query does not use, over an expression that can fail, "
+            f"{_CONTEXT}; remove that aggregate"
+        )
     return None
 
 
@@ -37,6 +44,40 @@ def find_right_asof_join(statement: Json) -> Json | None:
         if node.get("ref_type") == "ASOF" and node["join_type"] in ("RIGHT", "FULL"):
             return node
     return None
+
+
+def _has_failing_unused_aggregate(root: Relation) -> bool:
+    """DuckDB evaluates the arguments of an unused DISTINCT aggregate.
+
+    The columns that only they read are not released, and the NULL in their place can fail.
+    """
+    relations = list_relations([root])
+    distinct_calls = {
+        relation: {
+            index: call
+            for index, call in enumerate(relation.aggregates, len(relation.keys))
+            if call.kind == "aggregate" and is_distinct_call(call)
+        }
+        for relation in relations
+        if isinstance(relation, Aggregate)
+    }
+    if not any(distinct_calls.values()):
+        return False
+    outputs = {root: demand_columns(range(len(root.types)))}
+    used = trace_columns(outputs)
+    evaluated = trace_columns(
+        {relation: demand_columns(calls) for relation, calls in distinct_calls.items()} | outputs
+    )
+    return any(
+        can_fail(expression)
+        for relation in relations
+        for index, expression in (
+            enumerate(relation.expressions)
+            if isinstance(relation, Project)
+            else distinct_calls.get(relation, {}).items()
+        )
+        if index in evaluated[relation] and index not in used[relation]
+    )
 
 
 def _find_qualified_count(statement: Json) -> Json | None:
