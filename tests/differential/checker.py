@@ -9,17 +9,16 @@ from random import Random
 import duckdb
 
 from consentry.model.errors import InvalidContractError, RefusedError
+from consentry.planner.database import format_query, parse_statements
 from tests.differential.datasets import describe_tables, write_parts
 from tests.differential.flows import write_changed_parts
 from tests.differential.queries import QueryGenerator, Statement
-from tests.differential.reference import QUERY_ERRORS, Reference, find_difference
+from tests.differential.reference import QUERY_ERRORS, Reference, find_difference, select_parameters
 from tests.differential.sources import RejectedQueryError
 
 SEEDS_PER_DATASET = 100
 _ORDER_COUNT = 8
 _VECTOR_SIZE = 2048
-# SQL leaves the order of evaluation open, and an owner evaluates its filter on all of its rows.
-_DATA_ERROR_PATTERN = re.compile(r"(Out of Range|Conversion|Invalid Input) Error")
 _SQL_LENGTH_LIMITS = [600, 900, 900, 1400, 3000]  # A short query finds as much, for less time
 
 
@@ -42,6 +41,7 @@ class Outcome:
     reason: str = ""
     modes: list[str] = field(default_factory=list)  # One for each compared result
     has_rows: bool = False
+    has_other_spelling: bool = False  # A result has an equal interval in place of an expected one
 
 
 class _VerdictError(Exception):
@@ -52,7 +52,7 @@ class Checker:
     def __init__(self, target, calls, directory):
         self._target, self._calls = target, calls
         self._directory = directory / "parts"
-        self._dataset_index = self.reference = None
+        self._dataset_key = self.reference = None
 
     def close(self):
         if self.reference is not None:
@@ -60,16 +60,20 @@ class Checker:
             for table in self._tables:
                 self._target.drop_table(table.name)
             shutil.rmtree(self._directory)
-            self._dataset_index = self.reference = None
+            self._dataset_key = self.reference = None
 
-    def _load_dataset(self, seed):
-        if (index := seed // SEEDS_PER_DATASET) == self._dataset_index:
+    def _load_dataset(self, seed, has_one_spelling=False):
+        index = seed // SEEDS_PER_DATASET
+        if (index, has_one_spelling) == self._dataset_key:
             return
         self.close()
         self._directory.mkdir()
-        self._dataset_index, self._tables = index, describe_tables(index)
+        self._dataset_key, self._tables = (index, has_one_spelling), describe_tables(index)
         self._parts, self._other_parts = (
-            {table.name: write_parts(table, self._directory, variant) for table in self._tables}
+            {
+                table.name: write_parts(table, self._directory, variant, has_one_spelling)
+                for table in self._tables
+            }
             for variant in (0, 1)
         )
         self.reference = Reference(self._parts)
@@ -106,8 +110,20 @@ class Checker:
         return Case(seed, statement, features, key_name, label, later)
 
     def check_case(self, case):
-        self._load_dataset(case.seed)
-        outcome = Outcome(case)
+        outcome = self._check_dataset(case, has_one_spelling=False)
+        if outcome.verdict == "compared" and outcome.has_other_spelling:
+            # Any of several equal values may come first, or represent its group. Without that
+            # choice in the input, the result must be identical.
+            outcome = self._check_dataset(case, has_one_spelling=True)
+            if outcome.verdict == "compared" and outcome.has_other_spelling:
+                outcome.verdict, outcome.reason = "differing", "an interval has another spelling"
+            elif outcome.verdict == "compared":
+                outcome.verdict, outcome.reason = "undefined", "equal intervals tie"
+        return outcome
+
+    def _check_dataset(self, case, has_one_spelling):
+        self._load_dataset(case.seed, has_one_spelling)
+        outcome = self._outcome = Outcome(case)
         try:
             self._check_modes(case, outcome)
         except _VerdictError as error:
@@ -161,22 +177,27 @@ class Checker:
                 return []
             if "no exact form" in str(error):
                 raise _VerdictError("refused", str(error)) from None
-            if self._can_fail(statement):
+            statements = [statement, arguments[0]] if mode == "reuse" else [statement]
+            if mode == "reuse" and self.reference.has_data_error(_select_step(*arguments[:2])):
+                return []  # A saved step is computed in full, even where the query needs less
+            if any(map(self.reference.can_fail, statements)):
                 raise _VerdictError(
                     "undefined", "a failure depends on the evaluation order"
                 ) from None
+            if error.member and any(self._has_failing_filter(s, error.member) for s in statements):
+                raise _VerdictError("refused", "an owner's filter fails on a row") from None
             cause = error
             while isinstance(cause, RefusedError) and cause.__context__ is not None:
                 cause = cause.__context__
-            if error.member and _DATA_ERROR_PATTERN.search(str(cause)):
-                raise _VerdictError("refused", "an owner's filter fails on a row") from None
             raise _VerdictError("differing", f"{mode}: the run failed: {cause!s:.300}") from None
 
-    def _can_fail(self, statement):
-        try:
-            self.reference.run(statement, is_optimized=False)
-        except QUERY_ERRORS:
-            return True
+    def _has_failing_filter(self, statement, owner):
+        """An owner evaluates the approved filter on rows that only other owners' data excludes."""
+        for table, term in self._target.list_filter_terms(statement, owner):
+            sql = f"SELECT count({term}) FROM (SELECT *, '{owner}' AS _owner FROM {owner}.{table})"
+            values = select_parameters(sql, statement.parameters)
+            if self.reference.has_data_error(Statement(sql, sql, values)):
+                return True
         return False
 
     def _compare(self, mode, statement, actual, expected):
@@ -190,7 +211,9 @@ class Checker:
                     ) from None
                 if find_difference(other, expected, statement.is_ordered):
                     raise _VerdictError("undefined", "the result depends on the order of the rows")
-            raise _VerdictError("differing", f"{mode}: {difference}")
+            if find_difference(actual, expected, statement.is_ordered, ignores_spelling=True):
+                raise _VerdictError("differing", f"{mode}: {difference}")
+            self._outcome.has_other_spelling = True
 
     def _check_reference(self, statement, expected, outcome):
         """The product shares DuckDB's defects, which show as a dependence on its settings."""
@@ -234,3 +257,10 @@ class Checker:
         if run.releases != original.releases:
             raise _VerdictError("differing", "changed cells: other bytes were released")
         outcome.modes.append("changed cells")
+
+
+def _select_step(statement, label):
+    """Return a statement for all rows and columns of the CTE `label`."""
+    (root,), (query,) = map(parse_statements, (statement.reference_sql, f"FROM {label}"))
+    sql = format_query(query | {"cte_map": root["cte_map"]})
+    return Statement(sql, sql, select_parameters(sql, statement.parameters))

@@ -142,8 +142,11 @@ def describe_tables(dataset_index):
     return tables
 
 
-def write_parts(table: Table, directory: Path, variant=0):
-    """Return the paths of each owner's parts. Another `variant` has other values in every cell."""
+def write_parts(table: Table, directory: Path, variant=0, has_one_spelling=False):
+    """Return the paths of each owner's parts. Another `variant` has other values in every cell.
+
+    With `has_one_spelling`, intervals that are equal, like 1 day and 24 hours, are identical.
+    """
     random = Random(f"{table.name} {variant}")
     paths, first_id = {}, variant * 7
     with duckdb.connect(config={"threads": 1}) as connection:
@@ -154,10 +157,13 @@ def write_parts(table: Table, directory: Path, variant=0):
                 items = (
                     _format_column(n, random, table, row_count) for n in table.column_names[1:]
                 )
-                connection.execute(
-                    f"COPY (SELECT id + {first_id} AS id, {', '.join(items)} "
-                    f"FROM range({row_count}) AS _(id)) TO '{path}'"
-                )
+                source = f"range({row_count}) AS _(id)"
+                sql = f"SELECT id + {first_id} AS id, {', '.join(items)} FROM {source}"
+                if has_one_spelling and "span" in table.column_names:
+                    cases = (f"WHEN {v} THEN {v}::INTERVAL" for v in COLUMNS["span"].boundary_sql)
+                    span = f"CASE span {' '.join(cases)} ELSE span END"
+                    sql = f"SELECT * REPLACE ({span} AS span) FROM ({sql})"
+                connection.execute(f"COPY ({sql}) TO '{path}'")
                 paths.setdefault(owner, []).append(path)
                 first_id += row_count
     return paths

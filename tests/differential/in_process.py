@@ -85,6 +85,11 @@ class InProcessTarget:
         ]
         return [Run(table, flows, releases)]
 
+    def list_filter_terms(self, statement, owner):
+        """Return each term of a filter that `owner` approves, with its table."""
+        fragments = _create_plan(self._create_request(statement)[0]).get_fragments(owner)
+        return [(item.table, term.text) for item in fragments for term in item.filter_terms]
+
     def trace_flows(self, statement):
         """Return a plain run that has its flows and releases."""
         return self.run_plain(statement)[0]

@@ -13,6 +13,8 @@ from tests.differential.datasets import OWNERS
 
 # Arrow reports an error of a streamed result as its own.
 QUERY_ERRORS = (duckdb.Error, pyarrow.ArrowException, OSError)
+_DATA_ERROR_PATTERN = re.compile(r"(Out of Range|Conversion|Invalid Input) Error")
+_INTERVAL_PATTERN = re.compile(r"(?:(-?\d+) months )?(?:(-?\d+) days )?(-?)(\d+)(:.*)")
 
 
 class Reference:
@@ -56,6 +58,28 @@ class Reference:
         finally:
             self.connection.execute("SET enable_optimizer = true")
 
+    def can_fail(self, statement):
+        """Return whether DuckDB fails with another of its plans, which evaluates other rows."""
+        try:
+            self.run(statement, is_optimized=False)
+        except QUERY_ERRORS:
+            return True
+        for (name,) in self.connection.execute("FROM duckdb_optimizers()").fetchall():
+            self.connection.execute(f"SET disabled_optimizers = '{name}'")
+            try:
+                if self.has_data_error(statement):
+                    return True
+            finally:
+                self.connection.execute("SET disabled_optimizers = ''")
+        return False
+
+    def has_data_error(self, statement):
+        try:
+            self.run(statement)
+        except QUERY_ERRORS as error:
+            return bool(_DATA_ERROR_PATTERN.match(str(error)))
+        return False
+
     def use_order(self, order):
         catalog = f"order_{order}"
         if catalog not in self._catalogs:
@@ -86,28 +110,51 @@ def select_parameters(sql, values):
     return {name: values[name] for name in re.findall(r"\$(\w+)", sql) if name in values}
 
 
-def find_difference(actual, expected, is_ordered):
-    """Describe a difference in names, types or rows, or return None."""
+def find_difference(actual, expected, is_ordered, ignores_spelling=False):
+    """Describe a difference in names, types or rows, or return None.
+
+    With `ignores_spelling`, intervals are compared as in SQL, where 1 day equals 24 hours.
+    """
     if actual.schema.names != expected.schema.names or actual.schema.types != expected.schema.types:
         return f"the schema is {list(actual.schema)}, expected {list(expected.schema)}"
     if actual.num_rows != expected.num_rows:
         return f"the row count is {actual.num_rows}, expected {expected.num_rows}"
     if actual.equals(expected):
         return None
-    rows, expected_rows = (_list_rows(table, is_ordered) for table in (actual, expected))
+    rows, expected_rows = (_list_rows(t, is_ordered, ignores_spelling) for t in (actual, expected))
     for row, expected_row in zip(rows, expected_rows, strict=True):
         if not _is_close(row, expected_row):
             return f"a row is {row!r:.300}, expected {expected_row!r:.300}"
     return None
 
 
-def _list_rows(table, is_ordered):
-    rows = list(zip(*map(convert_to_values, table.columns), strict=True))
+def _list_rows(table, is_ordered, ignores_spelling):
+    columns = (
+        _normalize_intervals(convert_to_values(column))
+        if ignores_spelling and "interval" in str(column.type)
+        else convert_to_values(column)
+        for column in table.columns
+    )
+    rows = list(zip(*columns, strict=True))
     return rows if is_ordered else sorted(rows, key=_format_sort_key)
 
 
+def _normalize_intervals(value):
+    if isinstance(value, dict):
+        return {name: _normalize_intervals(item) for name, item in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_normalize_intervals, value))
+    if not (isinstance(value, str) and (match := _INTERVAL_PATTERN.fullmatch(value))):
+        return value
+    months, days, sign, hours, rest = match.groups("0")
+    hour_count = (int(months) * 30 + int(days)) * 24 + int(sign + hours)
+    return f"{hour_count} hours {sign if rest != ':00:00' else ''}{rest}"
+
+
 def _format_sort_key(row):
-    return [f"{cell + 0:.6g}" if isinstance(cell, float) else repr(cell) for cell in row]
+    """Rounding errors must not decide the order of two rows that differ in another column."""
+    rounded = [f"{cell + 0:.6g}" if isinstance(cell, float) else repr(cell) for cell in row]
+    return rounded, [cell for cell in row if isinstance(cell, float)]
 
 
 def _is_close(value, expected):

@@ -74,6 +74,9 @@ class AllianceTarget:
         fields = {"conditions": {"min_group_size": min_group_size}} if min_group_size else {}
         return [Run(self._run_contract(statement, **fields)[1])]
 
+    def list_filter_terms(self, statement, owner):
+        return self._in_process.list_filter_terms(statement, owner)
+
     def trace_flows(self, statement):
         """The audit trail has the size of each stream, but no checksum."""
         run, table = self._run_contract(statement)

@@ -1,4 +1,4 @@
-"""Finds the constructs for which DuckDB returns wrong rows, or fails, if a statement runs as written.
+"""Finds the constructs that give wrong rows or a failure if a statement runs as written.
 
 Such a statement runs as SQL that is generated from its relations, or is refused.
 """

@@ -33,3 +33,20 @@ def assert_guarded_plan_runs(alliance, sql, seed):
 @pytest.mark.parametrize("index", range(len(QUERIES)))
 def test_guarded_plan_of_a_listed_query_runs(alliance, index):
     assert_guarded_plan_runs(alliance, QUERIES[index], index)
+
+
+def test_guarded_plan_with_an_aggregate_in_a_recursive_term_runs(alliance):
+    sql = """
+        WITH RECURSIVE walk(node) AS (
+            SELECT DISTINCT 1 FROM alliance.accounts UNION
+            SELECT DISTINCT node + 1 FROM walk, alliance.accounts WHERE node < 3)
+        FROM walk"""
+    assert_guarded_plan_runs(alliance, sql, 0)
+
+
+def test_measured_sql_has_each_scalar_subquery_once(alliance):
+    sql = """
+        SELECT sum((SELECT count(*) FROM alliance.accounts b WHERE b.account < a.account))
+        FROM alliance.accounts a"""
+    (query,) = create_plan(alliance.create_request(sql, {})).queries
+    assert query.measured_sql.count(" r WHERE ") == 1

@@ -1,0 +1,74 @@
+"""The checker accepts a mismatch only if it can show that the result is not defined."""
+
+from contextlib import closing
+
+import pyarrow
+import pytest
+
+from consentry.model.errors import RefusalReason, RefusedError
+from tests.differential.checker import Case, Checker
+from tests.differential.flows import Run
+from tests.differential.queries import Statement
+from tests.differential.reference import Reference, find_difference
+
+SEED = 1170201  # `span` of its facts has both 1 day and 24 hours
+TABLE = "alliance.facts_11702"
+DAYS = f"SELECT span FROM {TABLE} WHERE span = INTERVAL 1 DAY"
+
+
+class StubTarget:
+    """Answers every statement with the rows of `sql`, or fails if `sql` is None."""
+
+    flow_check_period = 2
+
+    def __init__(self, sql):
+        self._sql, self._parts = sql, {}
+
+    def load_table(self, table, paths):
+        self._parts[table] = paths
+
+    def drop_table(self, table):
+        del self._parts[table]
+
+    def list_filter_terms(self, statement, owner):
+        return [("facts_11702", "id > 0")]
+
+    def run_plain(self, statement):
+        if self._sql is None:
+            raise RefusedError(RefusalReason.EXECUTION_FAILED, "bank_01", "Conversion Error")
+        with closing(Reference(self._parts)) as reference:
+            return [Run(reference.run(Statement(self._sql, self._sql, {})))]
+
+    run_partitioned = run_with_local_joins = run_plain
+
+
+@pytest.mark.parametrize(
+    ("sql", "target_sql", "expected_verdict"),
+    [
+        pytest.param(
+            f"SELECT DISTINCT span FROM ({DAYS} ORDER BY span::VARCHAR)",
+            f"SELECT DISTINCT span FROM ({DAYS} ORDER BY span::VARCHAR DESC)",
+            "undefined",
+            id="another_representative",
+        ),
+        pytest.param(
+            DAYS, f"SELECT INTERVAL 1 DAY AS span FROM ({DAYS})", "differing", id="changed_spelling"
+        ),
+        pytest.param(
+            f"SELECT DISTINCT span FROM ({DAYS})",
+            f"SELECT min(span) AS span FROM ({DAYS}) GROUP BY span::VARCHAR",
+            "differing",
+            id="equal_intervals_in_two_groups",
+        ),
+        pytest.param(DAYS, None, "differing", id="owner_fails_with_a_valid_filter"),
+    ],
+)
+def test_verdict_of_a_mismatch(tmp_path, sql, target_sql, expected_verdict):
+    with closing(Checker(StubTarget(target_sql), {}, tmp_path)) as checker:
+        assert checker.check_case(Case(SEED, Statement(sql, sql, {}))).verdict == expected_verdict
+
+
+def test_unordered_rows_are_matched_by_all_digits():
+    table = pyarrow.table({"x": [16777216.0, 16777216.25]})
+    assert find_difference(table, table.take([1, 0]), is_ordered=False) is None
+    assert find_difference(table, table.take([0, 0]), is_ordered=False) is not None
