@@ -90,3 +90,39 @@ About 35,000 queries in process and 1,200 on running nodes, while the generator 
 - Four reports of changed released bytes came from the harness: in process, a scan inherited a job's two threads.
 - The optimizer was expected to give wrong rows. Its one disagreement was `max(x, n)` with `n` from a column, which
   takes `n` from an arbitrary row.
+
+## The first 95,000 queries of the finished generator
+
+Twenty-five differed. Six were faults of the product, and none of those gave a wrong row.
+
+| Count | Cause | Outcome |
+|---|---|---|
+| 3 | DuckDB's `distinct_aggregate_rewrite` evaluates the argument of a DISTINCT aggregate that nothing reads. Its columns are not released, and `array_distance([NULL, ...])` fails | The statement runs as generated SQL, which omits the aggregate, or is refused. Releasing the columns would also work, but discloses what the result does not need |
+| 2 | A group check of a DISTINCT inside a recursive term crashed the planner | It has no SQL form, so the check fails, as for any query that cannot be measured |
+| 1 | The SQL that measures groups repeated a scalar subquery for each hidden column, at each nesting level: over 130 KB, and out of memory | One subquery returns a struct |
+
+The other nineteen needed a better checker. No rule names a seed or a function.
+
+| Count | Cause | Rule, and why it is sound |
+|---|---|---|
+| 7 | `1 day` and `24 hours` are equal, so either may sort first or represent a group. Permuting the input does not show it, because a window or a hash table imposes its own order | The results must be equal under SQL equality, which catches a split group. They must also be identical on input in which each value has one spelling, the unnormalized one, which catches a changed value |
+| 3 | An expression fails on a row that the reference's plan happens to skip, by statistics or a join filter. The escrow ran the author's text | Pooled DuckDB must fail too with one optimizer disabled. Then the same SQL on the same rows has a failing plan |
+| 2 | A saved step fails on rows or columns that the query does not read | The step alone must fail in the reference. The contract asks for all of it |
+| 3 | Two windows broke ties between duplicate rows independently, or `fill` had tied keys. Permuting identical rows changes nothing, so only threads showed it | The generator writes at most one such window over rows that may repeat |
+| 2 | The checker sorted floats by six digits, and paired 16777216.25 with 16777216 | All digits break ties. This looked like a FLOAT sum in a partial aggregate, and was not |
+| 2 | An unnamed item contained an ASOF join, so the reference's range join gave it another name | Such items keep their alias |
+
+### An owner's filter that fails on a row
+
+This was 2 of the 95,000, and was accepted for any data error at an owner. Whether a row matters can depend on
+other owners' rows, so an owner cannot know. No option is both exact and free:
+
+| Option | Cost |
+|---|---|
+| Drop the rows on which the filter fails | Wrong rows, silently, where the query should fail or another branch of an OR holds |
+| Release those rows, and let the escrow evaluate the term again | Rows and filter columns leave that the approved flow does not cover |
+| Move only expressions that can never fail | Every filter with arithmetic above a join releases the whole table |
+
+So the run still fails, with the reason. The checker now accepts that only if a term of the approved filter fails
+on that owner's table in the reference. A failing partial aggregate or key filter is a difference. The distance
+functions, `map` and `decimal_division` joined the functions that are not moved across a join.
