@@ -38,13 +38,14 @@ QUERIES = {
             WHERE hops < 3)
         FROM walk""",
     "unused_distinct_aggregate_that_fails_on_null": """
-        SELECT name FROM (
-            SELECT name, avg(DISTINCT array_distance([id, 1]::DOUBLE[2], [1, 2]::DOUBLE[2]))
-            FROM alliance.facts_0 GROUP BY name)""",
+        SELECT 7 FROM (
+            SELECT avg(DISTINCT array_distance([id, 1]::DOUBLE[2], [1, 2]::DOUBLE[2]))
+            FROM alliance.facts_0)""",
     "unused_distinct_aggregate_of_a_projection_that_fails_on_null": """
-        SELECT name FROM (
-            SELECT name, count(DISTINCT pairs)
-            FROM (SELECT name, MAP {id: 1} AS pairs FROM alliance.facts_0) GROUP BY name)""",
+        SELECT 7 FROM (
+            SELECT avg(DISTINCT distance) FROM (
+                SELECT array_distance([id, 1]::DOUBLE[2], [1, 2]::DOUBLE[2]) AS distance
+                FROM alliance.facts_0))""",
 }
 REFUSED_QUERIES = {
     "remove that aggregate": """

@@ -5,6 +5,7 @@ Such a statement runs as SQL that is generated from its relations, or is refused
 
 from consentry.planner.database import Json, SqlError
 from consentry.planner.decomposition import is_distinct_call
+from consentry.planner.expressions import Expression
 from consentry.planner.lineage import demand_columns, trace_columns
 from consentry.planner.predicates import can_fail
 from consentry.planner.relations import Aggregate, Project, Relation, list_relations, list_scans
@@ -52,7 +53,7 @@ def _has_failing_unused_aggregate(root: Relation) -> bool:
     The columns that only they read are not released, and the NULL in their place can fail.
     """
     relations = list_relations([root])
-    distinct_calls = {
+    distinct_calls: dict[Relation, dict[int, Expression]] = {
         relation: {
             index: call
             for index, call in enumerate(relation.aggregates, len(relation.keys))

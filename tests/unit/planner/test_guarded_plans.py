@@ -38,9 +38,9 @@ def test_guarded_plan_of_a_listed_query_runs(alliance, index):
 def test_guarded_plan_with_an_aggregate_in_a_recursive_term_runs(alliance):
     sql = """
         WITH RECURSIVE walk(node) AS (
-            SELECT DISTINCT 1 FROM alliance.accounts UNION
-            SELECT DISTINCT node + 1 FROM walk, alliance.accounts WHERE node < 3)
-        FROM walk"""
+            SELECT DISTINCT account % 2 FROM alliance.accounts UNION
+            SELECT DISTINCT account % 3 FROM walk JOIN alliance.accounts ON node < account)
+        SELECT node FROM walk UNION ALL SELECT count(*) FROM alliance.accounts"""
     assert_guarded_plan_runs(alliance, sql, 0)
 
 
