@@ -61,6 +61,13 @@ groups, unless its keys are a subject or the keys of a join of two large tables.
 | `NOT IN` | A hash join, and two broadcast counts that tell false from NULL |
 | Join | A row with a NULL key is hashed by other columns. The probe side of a hot key can be divided |
 
+## Checks
+
+An in-process executor forms tasks at random in every way that the model allows, with 1 to 7 buckets.
+All 22 TPC-H queries and 32 of the 36 reference analyses have stages and equal one DuckDB query. The other four
+are lookups that run as one job. Of 13,700 compared generated queries, 7,703 had stages, and none returned other
+rows. Another 2,171 had no work to divide, and 3,826 had no generated SQL, since the generator favors rare syntax.
+
 ## Wrong guesses
 
 - **The chain join needed statistics.** DuckDB kept cross products in 5 of 20 shuffled comma joins of 12
@@ -81,5 +88,6 @@ groups, unless its keys are a subject or the keys of a join of two large tables.
 - A query with a lambda, a row value, a table function, `PIVOT` or `COLLATE` has no generated SQL, and runs as
   one job.
 - `list`, `mode`, ordered calls and quantiles of other types than numbers need a whole group in one task. So
-  does a window's partition. Recursion runs in the last stage.
+  does a window's partition. Recursion runs in the last stage, where DuckDB cannot spill the hash table of a
+  recursive join.
 - An exact median's SQL costs three times a sum's, since it stores the join's output and reads it three times.
