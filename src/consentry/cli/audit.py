@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from consentry.model.views import AuditRecord
 
 _DEFAULT_LIMIT = 100
+_TERM_NAMES = ("title", "approved_by", "recipients", "parameters")
 _CSV_FIELDS = ("kind", "contract_id", "run_id", "user", "table", "destination", "byte_count")
 
 
@@ -60,7 +61,7 @@ def audit(context: click.Context, /, **options: Any) -> None:
 @click.option("--contract", "contract_id", metavar="ID", help="Only records of this contract.")
 @click.option("--kind", help="Such as release, delivery, approval, permit or revocation.")
 @click.option("--table", help="Only releases and loads of this table.")
-@click.option("--destination", metavar="MEMBER", help="Only streams sent to this member.")
+@click.option("--destination", metavar="MEMBER", help="Only data and results sent to this member.")
 @_since_option
 @_until_option
 @click.option(
@@ -132,17 +133,38 @@ def verify(
 
 
 def _describe_record(record: "AuditRecord") -> str:
+    if record.kind == "permit" and record.destination:
+        return f"permit to deliver the result to {record.details['recipient']}"
     if record.destination is None:
         return ", ".join(f"{name}={value}" for name, value in record.details.items() if value)
     content = f"{record.table}({', '.join(record.columns)})" if record.table else "result"
     return f"{content} to {record.destination}, {format_bytes(record.byte_count) or 'not closed'}"
 
 
+def _get_terms(record: "AuditRecord") -> dict[str, str]:
+    if (contract := record.contract) is None:
+        return dict.fromkeys(_TERM_NAMES, "")
+    values = (
+        contract.title,
+        ", ".join(contract.approved_by),
+        ", ".join(contract.recipients),
+        ", ".join(f"${name} = {value}" for name, value in contract.parameters.items()),
+    )
+    return dict(zip(_TERM_NAMES, values, strict=True))
+
+
 def _print_records(records: Sequence["AuditRecord"], limit: int | None) -> None:
     print_table(
-        ["Time", "Kind", "Contract", "User", "Details"],
+        ["Time", "Kind", "Contract", "Terms", "User", "Details"],
         (
-            (format_time(item.time), item.kind, item.contract_id, item.user, _describe_record(item))
+            (
+                format_time(item.time),
+                item.kind,
+                item.contract_id,
+                "; ".join(f"{name}: {text}" for name, text in _get_terms(item).items() if text),
+                item.user,
+                _describe_record(item),
+            )
             for item in records
         ),
     )
@@ -154,13 +176,14 @@ def _print_csv(records: Iterable["AuditRecord"]) -> None:
     import msgspec
 
     writer = csv.writer(sys.stdout)
-    writer.writerow(["time", *_CSV_FIELDS, "columns", "details"])
+    writer.writerow(["time", *_CSV_FIELDS, "columns", "details", *_TERM_NAMES])
     for record in records:
         cells = [
             datetime.datetime.fromtimestamp(record.time, datetime.UTC).isoformat(),
             *(getattr(record, name) for name in _CSV_FIELDS),
             ", ".join(record.columns),
             msgspec.json.encode(record.details).decode(),
+            *_get_terms(record).values(),
         ]
         writer.writerow(
             escape_formula(escape_control_characters(cell)) if isinstance(cell, str) else cell

@@ -1,10 +1,15 @@
 """`consentry policy`."""
 
+import sys
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
-from consentry.cli.common import Group, connect, print_line, print_result
+from consentry.cli.common import Group, connect, is_json, print_line, print_result
+
+if TYPE_CHECKING:
+    from consentry.model.api import PolicyPreview
 
 _file_argument = click.argument("file", type=click.Path(path_type=Path))
 
@@ -40,9 +45,30 @@ def check(file: Path) -> None:
 
 @policy.command()
 @_file_argument
-def apply(file: Path) -> None:
-    """Replace the policy with FILE. Exit code 4 means that it waits for a second officer."""
-    _print_version(connect().apply_policy(file))
+def preview(file: Path) -> None:
+    """Show the contracts that FILE would approve, reject and end. Applies nothing."""
+    effects = connect().preview_policy(file)
+    text = _describe_effects(effects) or "No waiting or approved contract is affected."
+    print_result(effects, lambda: print_line(text))
+
+
+@policy.command()
+@_file_argument
+@click.option("--yes", "is_confirmed", is_flag=True, help="Apply without a preview.")
+def apply(file: Path, is_confirmed: bool) -> None:
+    """Replace the policy with FILE. Exit code 4 means that it waits for a second officer.
+
+    It first prints the contracts that FILE decides or ends, and on a terminal asks to continue.
+    """
+    client, base_version = connect(), None
+    if not is_confirmed and not is_json():
+        effects = client.preview_policy(file)
+        base_version = effects.base_version
+        if text := _describe_effects(effects):
+            print_line(text, stderr=True)
+            if sys.stdin.isatty():
+                click.confirm("Apply the policy?", abort=True, err=True)
+    _print_version(client.apply_policy(file, base_version))
 
 
 @policy.command()
@@ -63,6 +89,19 @@ def proposals() -> None:
 def approve(proposal_id: str) -> None:
     """Apply another officer's proposal."""
     _print_version(connect().approve_policy(proposal_id))
+
+
+def _describe_effects(effects: "PolicyPreview") -> str:
+    lines = []
+    for label, group in (
+        ("Waiting contracts that it approves", effects.approved),
+        ("Waiting contracts that it rejects for good", effects.rejected),
+        ("Approved contracts that it ends", effects.ended),
+    ):
+        if group.count:
+            lines.append(f"{label}: {group.count}")
+            lines += [f"  {c.contract_id}  {c.title}: {c.message}" for c in group.contracts]
+    return "\n".join(lines)
 
 
 def _print_version(version: int) -> None:

@@ -88,6 +88,7 @@ def _print_header(info: "ContractInfo") -> None:
             "Received": format_time(info.received_at),
             "State": info.state,
             "Decided by": ", ".join(info.decided_by),
+            "Revoked by": info.revoked_by,
             "Note": info.message,
         }
     )

@@ -109,7 +109,7 @@ def fetch(run_id: str, output: Path | None, timeout_seconds: float | None) -> No
 def status(run_id: str, timeout_seconds: float) -> None:
     """Show the state of RUN_ID. Exits with 0 if ready, 3 if refused and 4 otherwise."""
     found_run = connect().get_run(run_id)
-    if timeout_seconds:
+    if timeout_seconds and not found_run.status.is_finished:
         with suppress(TimeoutError):
             found_run.wait(timeout_seconds)
     _print_status(found_run.status)
@@ -127,13 +127,20 @@ def cancel(run_id: str) -> None:
 @click.command(cls=Command)
 @limit_option
 def runs(limit: int) -> None:
-    """List runs, newest first."""
+    """List your runs and those that name you as a recipient, newest first."""
     statuses = [listed_run.status for listed_run in connect().list_runs(limit)]
     rows = (
-        (item.run_id, format_time(item.submitted_at), item.reason or item.state, item.title)
+        (
+            item.run_id,
+            format_time(item.submitted_at),
+            item.reason or item.state,
+            item.requester,
+            item.title,
+        )
         for item in statuses
     )
-    print_result(statuses, lambda: print_table(("Run", "Submitted", "State", "Title"), rows))
+    headers = ("Run", "Submitted", "State", "Requester", "Title")
+    print_result(statuses, lambda: print_table(headers, rows))
 
 
 def _print_explanation(plan: "Explanation") -> None:

@@ -110,6 +110,7 @@ class Client(BlockingWrapper):
     end_hold = wrap_coroutine(AsyncClient.end_hold)
     get_policy = wrap_coroutine(AsyncClient.get_policy)
     list_policy_proposals = wrap_coroutine(AsyncClient.list_policy_proposals)
+    preview_policy = wrap_coroutine(AsyncClient.preview_policy)
     approve_policy = wrap_coroutine(AsyncClient.approve_policy)
     apply_policy = wrap_coroutine(AsyncClient.apply_policy)
 

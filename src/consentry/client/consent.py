@@ -10,6 +10,7 @@ from consentry.client.session import ClientBase, Deadline, quote
 from consentry.model.api import (
     ApproveRequest,
     PolicyInfo,
+    PolicyPreview,
     PolicyProposalInfo,
     ReinstateRequest,
     RejectRequest,
@@ -190,6 +191,12 @@ class ConsentMethods(ClientBase):
                 return await self.apply_policy(proposal.policy, proposal.base_version)
         raise NotFoundError(
             f"no proposal {proposal_id!r} waits; it lapses once a version is applied"
+        )
+
+    async def preview_policy(self, policy: Document) -> PolicyPreview:
+        """Return the contracts that `policy` would approve, reject and end. Applies nothing."""
+        return await self._session.request(
+            "POST", "/v1/policy/preview", PolicyPreview, content=encode_policy(policy)
         )
 
     async def apply_policy(self, policy: Document, expected_version: int | None = None) -> int:

@@ -14,7 +14,7 @@ def describe_status(status: RunStatus) -> dict[str, str]:
         "State": status.state,
         "Waiting for": status.describe_wait(),
         "Reason": status.reason,
-        "Refused by": status.member,
+        "Cancelled at" if status.reason == "cancelled" else "Refused by": status.member,
         "Message": status.message,
         "Escrow": status.escrow,
         "Reused": ", ".join(status.reused_intermediates),

@@ -40,11 +40,12 @@ class AsyncRun:
         return self.status.state
 
     async def get_status(self) -> RunStatus:
+        """A ready run becomes refused once a revocation, an expiry or a policy stops fetches."""
         self.status = await self._session.request("GET", self._path, RunStatus)
         return self.status
 
     async def wait(self, timeout_seconds: float | None = None) -> RunStatus:
-        """Return the status once the run is ready or refused."""
+        """Return the run's one outcome, ready or refused. `get_status` shows later changes."""
         deadline = Deadline(timeout_seconds)
 
         async def wait_at(endpoint: Endpoint) -> RunStatus:
@@ -152,6 +153,6 @@ class RunMethods(ClientBase):
         return AsyncRun(self._session, status)
 
     async def list_runs(self, limit: int | None = None) -> list[AsyncRun]:
-        """Return runs, newest first."""
+        """Return the user's runs and those that name the user as a recipient, newest first."""
         statuses = self._session.iter_pages("/v1/runs", RunStatus, limit=limit)
         return [AsyncRun(self._session, status) async for status in statuses]

@@ -1,11 +1,18 @@
 """Searches and exports the local member's audit trail."""
 
+import math
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import suppress
 
 import msgspec
 
-from consentry.consent.audit_records import RELEASE_PREFIX, create_audit_record, get_key_prefix
+from consentry.consent.audit_contracts import CONTRACTS_PER_READ, add_contracts
+from consentry.consent.audit_records import (
+    PERMIT_PREFIX,
+    RELEASE_PREFIX,
+    create_audit_record,
+    get_key_prefix,
+)
 from consentry.consent.contracts import get_contract_key
 from consentry.consent.decisions import get_decision_prefix
 from consentry.consent.open_permits import get_permit_key
@@ -38,8 +45,6 @@ from consentry.model.views import AuditRecord
 
 # A batch occupies the event loop for a few milliseconds.
 BATCH_RECORD_COUNT = 250
-# Keeps a ledger reply that consists of large contracts within the frame limit.
-_CONTRACTS_PER_READ = 8
 
 
 class AuditLog:
@@ -78,19 +83,27 @@ class AuditLog:
                 and (table is None or table.lower() == item.table)
             )
 
-        matches: list[Record] = []
-        async for batch in self._iter_batches(contract_id, key_prefix, cursor, is_descending, term):
-            records = [
-                record
-                for record in batch
-                if end_time is None or (record.time >= end_time) == is_descending
-            ]
-            matches += [record for record in records if is_match(create_audit_record(record, None))]
-            if len(matches) >= limit or len(records) < len(batch):
-                break
-        del matches[limit:]
+        async def find_matches(prefix: str, term: str | None, end: float | None) -> list[Record]:
+            found: list[Record] = []
+            async for batch in self._iter_batches(contract_id, prefix, cursor, is_descending, term):
+                records = [r for r in batch if end is None or (r.time >= end) == is_descending]
+                found += [item for item in records if is_match(create_audit_record(item, None))]
+                if len(found) >= limit or len(records) < len(batch):
+                    break
+            return found[:limit]
+
+        # The permits for deliveries are in no index.
+        matches = await find_matches(key_prefix, None if kind == "permit" else term, end_time)
+        if destination and not kind and not table:
+            if len(matches) == limit:  # No permit beyond the last release is on this page.
+                last_time = matches[-1].time
+                end_time = last_time if is_descending else math.nextafter(last_time, math.inf)
+            matches += await find_matches(PERMIT_PREFIX, None, end_time)
+            matches.sort(key=lambda record: (record.time, record.key), reverse=is_descending)
+            del matches[limit:]
         closures = await self._read_records(_get_closure_keys(matches))
-        return [create_audit_record(r, closures.get(CLOSED_PREFIX + r.key)) for r in matches]
+        items = [create_audit_record(r, closures.get(CLOSED_PREFIX + r.key)) for r in matches]
+        return await add_contracts(items, self._read_records)
 
     async def iter_export(
         self, user: User, since: float | None = None, until: float | None = None
@@ -174,8 +187,8 @@ class AuditLog:
         for record in evidence.values():
             keys += self._get_own_permit_keys(decode(record.value, PermitSet))
         evidence |= await self._read_records([*keys, *_get_closure_keys(batch)])
-        for start in range(0, len(contract_ids), _CONTRACTS_PER_READ):
-            group = contract_ids[start : start + _CONTRACTS_PER_READ]
+        for start in range(0, len(contract_ids), CONTRACTS_PER_READ):
+            group = contract_ids[start : start + CONTRACTS_PER_READ]
             evidence |= await self._read_records(map(get_contract_key, group))
         return list(evidence.values())
 

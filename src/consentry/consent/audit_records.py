@@ -24,6 +24,7 @@ from consentry.model.records import (
 from consentry.model.signing import Signed
 from consentry.model.views import AuditRecord
 
+PERMIT_PREFIX = "permit/"
 RELEASE_PREFIX = "release/"
 
 _Fields = dict[str, Any]
@@ -56,11 +57,12 @@ def _read_decision(record: Record) -> _Fields:
     details = msgspec.to_builtins(decision)
     for internal_name in ("is_approved", "scopes", "void_number"):
         details.pop(internal_name, None)
-    if get_sequence_number(record.key) > 0:
+    is_reevaluation = get_sequence_number(record.key) > 0  # Automatic, so it has no user
+    if is_reevaluation:
         details["is_reevaluation"] = True
     return {
         "kind": "approval" if decision.is_approved else "rejection",
-        "user": ", ".join(decision.officers) or None,
+        "user": None if is_reevaluation else ", ".join(decision.officers) or None,
         "details": details,
     }
 
@@ -76,6 +78,7 @@ def _read_permit(record: Record) -> _Fields:
         "kind": "permit",
         "run_id": attempt.run_id,
         "attempt_id": attempt.attempt_id,
+        "destination": attempt.recipient and attempt.recipient.partition("/")[0],
         "details": details,
     }
 
@@ -144,7 +147,7 @@ def _read_event(record: Record) -> _Fields:
 
 # (key prefix, kinds, reader). The last entry takes `event/` records, which state their own kind.
 _READERS: list[tuple[str, tuple[str, ...], Callable[[Record], _Fields]]] = [
-    ("permit/", ("permit",), _read_permit),
+    (PERMIT_PREFIX, ("permit",), _read_permit),
     (RELEASE_PREFIX, ("release", "estimate", "join_keys", "delivery"), _read_release),
     ("decision/", ("approval", "rejection"), _read_decision),
     ("endorsement/", ("endorsement",), _read_endorsement),

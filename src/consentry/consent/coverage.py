@@ -10,6 +10,7 @@ from consentry.consent.holdings import list_covered_contracts
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
+from consentry.consent.validity import find_local_decision, is_in_force
 from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.model.conversion import suggest_name
 from consentry.model.encoding import decode
@@ -22,7 +23,7 @@ from consentry.model.records import (
 )
 from consentry.model.views import RevocationPreview
 from consentry.policy.document import Policy
-from consentry.policy.evaluation import Evaluation
+from consentry.policy.evaluation import evaluate_limits
 from consentry.policy.expressions import list_string_literals
 
 _LISTED_CONTRACT_COUNT_MAX = 100
@@ -61,11 +62,12 @@ class Coverage:
     ) -> RevocationPreview:
         """Return the approved and the pending contracts that a revocation of `target` ends."""
         ledger = self._resources.ledger
-        pending = [entry async for entry in self._iter_pending(target.scope)]
+        pending = [entry async for entry in self.iter_pending(target.scope)]
         approved = [
             item
             for item in await list_covered_contracts(self._resources, target)
-            if not any(s != target and ledger.get_local(s.revocation_key) for s in item.scopes)
+            if (decision := find_local_decision(ledger, item.contract_id)) is None
+            or is_in_force(ledger, decision, ignored_key=target.revocation_key)
         ]
         limit = _LISTED_CONTRACT_COUNT_MAX
         return RevocationPreview(
@@ -95,7 +97,7 @@ class Coverage:
             approvals = (decode(record.value, CoverageRecord) for record in page)
             if any(item.scope == scope for approval in approvals for item in approval.scopes):
                 return True
-        return await anext(self._iter_pending(scope), None) is not None
+        return await anext(self.iter_pending(scope), None) is not None
 
     async def _is_approver(self, contract_id: str) -> bool:
         """A member that only hosts a contract issues no permit that a revocation could stop."""
@@ -115,22 +117,30 @@ class Coverage:
             return await self._resources.tables.list_tables()
         return _list_policy_names((await self._policies.get_policy()).policy, scope)
 
-    async def _iter_pending(self, scope: Scope) -> AsyncIterator[SignedContract]:
-        """Yield the unexpired contracts in `scope` that wait for an officer."""
-        resources = self._resources
+    async def iter_pending(self, scope: Scope | None = None) -> AsyncIterator[SignedContract]:
+        """Yield the contracts in `scope`, or in any, that an officer can still decide."""
+        resources, policy = self._resources, self._policies.get_known_policy().policy
         reviews = await resources.ledger.list_open(REVIEW_GROUP)
         for contract_id in dict.fromkeys(record.key.split("/")[1] for record in reviews):
-            if scope.kind == "contract" and scope.name != contract_id:
+            if scope is not None and scope.kind == "contract" and scope.name != contract_id:
                 continue
             if resources.ledger.get_last_local(get_decision_prefix(contract_id)) is not None:
                 continue
             entry = await self._contracts.get_contract(contract_id)
             contract = entry.contract
-            evaluation = Evaluation("review", "", escrows=contract.escrows)
+            evaluation = evaluate_limits(contract, resources.member, policy)
             scopes = list_scopes(contract_id, contract, resources.member, evaluation)
-            if scope in scopes and contract.expires_at > resources.environment.get_time():
+            if (
+                scope in (None, *scopes)
+                and contract.expires_at > resources.environment.get_time()
+                and not any(self._is_revoked(item) for item in scopes if item != scope)
+            ):
                 yield entry
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
+
+    def _is_revoked(self, scope: Scope) -> bool:
+        record = self._resources.ledger.get_last_local(get_scope_prefix(scope))
+        return get_generation(scope, record)[1]
 
 
 def _list_policy_names(policy: Policy, scope: Scope) -> list[str]:

@@ -1,24 +1,23 @@
 """Officers' review of contracts."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
 from consentry.consent.approvals import REVIEW_GROUP, get_review_prefix
+from consentry.consent.contract_states import ContractStates
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.decisions import (
     Decisions,
-    get_decision_prefix,
 )
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.consent.review_requests import CheckResult, check_once
-from consentry.consent.scopes import get_generation
+from consentry.consent.validity import Validity
 from consentry.ledger.interface import Record
-from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.description import describe_flows, describe_terms, summarize_contract
 from consentry.model.encoding import decode
@@ -37,11 +36,9 @@ from consentry.model.records import (
     DecisionRecord,
     EndorsementRecord,
     ReviewRecord,
-    get_scope_prefix,
-    get_sequence_number,
 )
 from consentry.model.tasks import gather_or_cancel
-from consentry.model.views import ContractInfo, ContractState
+from consentry.model.views import ContractInfo
 from consentry.policy.preconditions import check_preconditions
 from consentry.protocol.approving import (
     check_approved,
@@ -74,10 +71,13 @@ def _retry_if_not_found() -> Iterator[None]:
 
 
 class Reviews:
-    def __init__(self, resources: Resources, contracts: Contracts, decisions: Decisions) -> None:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, decisions: Decisions, validity: Validity
+    ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._decisions = decisions
+        self._states = ContractStates(resources, decisions, validity)
 
     def start(self) -> None:
         self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._close_expired_reviews)
@@ -299,47 +299,24 @@ class Reviews:
 
     async def _describe_entry(self, entry: SignedContract, received_at: float) -> ContractInfo:
         contract_id, contract = entry.contract_id, entry.contract
-        ledger = self._resources.ledger
-        scope = Scope("contract", contract_id)
-        prefixes = [
-            get_decision_prefix(contract_id),
-            get_review_prefix(contract_id),
-            get_scope_prefix(scope),
-        ]
-        found = await ledger.read_last(prefixes)
-        decision_record, review, scope_record = (found.get(prefix) for prefix in prefixes)
-        state: ContractState
-        decided_by: Sequence[str]
-        if decision_record is None:
-            state = "revoked" if get_generation(scope, scope_record)[1] else "pending"
-            if self._resources.member not in contract.approvers:
-                state = "hosted"
-            decided_by = [item.user for item in await self._list_endorsements(contract_id)]
-            message = decode(review.value, ReviewRecord).message if review else ""
-            conditions = Conditions()
-            terms = await self._decisions.preview_retention(entry) if state == "pending" else ()
-        else:
-            decision = decode(decision_record.value, DecisionRecord)
-            if not decision.is_approved:
-                # A later decision is a policy's withdrawal of the approval.
-                state = "revoked" if get_sequence_number(decision_record.key) else "rejected"
-            else:
-                state = "revoked" if await ledger.read(get_guard_keys(decision)) else "approved"
-            decided_by = decision.officers or [
-                f"rule:{decision.rule}" if decision.rule else "policy"
-            ]
-            message, conditions, terms = decision.message, decision.conditions, decision.retention
-        is_expired = self._resources.environment.get_time() >= contract.expires_at
+        status = await self._states.get_status(entry)
+        decided_by = status.decided_by
+        if status.decision is None:
+            decided_by = tuple(item.user for item in await self._list_endorsements(contract_id))
+        terms = status.decision.retention if status.decision else ()
+        if status.state == "pending":
+            terms = await self._decisions.preview_retention(entry)
         return ContractInfo(
             contract_id=contract_id,
             title=contract.title,
             purpose=contract.purpose,
             requester=f"{contract.requester}/{contract.requester_user}",
             received_at=received_at,
-            state="expired" if is_expired and state in ("pending", "approved") else state,
-            decided_by=tuple(decided_by),
-            message=message,
-            conditions=conditions,
+            state=status.state,
+            decided_by=decided_by,
+            revoked_by=status.revoked_by,
+            message=status.message,
+            conditions=status.decision.conditions if status.decision else Conditions(),
             flows=describe_flows(contract),
             summary=(
                 *summarize_contract(contract),

@@ -80,6 +80,26 @@ class PolicyProposalInfo(Struct, frozen=True):
     text: str  # `policy` as YAML
 
 
+class AffectedContract(Struct, frozen=True):
+    contract_id: str
+    title: str
+    message: str  # The rule or limit that decides it
+
+
+class AffectedContracts(Struct, frozen=True):
+    count: int
+    contracts: tuple[AffectedContract, ...]  # Up to 100
+
+
+class PolicyPreview(Struct, frozen=True):
+    """What a policy would do if it replaced `base_version` now."""
+
+    base_version: int
+    approved: AffectedContracts  # Contracts that wait for an officer
+    rejected: AffectedContracts  # The same
+    ended: AffectedContracts  # Approved contracts, whose runs and fetches it would refuse
+
+
 class UserInfo(Struct, frozen=True):
     member: str
     name: str

@@ -11,7 +11,11 @@ from consentry.model.plan import Column
 
 RunState = Literal["pending_approval", "running", "ready", "refused"]
 # `hosted`: the member is the contract's escrow and not one of its approvers.
-ContractState = Literal["pending", "approved", "rejected", "revoked", "expired", "hosted"]
+# `withdrawn`: undecided, and each run that waited for it has ended. `suspended`: approved, but the
+# current policy refuses it, which becomes final at its next use.
+ContractState = Literal[
+    "pending", "approved", "rejected", "revoked", "expired", "hosted", "withdrawn", "suspended"
+]
 DecisionAction = Literal["approve", "review", "reject"]
 # In the order in which a run passes them. `dispatch` is the time between the driver and the escrow,
 # including the attempts that gave no result.
@@ -159,6 +163,7 @@ class ContractInfo(Struct, frozen=True, kw_only=True):
     template_hash: str
     function_hash: str | None
     contract: Contract
+    revoked_by: str | None = None  # An officer, or "policy". `decided_by` had approved it
 
 
 class RevocationPreview(Struct, frozen=True):
@@ -202,6 +207,15 @@ class Holding(Struct, frozen=True):
         return self.expires_at, self.object_id
 
 
+class AuditedContract(Struct, frozen=True):
+    title: str
+    purpose: str
+    requester: str  # "<member>/<user>"
+    recipients: tuple[str, ...]
+    parameters: dict[str, str]  # JSON values
+    approved_by: tuple[str, ...]  # This member's officers, or "rule:<name>"
+
+
 class AuditRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     kind: str
     time: float
@@ -210,9 +224,10 @@ class AuditRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     run_id: str | None = None
     attempt_id: str | None = None
     user: str | None = None
+    contract: AuditedContract | None = None
     # Kinds `release` (a fragment) and `delivery` (a result) only
     table: str | None = None
     columns: tuple[str, ...] = ()
-    destination: str | None = None  # Member
+    destination: str | None = None  # Member. Also in the `permit` for a delivery
     byte_count: int | None = None
     details: dict[str, Any] = {}

@@ -17,11 +17,13 @@ from consentry.consent.older_attempts import OlderAttempts
 from consentry.consent.open_permits import OpenPermitIndex
 from consentry.consent.permits import Permits
 from consentry.consent.policies import Policies
+from consentry.consent.policy_preview import PolicyPreviews
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
 from consentry.consent.reviews import Reviews
 from consentry.consent.revocations import Revocations
+from consentry.consent.validity import Validity
 from consentry.consent.witnesses import Witnesses
 from consentry.engine.interface import Engine
 from consentry.escrow.admission import Admission, EscrowLimits
@@ -70,11 +72,15 @@ class Services:
         self.admission = Admission(limits)
         self.run_statistics = coordinator.statistics
         self.catalog = CatalogPublisher(resources, self.policies)
-        self.reviews = Reviews(resources, contracts, decisions)
+        validity = Validity(resources, contracts, self.policies, decisions)
+        self.reviews = Reviews(resources, contracts, decisions, validity)
         self.holdings = Holdings(resources)
         terms = RetentionTerms(resources, self.policies, self.holdings)
         self.erasures = Erasures(resources, terms)
         coverage = Coverage(resources, contracts, self.policies)
+        self.policy_previews = PolicyPreviews(
+            resources, contracts, self.policies, decisions, coverage, validity
+        )
         older_attempts = OlderAttempts(resources, attempts, releases)
         self.witnesses = Witnesses(resources)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
@@ -114,6 +120,8 @@ class Services:
             issued_permits.start,
             coordinator.start,
             self.reviews.start,
+            self.gateway.start,
+            validity.start,
             self.holdings.start,
             terms.start,
             self.erasures.start,

@@ -15,10 +15,12 @@ from consentry.model.storage import Catalog
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import Explanation, RunEvent, RunStatus
 from consentry.runs.catalogs import Catalogs
-from consentry.runs.coordination import Coordinator, create_not_recipient_error
+from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.drafting import Drafter
 from consentry.runs.driver import commit_outcome
 from consentry.runs.explanation import explain_contract
+from consentry.runs.listing import ReceivedRuns, select_newest
+from consentry.runs.refusals import add_later_refusals
 from consentry.runs.submissions import RUN_TOPIC, Submission, Submissions
 
 
@@ -37,6 +39,10 @@ class Gateway:
         self._catalogs = catalogs
         self._drafter = drafter
         self._submissions = Submissions(resources, contracts, coordinator)
+        self._received_runs = ReceivedRuns(resources, coordinator)
+
+    def start(self) -> None:
+        self._received_runs.start()
 
     async def list_catalogs(self, members: Sequence[str] | None = None) -> list[Catalog]:
         roster = self._resources.environment.roster
@@ -79,6 +85,15 @@ class Gateway:
         )
 
     async def get_status(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunStatus:
+        """Return the run's progress, or its one outcome."""
+        return (await self._get_report(user, run_id, wait_seconds)).status
+
+    async def get_current_status(self, user: User, run_id: str) -> RunStatus:
+        """Like `get_status`, but a result that can no longer be fetched counts as refused."""
+        report = await self._get_report(user, run_id)
+        return (await add_later_refusals(self._resources, [report]))[0]
+
+    async def _get_report(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunReport:
         user.require_role("analyst", "officer", "auditor")
         report = await self._coordinator.get_report(run_id, user.name, wait_seconds)
         name = f"{self._resources.member}/{user.name}"
@@ -88,12 +103,12 @@ class Gateway:
             or _may_supervise(user)
         ):
             raise create_not_recipient_error(self._resources.member, name)
-        return report.status
+        return report
 
     async def list_runs(
         self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
     ) -> list[RunStatus]:
-        """Return an analyst's own runs, or for an officer or auditor all of the member's."""
+        """Return an analyst's own and received runs; for an officer or auditor, the member's."""
         records = await self._resources.ledger.list_records(
             RUN_TOPIC,
             subject=None if _may_supervise(user) else user.name,
@@ -101,9 +116,12 @@ class Gateway:
             limit=limit,
             is_descending=True,
         )
-        return await gather_or_cancel(
-            self.get_status(user, decode(record.value, RunRecord).run_id) for record in records
+        reports = await gather_or_cancel(
+            self._get_report(user, decode(record.value, RunRecord).run_id) for record in records
         )
+        if "analyst" in user.roles:
+            reports += await self._received_runs.list_reports(user.name, cursor, limit)
+        return await add_later_refusals(self._resources, select_newest(reports, limit))
 
     async def cancel(self, user: User, run_id: str) -> RunStatus:
         """Refuse the run unless it already has an outcome, which then stays as it is."""

@@ -20,6 +20,7 @@ from consentry.model.identity import User
 from consentry.model.runs import RefusedSubmission, RunRecord, get_run_key
 from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator
+from consentry.runs.listing import create_recipient_records
 from consentry.runs.open_runs import RUN_GROUP
 
 RUN_TOPIC = "run"
@@ -53,7 +54,7 @@ class Submissions:
             )
         self._drive_own_run(run)
         # Other nodes must find the run, and take it over, if this node fails after answering.
-        await self._resources.ledger.append([record])
+        await self._resources.ledger.append([record, *create_recipient_records(run)])
         # No node can have reported the outcome of a new run, so none is read.
         get_report = self._coordinator.wait_for_run if is_new else self._coordinator.get_report
         return (await get_report(run.run_id, run.user, 0.0)).status

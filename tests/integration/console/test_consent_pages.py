@@ -2,6 +2,7 @@ import pyarrow
 from playwright.sync_api import expect
 
 from consentry.devtools.demo import approve_when_pending
+from tests.integration.consent.helpers import wait_for_review, wait_until
 from tests.integration.console.actions import click, download_file, submit_contract
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>bold</b>'
@@ -77,11 +78,22 @@ def test_proposal_approval_result_and_revocation(alliance, open_console, save_sc
     save_screenshot(officer, "revoked")
     click(analyst, "Download CSV")
     expect(analyst.get_by_role("alert")).to_contain_text("Refused by bank_02: revoked")
+    expect(analyst.locator(".result td")).to_have_count(0)
+    analyst.reload()
+    expect(analyst.locator(".page-header .badge")).to_have_text("Revoked")
+    save_screenshot(analyst, "revoked_run")
 
     auditor = open_console("bank_02", "auditor", f"#/audit?contract_id={run.contract_id}")
     expect(auditor.locator("tbody")).to_contain_text("Approval")
     auditor.get_by_text("accounts → bank_04").first.click()
     save_screenshot(auditor, "audit")
+    auditor.get_by_label("Destination").fill("bank_01")
+    click(auditor, "Search")
+    expect(auditor.locator("tbody")).not_to_contain_text("Approval")
+    for text in ("→ bank_01/analyst", "Large transfers", "$min_amount = 100", "officer"):
+        expect(auditor.locator("tbody tr").first).to_contain_text(text)
+    save_screenshot(auditor, "audit_destination")
+    auditor.get_by_label("Destination").fill("")
     auditor.get_by_label("Kind").select_option("release")
     auditor.get_by_role("textbox", name="Table").fill("accounts")
     click(auditor, "Search")
@@ -122,7 +134,8 @@ def test_policy_edit_requires_two_officers(alliance, open_console, save_screensh
     expect(first_officer.get_by_role("alert")).to_contain_text("required_officers")
     rule = "- {name: pair, when: 'contract.purpose == \"pair\"', action: review}"
     editor.fill(text.replace("rules:", f"required_officers: 2\nrules:\n{rule}"))
-    first_officer.get_by_role("button", name="Apply").click()
+    click(first_officer, "Preview and apply…")
+    click(first_officer, "Apply")
     expect(first_officer.get_by_role("row", name="pair")).to_contain_text("Review")
 
     source = (
@@ -148,11 +161,13 @@ def test_policy_edit_requires_two_officers(alliance, open_console, save_screensh
 
     click(first_officer, "Policy", "link")
     editor.fill(text)
-    first_officer.get_by_role("button", name="Apply as version").click()
+    click(first_officer, "Preview and apply…")
+    click(first_officer, "Apply")
     expect(first_officer.locator("main")).to_contain_text("required_officers falls to 1")
     expect(first_officer.get_by_role("button", name="Approve and apply")).to_have_count(0)
     click(page, "Policy", "link")
-    click(page, "Approve and apply")
+    click(page, "Approve and apply…")
+    click(page, "Apply")
     expect(page.locator("main")).to_contain_text("applied by officer and officer_2")
 
     run = submit_contract(
@@ -168,10 +183,14 @@ def test_policy_edit_requires_two_officers(alliance, open_console, save_screensh
 def test_analyst_cancels_a_waiting_run(alliance, open_console):
     sql = "SELECT count(*) AS n FROM bank_02.devices"
     run = submit_contract(alliance, sql, purpose="case_review", owners=["bank_02"])
+    wait_for_review(alliance.connect("bank_02", "officer"), run)
     page = open_console("bank_01", "analyst", f"#/runs/{run.run_id}")
     click(page, "Cancel run…")
     click(page, "Cancel the run")
-    expect(page.get_by_role("alert")).to_contain_text("cancelled")
+    expect(page.locator(".page-header .badge")).to_have_text("Cancelled")
+    expect(page.locator("main")).not_to_contain_text("Refused")
+    officer = alliance.connect("bank_02", "officer")
+    wait_until(lambda: officer.get_contract(run.contract_id).state == "withdrawn")
 
 
 def test_revocation_progress_and_reinstatement(alliance, open_console, save_screenshot):
@@ -215,4 +234,21 @@ def test_officer_sees_which_join_keys_leave(alliance, open_console, save_screens
     expect(diagram).to_contain_text("Reduced to rows whose counterparty_account_id is a join key")
     expect(officer.get_by_role("row", name="Sent to other owners")).to_have_count(1)
     save_screenshot(officer, "join_keys")
+    run.cancel()
+
+
+def test_policy_is_previewed_before_it_applies(alliance, open_console, save_screenshot):
+    officer = alliance.connect("bank_02", "officer")
+    sql = "SELECT count(*) AS n FROM bank_02.accounts"
+    run = submit_contract(alliance, sql, title="Waits", purpose="case_review", owners=["bank_02"])
+    wait_for_review(officer, run)
+    page = open_console("bank_02", "officer", "#/policy")
+    editor = page.get_by_label("Policy as YAML")
+    editor.fill(editor.input_value().replace("action: review", "action: reject"))
+    click(page, "Preview and apply…")
+    expect(page.get_by_role("dialog")).to_contain_text("Waiting, then rejected")
+    expect(page.get_by_role("dialog").get_by_role("link", name="Waits")).to_be_visible()
+    save_screenshot(page, "policy_preview")
+    click(page, "Cancel")
+    assert officer.get_contract(run.contract_id).state == "pending"
     run.cancel()

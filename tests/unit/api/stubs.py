@@ -161,6 +161,9 @@ class StubNode:
         self.member.drafts[idempotency_key] = draft
         return await self.get_status(user, idempotency_key)
 
+    async def get_current_status(self, user, run_id):
+        return await self.get_status(user, run_id, 0)
+
     async def get_status(self, user, run_id, wait_seconds=0.0):
         deadline = time.monotonic() + wait_seconds
         while self.member.state == "running" and time.monotonic() < deadline:

@@ -6,7 +6,7 @@ import msgspec
 import yaml
 
 from consentry.consent.policies import PolicyVersion
-from consentry.model.api import PolicyInfo, PolicyProposalInfo
+from consentry.model.api import PolicyInfo, PolicyPreview, PolicyProposalInfo
 from consentry.node.api.routing import Call, Router
 from consentry.policy.document import Policy
 
@@ -36,6 +36,12 @@ async def apply_policy(
     if applied.version > 1:  # The loss of the first version leaves a policy that permits nothing.
         await call.context.services.witnesses.publish()
     return _describe_version(applied)
+
+
+@router.route("POST", "/v1/policy/preview", roles=("officer", "auditor"))
+async def preview_policy(call: Call, body: Policy) -> PolicyPreview:
+    """Return the contracts that a policy would approve, reject and end, without applying it."""
+    return await call.context.services.policy_previews.preview_policy(body)
 
 
 @router.route("GET", "/v1/policy/proposals", roles=("officer", "auditor", "admin"))

@@ -56,15 +56,21 @@ async def start_run(call: Call, contract_id: str, idempotency_key: Name | None =
 
 @router.route("GET", "/v1/runs")
 async def list_runs(call: Call, cursor: str | None = None, limit: Limit = 100) -> Page[RunStatus]:
-    """List runs, newest first."""
+    """List the user's runs and those that name the user as a recipient, newest first."""
     runs = await call.context.services.gateway.list_runs(call.user, parse_cursor(cursor), limit)
     return create_page(runs, limit, lambda run: (run.submitted_at, run.run_id))
 
 
 @router.route("GET", "/v1/runs/{run_id}")
-async def get_run(call: Call, run_id: str, wait_seconds: WaitSeconds = 0) -> RunStatus:
-    """Return a run's status, after waiting up to `wait_seconds` for it to be ready or refused."""
-    return await call.context.services.gateway.get_status(call.user, run_id, wait_seconds)
+async def get_run(call: Call, run_id: str, wait_seconds: WaitSeconds | None = None) -> RunStatus:
+    """Return a run's status. A ready run whose result can no longer be fetched is refused.
+
+    With `wait_seconds`, wait that long for the run's one outcome, and return it as it was decided.
+    """
+    gateway = call.context.services.gateway
+    if wait_seconds is None:
+        return await gateway.get_current_status(call.user, run_id)
+    return await gateway.get_status(call.user, run_id, wait_seconds)
 
 
 @router.route("POST", "/v1/runs/{run_id}/cancel")

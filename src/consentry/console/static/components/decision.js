@@ -11,6 +11,8 @@ import { createBadge, createCard, createFields, createRevokeLink } from "./widge
 
 const { a, button, code, details, div, input, p, strong, summary, textarea } = tags;
 
+const DECIDER_LABELS = { pending: "Approved so far", rejected: "Rejected by" };
+
 async function sendDecision(info, action, body) {
   await callApi("POST", encodePath`contracts/${info.contract_id}/${action}`, { body });
   reloadRoute();
@@ -92,7 +94,8 @@ function getApprovalObstacle(info) {
 }
 
 function createActions(info) {
-  if (info.state === "approved") return createRevokeLink("contract", info.contract_id, "Revoke…");
+  if (["approved", "suspended"].includes(info.state))
+    return createRevokeLink("contract", info.contract_id, "Revoke…");
   if (info.state !== "pending") return null;
   const obstacle = getApprovalObstacle(info);
   return [
@@ -113,7 +116,8 @@ export function createDecisionCard(info) {
     `Decision of ${session.member}`,
     createFields({
       State: createBadge(info.state),
-      [info.state === "pending" ? "Approved so far" : "Decided by"]: info.decided_by.join(", "),
+      [DECIDER_LABELS[info.state] ?? "Approved by"]: info.decided_by.join(", "),
+      "Revoked by": info.revoked_by,
       Note: info.message,
       "Most result rows": rowCountMax != null && formatNumber(rowCountMax),
       "Smallest group": groupSizeMin != null && formatNumber(groupSizeMin),

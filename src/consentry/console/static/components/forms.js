@@ -36,7 +36,9 @@ export function createForm(submit, ...content) {
     runExclusively(element, async () => {
       setChildren(problem);
       await submit(Object.fromEntries(new FormData(element)), event.submitter);
-    }).catch((error) => setChildren(problem, createErrorNotice(error)));
+    }).catch((error) => {
+      setChildren(problem, createErrorNotice(error)).scrollIntoView({ block: "nearest" });
+    });
   }
   const element = form({ class: "stack", onsubmit: handleSubmit }, content, problem);
   return element;
@@ -52,6 +54,7 @@ function openDialog(title, createContent) {
       createContent(() => element.close()),
     ),
   );
+  addEventListener("hashchange", () => element.close(), { once: true });
   document.body.append(element);
   element.showModal();
 }

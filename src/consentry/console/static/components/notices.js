@@ -28,6 +28,8 @@ export function createNotice(tone, title, ...details) {
 
 /** Show an `Error`, or the `reason`, `member` and `message` of a refused run. */
 export function createErrorNotice({ code, reason, member, message }, title = ERROR_TITLES[code]) {
+  if (reason === "cancelled") return createNotice("info", "Cancelled", p(message));
+  if (reason === "expired") return createNotice("warning", "Expired", p(message));
   const refusal =
     reason && `Refused${member ? ` by ${member}` : ""}: ${formatLabel(reason).toLowerCase()}`;
   const className = message.includes("\n") ? "preformatted" : null;

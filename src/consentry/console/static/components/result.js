@@ -14,7 +14,7 @@ const CELLS_PER_PAGE_MAX = 5000;
 const ROWS_PER_PAGE_MAX = 100;
 
 /** Each download is a new delivery with fresh permits, so a revocation stops it. */
-function createDownloadButton(runId, label, extension) {
+function createDownloadButton(runId, label, extension, onRefusal) {
   return createActionButton(label, async () => {
     const worker = new ResultWorker();
     try {
@@ -22,6 +22,9 @@ function createDownloadButton(runId, label, extension) {
         await worker.call("createFile", getToken(), runId, extension),
         `${runId}.${extension}`,
       );
+    } catch (error) {
+      if (error.code !== "refused") throw error;
+      onRefusal(error);
     } finally {
       worker.terminate();
     }
@@ -70,13 +73,14 @@ async function createResultTable(worker, { columns, rowCount, isComplete }) {
   return [frame, pager];
 }
 
-export function createResultCard(runId, signal) {
+/** `onRefusal(error)` is called once a delivery is refused. */
+export function createResultCard(runId, signal, onRefusal) {
   const size = span({ class: "muted" });
   const content = div({ class: "stack" });
   const downloads = div(
     { class: "row" },
-    createDownloadButton(runId, "Download CSV", "csv"),
-    createDownloadButton(runId, "Download Arrow", "arrows"),
+    createDownloadButton(runId, "Download CSV", "csv", onRefusal),
+    createDownloadButton(runId, "Download Arrow", "arrows", onRefusal),
   );
   const worker = new ResultWorker();
   signal.addEventListener("abort", () => worker.terminate());
@@ -107,7 +111,7 @@ export function createResultCard(runId, signal) {
         ),
       );
     } catch (error) {
-      downloads.hidden = error.code === "refused";
+      if (error.code === "refused") return onRefusal(error);
       const retry = error.isRetryable && div(button({ onclick: loadResult }, "Try again"));
       setChildren(content, createErrorNotice(error, "The result could not be shown"), retry);
     }

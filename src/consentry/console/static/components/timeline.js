@@ -1,8 +1,8 @@
 // The progress of a run: submission, approvals, execution and outcome.
 
 import { tags } from "../core/dom.js";
-import { formatDuration, formatTime } from "../core/format.js";
-import { createBadge, createSubtext } from "./widgets.js";
+import { formatDuration, formatLabel, formatTime, formatWait } from "../core/format.js";
+import { createBadge, createSubtext, getRunState } from "./widgets.js";
 
 const { details, div, li, ol, strong, summary } = tags;
 
@@ -34,10 +34,9 @@ export function createTimeline(run) {
   const hasStarted = !isApproving && (!isRefused || execution !== undefined);
 
   const createWaitingBadges = () =>
-    run.waiting_for.map((member) => {
-      const reason = run.wait_reasons[member];
-      return createBadge("pending", `Waiting for ${member}${reason ? ` (${reason})` : ""}`);
-    });
+    run.waiting_for.map((member) =>
+      createBadge("pending", `Waiting for ${formatWait(member, run.wait_reasons[member])}`),
+    );
   const lastApproval = findEvent("approved");
   const executionState = { running: "active", ready: "done", refused: "failed" }[run.state];
 
@@ -52,7 +51,7 @@ export function createTimeline(run) {
       createApprovalList(run),
     ),
     createStep(
-      hasStarted ? executionState : "upcoming",
+      findEvent("ready") ? "done" : hasStarted ? executionState : "upcoming",
       "Execution",
       run.escrow && createSubtext(`At the escrow ${run.escrow}`),
       run.reused_intermediates.length > 0 &&
@@ -61,7 +60,7 @@ export function createTimeline(run) {
     ),
     createStep(
       { ready: "done", refused: "failed" }[run.state] ?? "upcoming",
-      isRefused ? "Refused" : "Result",
+      isRefused ? formatLabel(getRunState(run)) : "Result",
       outcome && createSubtext(`${isRefused ? "Ended" : "Ready"} ${formatOffset(outcome)}`),
     ),
   );

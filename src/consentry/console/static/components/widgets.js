@@ -8,7 +8,7 @@ const { a, code, dd, div, dl, dt, h1, h2, header, li, p, section, span, time, ul
 
 const TONES = {
   success: ["approved", "approve", "approval", "ready", "acknowledged"],
-  warning: ["pending", "pending_approval", "review", "recorded", "recovering"],
+  warning: ["pending", "pending_approval", "review", "recorded", "recovering", "suspended"],
   danger: [
     "rejected",
     "reject",
@@ -26,6 +26,11 @@ const TONES = {
 export function createBadge(state, label = formatLabel(state)) {
   const tone = Object.keys(TONES).find((name) => TONES[name].includes(state)) ?? "neutral";
   return span({ class: `badge ${tone}` }, label);
+}
+
+/** A cancellation, a revocation and an expiry have the state "refused", but their own label. */
+export function getRunState({ state, reason }) {
+  return ["cancelled", "revoked", "expired"].includes(reason) ? reason : state;
 }
 
 export function createPageHeader(title, description, ...actions) {

@@ -6,6 +6,13 @@ const TIME_UNITS = [
   ["hour", 3600],
   ["minute", 60],
 ];
+const WAIT_DESCRIPTIONS = {
+  outage: "not answering",
+  overload: "overloaded",
+  roster: "a roster entry is missing or outdated",
+  version: "runs another protocol version",
+  queue: "queued behind other jobs",
+};
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
 export function formatTime(unixSeconds) {
@@ -51,4 +58,8 @@ export function formatNames(names, countMax = 3) {
 
 export function formatTitle(title) {
   return title || "Untitled contract";
+}
+
+export function formatWait(member, reason) {
+  return reason ? `${member} (${WAIT_DESCRIPTIONS[reason] ?? reason})` : member;
 }

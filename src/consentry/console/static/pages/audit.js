@@ -9,7 +9,7 @@ import {
   createSubtext,
 } from "../components/widgets.js";
 import { saveFile, tags } from "../core/dom.js";
-import { formatBytes, formatLabel, formatTime } from "../core/format.js";
+import { formatBytes, formatLabel, formatNames, formatTime } from "../core/format.js";
 import { encodeQuery, sendRequest, throwTransferError } from "../core/http.js";
 import { openRoute } from "../core/router.js";
 import { getToken, hasRole, session } from "../core/session.js";
@@ -50,6 +50,12 @@ function describeRecord({ kind, table, columns = [], destination, user, details 
   if (["release", "estimate", "join_keys"].includes(kind))
     return [`${table} → ${destination}`, createSubtext(code(columns.join(", ")))];
   if (kind === "delivery") return `Result → ${details.recipient}`;
+  if (kind === "permit" && destination) return `Delivery of the result → ${details.recipient}`;
+  if (details.is_reevaluation)
+    return [
+      `Automatic re-evaluation under policy ${details.policy_version}`,
+      createSubtext(details.message),
+    ];
   if (kind === "permit") return `For ${details.attempt_kind} at ${details.holder}`;
   const actor = user ?? (details.rule ? `rule ${details.rule}` : details.escrow);
   const scope = details.scope?.replace(/^contract .*/, "One contract"); // It has its own column
@@ -67,6 +73,7 @@ function createRecordDetails(record) {
     run: record.run_id,
     attempt: record.attempt_id,
     ...record.details,
+    parameters: record.contract?.parameters,
     ledger_key: record.key,
   };
   const entries = Object.entries(fields)
@@ -76,7 +83,7 @@ function createRecordDetails(record) {
 }
 
 function describeSize(record) {
-  if (!record.destination) return null;
+  if (!record.destination || record.kind === "permit") return null;
   if (record.byte_count == null) return "Not closed";
   return [
     formatBytes(record.byte_count),
@@ -84,11 +91,24 @@ function describeSize(record) {
   ];
 }
 
+function describeContract({ contract_id, contract }) {
+  if (!contract) return contract_id && createContractLink(contract_id);
+  const parameters = Object.entries(contract.parameters).map(
+    ([name, value]) => `$${name} = ${value.length > 80 ? `${value.slice(0, 80)}…` : value}`,
+  );
+  return [
+    createContractLink(contract_id, contract.title),
+    createSubtext(`Result for ${formatNames(contract.recipients)}`),
+    parameters.length > 0 && createSubtext(code(formatNames(parameters))),
+  ];
+}
+
 const COLUMNS = [
   ["Time", (record) => formatTime(record.time), "nowrap"],
   ["Kind", (record) => createBadge(record.kind)],
   ["Record", createRecordDetails, "wide"],
-  ["Contract", (record) => record.contract_id && createContractLink(record.contract_id)],
+  ["Contract", describeContract],
+  ["Approved by", (record) => record.contract?.approved_by.join(", ")],
   ["Size", describeSize, "number"],
 ];
 

@@ -10,6 +10,12 @@ import { session } from "../core/session.js";
 
 const { button, div, input } = tags;
 
+function describeAuthors({ state, decided_by, revoked_by }) {
+  const authors = decided_by.join(", ");
+  if (revoked_by) return `By ${revoked_by}${authors && `; approved by ${authors}`}`;
+  return authors && `${["approved", "rejected"].includes(state) ? "By" : "Approved by"} ${authors}`;
+}
+
 export async function renderPage({ signal }) {
   const lookupForm = createForm(
     ({ id }) => openRoute(encodePath`#/contracts/${id.trim()}`),
@@ -29,10 +35,7 @@ export async function renderPage({ signal }) {
       path: "contracts",
       columns: [
         ...CONTRACT_COLUMNS,
-        [
-          "Decision",
-          (info) => [createBadge(info.state), createSubtext(info.decided_by.join(", "))],
-        ],
+        ["Decision", (info) => [createBadge(info.state), createSubtext(describeAuthors(info))]],
       ],
       emptyState: createEmptyState(
         "No contracts",

@@ -1,6 +1,7 @@
 import { createCodeBlock } from "../components/code.js";
 import { createEditor } from "../components/editor.js";
-import { createActionButton, createForm } from "../components/forms.js";
+import { createActionButton, createForm, openFormDialog } from "../components/forms.js";
+import { createPolicyPreview } from "../components/policy-preview.js";
 import { createTable } from "../components/tables.js";
 import {
   createBadge,
@@ -35,38 +36,49 @@ function describeMembers(patterns = []) {
   return patterns.includes("*") ? "Every member" : formatNames(patterns) || "Nobody";
 }
 
+/** Show what `text` would do, and apply it once the officer confirms. */
+async function openApplicationDialog(text, baseVersion) {
+  const preview = await callApi("POST", "policy/preview", { body: text });
+  async function applyPolicy() {
+    try {
+      await callApi("PUT", "policy", { query: { expected_version: baseVersion }, body: text });
+    } catch (error) {
+      if (error.code !== "policy_pending") throw error;
+    }
+    reloadRoute();
+  }
+  openFormDialog({
+    title: `Apply this policy as version ${baseVersion + 1}?`,
+    content: createPolicyPreview(preview),
+    submitLabel: "Apply",
+    submitClass: preview.rejected.count + preview.ended.count ? "destructive" : "primary",
+    submit: applyPolicy,
+  });
+}
+
 function createPolicyForm({ version, text }) {
   const editor = createEditor({ name: "text", label: "Policy as YAML", language: "yaml", text });
-  async function applyPolicy(values) {
+  async function previewPolicy(values) {
     try {
-      await callApi("PUT", "policy", { query: { expected_version: version }, body: values.text });
+      await openApplicationDialog(values.text, version);
     } catch (error) {
-      if (error.code === "policy_pending") return reloadRoute();
       editor.markError(error.message);
       throw error;
     }
-    reloadRoute();
   }
   const note = p(
     { class: "muted" },
     "A new version also applies to approved contracts, from their next permit.",
   );
   return createForm(
-    applyPolicy,
+    previewPolicy,
     editor,
-    div(
-      { class: "row spread" },
-      note,
-      button({ class: "primary" }, `Apply as version ${version + 1}`),
-    ),
+    div({ class: "row spread" }, note, button({ class: "primary" }, "Preview and apply…")),
   );
 }
 
 function createProposalCard({ proposal_id, base_version, user, loosenings, text }) {
-  async function approveProposal() {
-    await callApi("PUT", "policy", { query: { expected_version: base_version }, body: text });
-    reloadRoute();
-  }
+  const approveProposal = () => openApplicationDialog(text, base_version);
   return createCard(
     `Proposal ${proposal_id} waits for a second officer`,
     p(`${user} proposes a looser policy. It is not applied yet:`),
@@ -74,7 +86,7 @@ function createProposalCard({ proposal_id, base_version, user, loosenings, text 
     createCodeBlock(text, "yaml"),
     hasRole("officer") &&
       user !== session.name &&
-      div({ class: "row end" }, createActionButton("Approve and apply", approveProposal)),
+      div({ class: "row end" }, createActionButton("Approve and apply…", approveProposal)),
   );
 }
 

@@ -2,8 +2,8 @@ import { openFormDialog } from "../components/forms.js";
 import { createErrorNotice } from "../components/notices.js";
 import { createResultCard } from "../components/result.js";
 import { createTimeline } from "../components/timeline.js";
-import { createBadge, createPageHeader } from "../components/widgets.js";
-import { tags } from "../core/dom.js";
+import { createBadge, createPageHeader, getRunState } from "../components/widgets.js";
+import { setChildren, tags } from "../core/dom.js";
 import { formatTitle } from "../core/format.js";
 import { encodePath } from "../core/http.js";
 import { createLiveView } from "../core/polling.js";
@@ -27,10 +27,20 @@ function openCancellationDialog(runId) {
 function renderRun(run, signal) {
   const canCancel =
     !isFinished(run) && (run.requester === getQualifiedName() || hasRole("officer"));
-  return [
+  // Replaces the rows on the screen too.
+  function showRefusal({ reason, member, message }) {
+    if (reason === "not_recipient") resultCard.replaceWith(createErrorNotice({ reason, message }));
+    else setChildren(element, renderRun({ ...run, state: "refused", reason, member, message }));
+  }
+  const resultCard =
+    run.state === "ready" &&
+    hasRole("analyst") &&
+    createResultCard(run.run_id, signal, showRefusal);
+  const element = div(
+    { class: "stack" },
     createPageHeader(
       formatTitle(run.title),
-      [createBadge(run.state), ` Run ${run.run_id} by ${run.requester}`],
+      [createBadge(getRunState(run)), ` Run ${run.run_id} by ${run.requester}`],
       a({ class: "button", href: encodePath`#/contracts/${run.contract_id}` }, "View contract"),
       canCancel &&
         button(
@@ -40,12 +50,13 @@ function renderRun(run, signal) {
     ),
     div({ class: "card" }, createTimeline(run)),
     run.state === "refused" && createErrorNotice(run),
-    run.state === "ready" && hasRole("analyst") && createResultCard(run.run_id, signal),
-  ];
+    resultCard,
+  );
+  return element;
 }
 
 export function renderPage({ id, signal }) {
-  let waitSeconds = 0;
+  let waitSeconds = null; // Without a wait, the status reflects a later revocation or expiry
   async function loadRun() {
     const run = await callApi("GET", encodePath`runs/${id}`, {
       query: { wait_seconds: waitSeconds },

@@ -1,16 +1,24 @@
 import { createEmptyState } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
-import { createBadge, createPageHeader, createSubtext, createTime } from "../components/widgets.js";
+import {
+  createBadge,
+  createPageHeader,
+  createSubtext,
+  createTime,
+  getRunState,
+} from "../components/widgets.js";
 import { tags } from "../core/dom.js";
-import { formatLabel, formatNames, formatTitle } from "../core/format.js";
+import { formatLabel, formatNames, formatTitle, formatWait } from "../core/format.js";
 import { encodePath } from "../core/http.js";
 import { hasRole, session } from "../core/session.js";
 
 const { a } = tags;
 
 function describeState(run) {
+  if (run.reason === "expired") return null;
   if (run.reason) return `${formatLabel(run.reason)}${run.member ? ` at ${run.member}` : ""}`;
-  if (run.waiting_for.length) return `Waiting for ${formatNames(run.waiting_for)}`;
+  const waits = run.waiting_for.map((member) => formatWait(member, run.wait_reasons[member]));
+  if (waits.length) return `Waiting for ${formatNames(waits)}`;
   return run.escrow && `Computed at ${run.escrow}`;
 }
 
@@ -23,7 +31,7 @@ const COLUMNS = [
     ],
     "wide",
   ],
-  ["State", (run) => [createBadge(run.state), createSubtext(describeState(run))]],
+  ["State", (run) => [createBadge(getRunState(run)), createSubtext(describeState(run))]],
   ["Requester", (run) => run.requester],
   ["Submitted", (run) => createTime(run.submitted_at)],
 ];
@@ -31,7 +39,7 @@ const COLUMNS = [
 export async function renderPage({ signal }) {
   const subject = hasRole("officer", "auditor")
     ? `The runs of all analysts of ${session.member}`
-    : "Your runs";
+    : "Your runs and those that name you as a recipient";
   return [
     createPageHeader(
       "Runs",

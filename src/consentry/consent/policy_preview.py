@@ -1,0 +1,75 @@
+"""What a policy would do to the waiting and the approved contracts, before it is applied."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator
+
+from consentry.consent.contracts import Contracts
+from consentry.consent.coverage import Coverage
+from consentry.consent.decisions import Decisions
+from consentry.consent.policies import Policies
+from consentry.consent.resources import Resources
+from consentry.consent.validity import Validity, find_local_decision, is_in_force
+from consentry.model.api import AffectedContract, AffectedContracts, PolicyPreview
+from consentry.model.encoding import decode
+from consentry.model.records import COVERAGE_TOPIC, CoverageRecord, DecisionRecord
+from consentry.policy.document import Policy
+
+_LISTED_CONTRACT_COUNT_MAX = 100
+
+
+class PolicyPreviews:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        policies: Policies,
+        decisions: Decisions,
+        coverage: Coverage,
+        validity: Validity,
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._policies = policies
+        self._decisions = decisions
+        self._coverage = coverage
+        self._validity = validity
+
+    async def preview_policy(self, policy: Policy) -> PolicyPreview:
+        current = await self._policies.get_policy()
+        effects: defaultdict[str, list[AffectedContract]] = defaultdict(list)
+        async for entry in self._coverage.iter_pending():
+            evaluation = await self._decisions.evaluate_rules(entry.contract, policy)
+            effects[evaluation.action].append(
+                AffectedContract(entry.contract_id, entry.contract.title, evaluation.message)
+            )
+        async for contract_id, approval in self._iter_approvals():
+            contract = (await self._contracts.get_contract(contract_id)).contract
+            renewal = await self._validity.preview_renewal(contract, approval, policy)
+            if not renewal.is_approved:
+                effects["end"].append(
+                    AffectedContract(contract_id, contract.title, renewal.message)
+                )
+        return PolicyPreview(
+            current.version,
+            *(
+                AffectedContracts(len(items), tuple(items[:_LISTED_CONTRACT_COUNT_MAX]))
+                for items in (effects["approve"], effects["reject"], effects["end"])
+            ),
+        )
+
+    async def _iter_approvals(self) -> AsyncIterator[tuple[str, DecisionRecord]]:
+        """Yield each contract id whose approval is unexpired and not withdrawn."""
+        resources, ledger = self._resources, self._resources.ledger
+        seen_ids = set()
+        cursor = (resources.environment.get_time(), "")
+        async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
+            for record in page:
+                contract_id = decode(record.value, CoverageRecord).contract_id
+                if contract_id in seen_ids:
+                    continue
+                seen_ids.add(contract_id)
+                decision = find_local_decision(ledger, contract_id)
+                if decision is not None and is_in_force(ledger, decision):
+                    yield contract_id, decision
+                await asyncio.sleep(0)  # Local reads do not yield to the event loop
