@@ -24,6 +24,7 @@ from consentry.runtime.priority import Priority
 # Below this stored size, an estimate costs about as much as the scan.
 _ESTIMATED_BYTES_MIN = 4 << 20
 _LONG_TASK_THREAD_COUNT = 4
+_KEY_SOURCE_BYTES_MIN = 16 << 20  # An estimate below this can ignore the row filter
 _KEY_SOURCE_BYTES_MAX = 64 << 20  # More rows would have too many keys
 _CHEAP_KEY_SCAN_COST = 256 << 20  # Worth spending to release fewer rows, however few bytes that is
 
@@ -70,11 +71,13 @@ class Scanners:
         scan = await self.estimate_scan(scan)
         tasks = list_scan_tasks([scan])
         cost = sum(task.cost for task in tasks)
-        if scan.estimate_output_bytes() > _KEY_SOURCE_BYTES_MAX or cost > max(
-            _CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes
-        ):
-            return None
         parts = tuple(part for task in tasks for part in task.scan.parts)
+        # Nearly every row of the target matches a source that is about as large.
+        source_bytes_max = min(max(target_bytes / 4, _KEY_SOURCE_BYTES_MIN), _KEY_SOURCE_BYTES_MAX)
+        # The estimate of one part ignores the row filter.
+        is_large = len(parts) > 1 and scan.estimate_output_bytes() > source_bytes_max
+        if is_large or cost > max(_CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes):
+            return None
         arguments = (replace(scan, parts=parts, estimate=None), keys_sql)
         try:
             async with self._acquire_worker(Priority(scan.requester, cost)) as worker:
