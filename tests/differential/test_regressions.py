@@ -46,8 +46,20 @@ QUERIES = {
             SELECT avg(DISTINCT distance) FROM (
                 SELECT array_distance([id, 1]::DOUBLE[2], [1, 2]::DOUBLE[2]) AS distance
                 FROM alliance.facts_0))""",
+    "group_key_with_a_parameter_that_the_binder_evaluates": """
+        SELECT round(amount, $number), count(*) FROM alliance.facts_0
+        GROUP BY round(amount, $number)""",
 }
 REFUSED_QUERIES = {
+    "several tables are named 'facts_0'": """
+        SELECT (SELECT count(DISTINCT facts_0) FROM bank_01.facts_0 WHERE bank_01.facts_0.id >= 0)
+        FROM alliance.lookups_0 AS facts_0""",
+    "give each an alias": """
+        SELECT (
+            SELECT max(facts_0.id)
+            FROM bank_01.lookups_0 SEMI JOIN bank_02.facts_0 ON bank_02.facts_0.id >= 0,
+                bank_01.facts_0)
+        FROM (SELECT 1 AS id) AS facts_0""",
     "remove that aggregate": """
         SELECT list_transform([name], lambda x: x || 'a') FROM (
             SELECT name, count(DISTINCT MAP {id: 1}) FROM alliance.facts_0 GROUP BY name)""",

@@ -58,10 +58,11 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
     with report_sql_errors("parameters", ""):
         parameter_types = {name.lower(): normalize_type(t) for name, t in request.parameter_types}
     saved_labels = {label.lower() for label in request.saved_steps}
+    column_names = {column.name.lower() for table in request.tables for column in table.columns}
     queries = []
     for name, sql in request.queries:
         with report_sql_errors(name, sql):
-            statement = create_statement(parse_select(sql), parameter_types)
+            statement = create_statement(parse_select(sql), parameter_types, column_names)
             bound = bind_statement(statement, sql, schemas, saved_labels)
         root = inline_list_subqueries(inline_constant_rows(bound.root))
         root = omit_interval_normalizations(flatten_conjunctions(root))

@@ -113,11 +113,15 @@ def _bind_variants(
     """Return the plan, columns and sample sites of the most informative form that binds."""
     errors: list[SqlError] = []
     # A lateral outer join refuses a marked condition, and some calls refuse an unknown argument.
-    for marks_conjuncts in (True, False):
+    # A select item with a marked sample does not match its GROUP BY key; without, it is opaque.
+    for marks_conjuncts, marks_samples in ((True, True), (False, True), (False, False)):
         errors.clear()
         for sample_sites in statement.parameters.iter_sample_sites():
             sql = statement.format_for_binding(
-                saved_labels, marks_conjuncts=marks_conjuncts, sample_sites=sample_sites
+                saved_labels,
+                marks_conjuncts=marks_conjuncts,
+                sample_sites=sample_sites,
+                marks_samples=marks_samples,
             )
             try:
                 return bind_query(sql), describe_query(sql), sample_sites

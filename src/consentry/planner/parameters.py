@@ -73,7 +73,7 @@ class ParameterUses:
                 raise UnsupportedError(f"the binder evaluated ${node['identifier']}")
 
     def create_replacements(
-        self, sample_sites: Sequence[Json], *, is_for_binding: bool
+        self, sample_sites: Sequence[Json], *, is_for_binding: bool, marks_samples: bool = True
     ) -> Replacements:
         sample_ids = set(map(id, sample_sites))
         replacements: Replacements = {}
@@ -83,7 +83,8 @@ class ParameterUses:
             if type_name == NULL_TYPE:
                 sql = "NULL"
             elif id(node) in sample_ids:
-                value = f"coalesce('{_get_sample_text(type_name)}', '{self._get_marker(node)}')"
+                marker = self._get_marker(node) if marks_samples else name
+                value = f"coalesce('{_get_sample_text(type_name)}', '{marker}')"
                 sql = f"CAST({value} AS {type_name})"
             elif type_name == "VARCHAR" and id(node) in self._coercion_contexts:
                 suffix = f"{PARAMETER_SUFFIX}{self._coercion_contexts[id(node)]}"

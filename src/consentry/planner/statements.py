@@ -30,6 +30,8 @@ from consentry.planner.validation import get_position
 ALLIANCE_SCHEMA = "alliance"
 TABLE_READ_COUNT_MAX = 1024
 
+_AMBIGUOUS = "."  # In place of the alias for a name that several items of a FROM clause have
+
 TableKey = tuple[str | None, str]  # (owner, table); the owner is None for `alliance.<table>`
 
 
@@ -63,13 +65,20 @@ class Statement:
     parameters: ParameterUses
 
     def format_for_binding(
-        self, saved_labels: Collection[str], *, marks_conjuncts: bool, sample_sites: Sequence[Json]
+        self,
+        saved_labels: Collection[str],
+        *,
+        marks_conjuncts: bool,
+        sample_sites: Sequence[Json],
+        marks_samples: bool,
     ) -> str:
         """Return SQL whose bound plan identifies each table reference, conjunct and saved CTE.
 
         Where DuckDB must know a parameter's value to bind, `sample_sites` lists its uses.
         """
-        replacements = self.parameters.create_replacements(sample_sites, is_for_binding=True)
+        replacements = self.parameters.create_replacements(
+            sample_sites, is_for_binding=True, marks_samples=marks_samples
+        )
         for index, (node, _) in enumerate(self.reads):
             table = parse_table_reference("placeholder") | {
                 "table_name": f"{READ_TABLE_PREFIX}{index}",
@@ -113,14 +122,19 @@ class Statement:
         return format_query(root | {"cte_map": {"map": entries}})
 
 
-def create_statement(root: Json, parameter_types: Mapping[str, str]) -> Statement:
-    """Take ownership of the validated tree `root`. Keys of `parameter_types` are in lower case."""
+def create_statement(
+    root: Json, parameter_types: Mapping[str, str], column_names: Collection[str]
+) -> Statement:
+    """Take ownership of the validated tree `root`.
+
+    Keys of `parameter_types`, and the `column_names` of all tables, are in lower case.
+    """
     rewrite_bitstring_counts(root)
     reads = find_table_reads(root)
     parameters = ParameterUses(root, parameter_types)
     qualified_columns = _find_qualified_columns(root, reads)
     _pin_column_names(root, _find_renamable_ids(root, reads) | set(map(id, qualified_columns)))
-    _assign_aliases(root, reads, qualified_columns)
+    _assign_aliases(root, reads, qualified_columns, column_names)
     return Statement(root, reads, _find_conjuncts(root), parameters)
 
 
@@ -176,7 +190,10 @@ def _is_qualified_count(node: Json) -> bool:
 
 
 def _assign_aliases(
-    root: Json, reads: list[tuple[Json, TableKey]], qualified_columns: list[Json]
+    root: Json,
+    reads: list[tuple[Json, TableKey]],
+    qualified_columns: list[Json],
+    column_names: Collection[str],
 ) -> None:
     """Give each table reference an alias, since a subquery cannot have a schema-qualified name."""
     # A table keeps its bare name unless a qualified column or a join could then be misresolved.
@@ -208,7 +225,12 @@ def _assign_aliases(
         if not node["alias"] and table in ambiguous_tables
     }
     if renamed:
-        _rename_qualifiers(root, {}, renamed)
+        aliases = {
+            name.lower()
+            for node in iter_nodes(root)
+            for name in (node.get("class") and [node["alias"]]) or node.get("column_name_alias", ())
+        }
+        _rename_qualifiers(root, {}, renamed, aliases.union(column_names))
     for node, _ in reads:
         node["alias"] = node["alias"] or get_alias(node["qualified_name"]["path"])
     for node in qualified_columns:
@@ -216,22 +238,36 @@ def _assign_aliases(
 
 
 def _rename_qualifiers(
-    query: Json, outer_names: Mapping[str, str | None], renamed: Mapping[int, str]
+    query: Json,
+    outer_names: Mapping[str, str | None],
+    renamed: Mapping[int, str],
+    column_names: Collection[str],
 ) -> None:
     """Make each `table.column` and `table.*` follow the table reference that `renamed` aliases."""
     own_names: dict[str, str | None] = {}  # The new alias of each item of the FROM clause
     for item in iter_nodes(query.get("from_table"), lambda node: "cte_map" in node):
         if "sample" in item and "alias" in item:
             name = (item["alias"] or item.get("table_name", "")).lower()
-            own_names[name] = None if name in own_names else renamed.get(id(item))
+            alias = renamed.get(id(item))
+            is_ambiguous = name in own_names and (alias or own_names[name])
+            own_names[name] = _AMBIGUOUS if is_ambiguous else alias
     names = {**outer_names, **own_names}
     for node in iter_nodes(list(query.values()), lambda node: "cte_map" in node):
         if "cte_map" in node:
-            _rename_qualifiers(node, names, renamed)
-        elif len(path := node.get("column_names", ())) > 1:
-            path[0] = names.get(path[0].lower()) or path[0]
-        elif name := node.get("relation_name"):
-            node["relation_name"] = names.get(name.lower()) or name
+            _rename_qualifiers(node, names, renamed, column_names)
+            continue
+        path = node.get("column_names") or [node.get("relation_name", "")]
+        name, is_bare = path[0].lower(), len(node.get("column_names", ())) == 1
+        if (alias := names.get(name)) is None or (is_bare and name in column_names):
+            continue
+        if alias == _AMBIGUOUS or is_bare:  # Left as it is, it could resolve to an outer table
+            raise SqlError(
+                f"several tables are named {name!r}; give each an alias", get_position(node)
+            )
+        if "column_names" in node:
+            path[0] = alias
+        else:
+            node["relation_name"] = alias
 
 
 def _find_conjuncts(root: Json) -> list[Json]:
