@@ -126,3 +126,11 @@ other owners' rows, so an owner cannot know. No option is both exact and free:
 So the run still fails, with the reason. The checker now accepts that only if a term of the approved filter fails
 on that owner's table in the reference. A failing partial aggregate or key filter is a difference. The distance
 functions, `map` and `decimal_division` joined the functions that are not moved across a join.
+
+### The refusals, read again
+
+| Reason | Count | Finding |
+|---|---|---|
+| A table or column named like a table is not found | 37 | The planner had renamed the table, but not a row value of it, nor a qualifier that the right table of a SEMI JOIN shared. With an outer alias of that name, the query read the outer table. Both are refused with the remedy |
+| A column must appear in GROUP BY | 16 | In `SELECT round(x, $n) ... GROUP BY round(x, $n)`, each use had its own marker. The last attempt to bind now uses one per parameter |
+| A constant cannot be evaluated | 29 | Correct: it fails in DuckDB too once a row needs it |
