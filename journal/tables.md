@@ -53,7 +53,8 @@ hashes every column; three runs.
 The first version used Snappy, on the guess that LZ4 would be no different. LZ4 scans about 15% faster at
 the same size, and a part is written once and scanned thousands of times. No compression is faster still,
 but doubles the page cache and disk that five copies need. Part and row group sizes were not tuned. A small
-Parquet file is stored as it came, whatever its codec.
+Parquet file is stored as it came, whatever its codec. [Parquet's version 2 encodings](scan-cpu.md) later halved
+the time to scan a part.
 
 ## Compaction
 
