@@ -175,6 +175,9 @@ class Users:
         actions[dataset.FUNCTION_RULE] = "approve"
         rules = [self._create_rule(name, action) for name, action in actions.items()]
         policy = {"trusted_escrows": ["*"], "host_for": ["*"], "rules": rules}
+        if self.banks.index(bank) % 2:
+            names = dict.fromkeys(("columns", "escrows", "purposes"), ("*",))
+            policy["retained_inputs"] = [{"table": "*", "retention": "1h", **names}]
 
         def apply():
             with self.recorder.record_call("apply_policy", bank=bank, actions=actions) as entry:
