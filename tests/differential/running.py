@@ -18,6 +18,15 @@ _ESCROW = "bank_04"
 _PARTITION_BYTES = {"bank_02": 800, "bank_03": 60_000}
 _LARGE_PART_BYTES = 50_000
 _RULE = {"name": "all", "when": "true", "action": "approve", "allow_join_keys": True}
+# Plain runs use what earlier queries left in the escrow. Other runs get fresh releases.
+_RETAINED_PURPOSE = "retained_comparison"
+_RETENTION = {
+    "table": "*",
+    "columns": ["*"],
+    "escrows": [_ESCROW],
+    "purposes": [_RETAINED_PURPOSE],
+    "retention": "1h",
+}
 _TIMEOUT_SECONDS = 60
 
 
@@ -40,6 +49,9 @@ def run_alliance(directory):
             lines = "".join(f"{key} = {value}\n" for key, value in limits.items())
             path.write_text(f"{path.read_text()}\n[limits]\n{lines}")
         alliance.start()
+        for owner in OWNERS[1:]:
+            policy = create_policy(rules=[_RULE], retained_inputs=[_RETENTION])
+            alliance.connect(owner, "officer").apply_policy(policy)
         yield alliance
 
 
@@ -72,7 +84,7 @@ class AllianceTarget:
 
     def run_plain(self, statement, min_group_size=None):
         fields = {"conditions": {"min_group_size": min_group_size}} if min_group_size else {}
-        return [Run(self._run_contract(statement, **fields)[1])]
+        return [Run(self._run_contract(statement, purpose=_RETAINED_PURPOSE, **fields)[1])]
 
     def list_filter_terms(self, statement, owner):
         return self._in_process.list_filter_terms(statement, owner)

@@ -175,6 +175,22 @@ def test_term_covers_only_its_columns_purposes_and_escrows(table):
     assert table.run_query(retain_inputs=False) < cold_bytes / 100
 
 
+def test_fragments_of_a_join_are_retained_but_aggregates_are_not(table):
+    def check_result(sql):
+        result = table.submit_query(sql).fetch_result(timeout_seconds=TIMEOUT_SECONDS)
+        expected = table.reference.sql(sql.replace("a._owner = b._owner", "true"))
+        assert find_difference(result, pa.table(expected)) is None
+
+    check_result("SELECT score, sum(amount) AS total FROM payments GROUP BY 1 ORDER BY 1")
+    assert table.list_holdings() == []
+    for score in (3, 3, 4):
+        check_result(
+            "SELECT a.id, b.note FROM payments a JOIN payments b "
+            f"ON a._owner = b._owner AND b.id = a.id WHERE a.score <= {score} ORDER BY 1"
+        )
+    assert any("note" in item.label for item in table.list_holdings())
+
+
 def test_later_contract_meets_its_own_conditions(table):
     table.run_query()
     sql = "SELECT reference FROM payments"

@@ -59,7 +59,7 @@ class _PartScan:
         self._part_id = scan.parts[0].blob_id
 
     def create_message(self) -> PartCells | None:
-        indexes = self._open_reader([]).read_all()[0].combine_chunks()
+        indexes = self._open_reader([], is_sorted=False).read_all()[0].combine_chunks()
         if not len(indexes):
             return None
         row_count = pyarrow.compute.max(indexes).as_py() + 1
@@ -75,7 +75,12 @@ class _PartScan:
                     sources[column].append(ColumnSource(set_index, self._derive_key(item, column)))
         missing = {column: rows for column, rows in missing.items() if rows}
         new_sets: list[CellSet] = []
-        values = self._read_values(missing, indexes, row_count) if missing else {}
+        values: dict[Column, EncodedValues] | None = {}
+        for is_sorted in (False, True) if missing else ():  # A filter that joins may reorder rows.
+            if values := self._read_values(missing, indexes.sort(), row_count, is_sorted):
+                break
+        if values is None:
+            raise UnavailableError("two evaluations of a fragment selected different rows")
         for item, set_columns in self._create_sets(missing):
             for column in set_columns:
                 key = self._derive_key(item, column)
@@ -118,28 +123,28 @@ class _PartScan:
         return blake3(context, key=self._cells.secret).digest()
 
     def _read_values(
-        self, missing: Mapping[Column, int], indexes: pyarrow.Array, row_count: int
-    ) -> dict[Column, EncodedValues]:
+        self, missing: Mapping[Column, int], indexes: pyarrow.Array, row_count: int, is_sorted: bool
+    ) -> dict[Column, EncodedValues] | None:
+        """Return None unless the rows arrive in the order of `indexes`."""
         masks = {rows: create_mask(rows, row_count) for rows in set(missing.values())}
         values: dict[Column, EncodedValues] = {column: [] for column in missing}
-        expected_indexes, offset = indexes.sort(), 0
-        for batch in self._open_reader(list(missing)):
-            if not batch.column(0).equals(expected_indexes.slice(offset, batch.num_rows)):
-                break
-            offset += batch.num_rows
-            arrays = clear_null_slots(batch).columns[1:]
-            for (column, rows), array in zip(missing.items(), arrays, strict=True):
-                values[column] += encode_values(array.filter(masks[rows].take(batch.column(0))))
-        if offset != len(indexes):
-            raise UnavailableError("two evaluations of a fragment selected different rows")
-        return values
+        offset = 0
+        with self._open_reader(list(missing), is_sorted) as reader:
+            for batch in reader:
+                if not batch.column(0).equals(indexes.slice(offset, batch.num_rows)):
+                    return None
+                offset += batch.num_rows
+                batch_indexes, *arrays = clear_null_slots(batch).columns
+                for (column, rows), array in zip(missing.items(), arrays, strict=True):
+                    values[column] += encode_values(array.filter(masks[rows].take(batch_indexes)))
+        return values if offset == len(indexes) else None
 
-    def _open_reader(self, columns: Sequence[Column]) -> pyarrow.RecordBatchReader:
+    def _open_reader(self, columns: Sequence[Column], is_sorted: bool) -> pyarrow.RecordBatchReader:
         """Return the index and `columns` of each row of the fragment."""
         names = [ROW_INDEX_COLUMN, *(quote_identifier(column.name) for column in columns)]
         sql = self._scan.fragment.sql.replace(
             f"{self._cells.projection}FROM source", f"SELECT {', '.join(names)} FROM source"
         )
-        if columns and self._scan.key_filter is not None:  # A join need not keep the table order
+        if is_sorted:
             sql = f"SELECT * FROM ({sql}) ORDER BY {ROW_INDEX_COLUMN}"
         return database.open_reader(self._cursor, sql, self._values)

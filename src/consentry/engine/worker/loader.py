@@ -138,7 +138,7 @@ class _Load:
         return rows, values
 
     def store_sets(self, message: PartCells) -> None:
-        """Append the ciphertext of the new sets that have a term. No key reaches the disk."""
+        """Append the ciphertext of the new sets that have a term. No key is stored with it."""
         for set_index, cells in enumerate(message.new_sets):
             extents = {
                 column.name: self._write(source.ciphertext)
