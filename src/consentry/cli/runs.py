@@ -133,7 +133,7 @@ def runs(limit: int) -> None:
         (
             item.run_id,
             format_time(item.submitted_at),
-            item.reason or item.state,
+            item.current_state,
             item.requester,
             item.title,
         )

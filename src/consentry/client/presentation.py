@@ -7,15 +7,16 @@ from consentry.model.views import Flow, RunStatus
 
 def describe_status(status: RunStatus) -> dict[str, str]:
     """Return the fields of `status` that have a value, by label."""
+    refusal = status.fetch_refusal or status
     fields = {
         "Run": status.run_id,
         "Contract": status.contract_id,
         "Requester": status.requester,
-        "State": status.state,
+        "State": "ready, but no longer available" if status.fetch_refusal else status.state,
         "Waiting for": status.describe_wait(),
-        "Reason": status.reason,
-        "Cancelled at" if status.reason == "cancelled" else "Refused by": status.member,
-        "Message": status.message,
+        "Reason": refusal.reason,
+        "Cancelled at" if status.reason == "cancelled" else "Refused by": refusal.member,
+        "Message": refusal.message,
         "Escrow": status.escrow,
         "Reused": ", ".join(status.reused_intermediates),
         "Timings": ", ".join(

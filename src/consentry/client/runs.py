@@ -30,7 +30,7 @@ class AsyncRun:
         self._path = f"/v1/runs/{quote(status.run_id)}"
 
     def __repr__(self) -> str:
-        return f"<Run {self.run_id} {self.state}>"
+        return f"<Run {self.run_id} {self.status.current_state}>"
 
     def _repr_html_(self) -> str:
         return self.status._repr_html_()
@@ -40,7 +40,7 @@ class AsyncRun:
         return self.status.state
 
     async def get_status(self) -> RunStatus:
-        """A ready run becomes refused once a revocation, an expiry or a policy stops fetches."""
+        """`fetch_refusal` is set once a revocation, an expiry or a policy stops fetches."""
         self.status = await self._session.request("GET", self._path, RunStatus)
         return self.status
 

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract
-from consentry.model.errors import RefusalReason, RunPendingError
+from consentry.model.errors import ErrorInfo, RefusalReason, RunPendingError
 from consentry.model.plan import Column
 
 RunState = Literal["pending_approval", "running", "ready", "refused"]
@@ -83,6 +83,13 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     reused_intermediates: tuple[str, ...] = ()  # Labels of the saved steps
     events: tuple[RunEvent, ...] = ()
     timings: Timings = {}  # The escrow's phases appear with the result
+    # Why a ready run's result can no longer be fetched. `state` is final, and stays "ready".
+    fetch_refusal: ErrorInfo | None = None
+
+    @property
+    def current_state(self) -> str:
+        """The reason that the run or its result is refused, such as "revoked", or else `state`."""
+        return str((self.fetch_refusal or self).reason or self.state)
 
     @property
     def is_finished(self) -> bool:

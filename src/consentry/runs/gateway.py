@@ -89,7 +89,7 @@ class Gateway:
         return (await self._get_report(user, run_id, wait_seconds)).status
 
     async def get_current_status(self, user: User, run_id: str) -> RunStatus:
-        """Like `get_status`, but a result that can no longer be fetched counts as refused."""
+        """Like `get_status`, with the `fetch_refusal` of a ready run."""
         report = await self._get_report(user, run_id)
         return (await add_later_refusals(self._resources, [report]))[0]
 

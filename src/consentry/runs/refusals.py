@@ -1,4 +1,4 @@
-"""Shows a finished run as refused once an approver would no longer permit its delivery."""
+"""Adds to the status of a ready run why an approver would no longer permit its delivery."""
 
 import asyncio
 from collections.abc import Sequence
@@ -54,20 +54,11 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
             if refusal.reason is RefusalReason.REVOKED:  # Final, also while that approver is down
                 key = _get_refusal_key(reports[index].status)
                 resources.ledger.publish([resources.create_record(key, refusal)])
-    return [_add_refusal(item.status, refusals.get(index)) for index, item in enumerate(reports)]
+    return [
+        replace(item.status, fetch_refusal=refusals.get(index))
+        for index, item in enumerate(reports)
+    ]
 
 
 def _get_refusal_key(status: RunStatus) -> str:
     return f"later_refusal/{status.run_id}"
-
-
-def _add_refusal(status: RunStatus, refusal: ErrorInfo | None) -> RunStatus:
-    if refusal is None:
-        return status
-    return replace(
-        status,
-        state="refused",
-        reason=refusal.reason,
-        member=refusal.member,
-        message=refusal.message,
-    )

@@ -58,7 +58,7 @@ def test_policy_preview_predicts_each_effect(alliance, analyst, officer, apply_p
     apply_policy("bank_02", rules=rules)
     assert approved.wait(60).state == "ready"
     assert_refused(rejected, "rejected")
-    assert ended.get_status().reason == "policy_violation"
+    assert ended.get_status().current_state == "policy_violation"
     assert officer.get_contract(ended.contract_id).state == "suspended"
     assert_refused(ended, "policy_violation")
     info = officer.get_contract(ended.contract_id)
@@ -69,12 +69,12 @@ def test_policy_preview_predicts_each_effect(alliance, analyst, officer, apply_p
 def test_revoked_run_and_contract_name_the_revoker(alliance, analyst, officer):
     purpose = create_purpose()
     run = submit_ready_run(analyst, purpose=purpose)
-    assert run.get_status().state == "ready"
+    assert run.get_status().current_state == "ready"
     alliance.connect("bank_02", "officer_2").revoke(purpose=purpose, reason="Case closed")
     (listed,) = (item for item in analyst.list_runs() if item.run_id == run.run_id)
     for status in (listed.status, run.get_status()):
-        assert (status.state, status.reason, status.member) == ("refused", "revoked", "bank_02")
-    assert run.wait(60).state == "ready"
+        assert (status.current_state, status.fetch_refusal.member) == ("revoked", "bank_02")
+        assert (status.state, status.reason) == ("ready", None)
     info = officer.get_contract(run.contract_id)
     assert (info.decided_by, info.revoked_by) == (("rule:fraud",), "officer_2")
     assert "Case closed" in info.message
@@ -82,7 +82,7 @@ def test_revoked_run_and_contract_name_the_revoker(alliance, analyst, officer):
 
 def test_expired_run_is_not_ready(analyst):
     run = submit_ready_run(analyst, valid_for="8s")
-    wait_until(lambda: run.get_status().reason == "expired")
+    wait_until(lambda: run.get_status().current_state == "expired")
 
 
 def test_waiting_contract_ends_with_its_scope_or_its_run(alliance, officer):

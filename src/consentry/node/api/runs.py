@@ -63,9 +63,9 @@ async def list_runs(call: Call, cursor: str | None = None, limit: Limit = 100) -
 
 @router.route("GET", "/v1/runs/{run_id}")
 async def get_run(call: Call, run_id: str, wait_seconds: WaitSeconds | None = None) -> RunStatus:
-    """Return a run's status. A ready run whose result can no longer be fetched is refused.
+    """Return a run's status. If its result can no longer be fetched, `fetch_refusal` says why.
 
-    With `wait_seconds`, wait that long for the run's one outcome, and return it as it was decided.
+    With `wait_seconds`, wait that long for the run's outcome. `fetch_refusal` is then not set.
     """
     gateway = call.context.services.gateway
     if wait_seconds is None:

@@ -28,6 +28,12 @@ export function createBadge(state, label = formatLabel(state)) {
   return span({ class: `badge ${tone}` }, label);
 }
 
+/** Show a ready run whose result can no longer be fetched like a refused one. */
+export function applyFetchRefusal(run) {
+  const { reason, member, message } = run.fetch_refusal ?? {};
+  return reason ? { ...run, state: "refused", reason, member, message } : run;
+}
+
 /** A cancellation, a revocation and an expiry have the state "refused", but their own label. */
 export function getRunState({ state, reason }) {
   return ["cancelled", "revoked", "expired"].includes(reason) ? reason : state;

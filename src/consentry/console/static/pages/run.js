@@ -2,7 +2,12 @@ import { openFormDialog } from "../components/forms.js";
 import { createErrorNotice } from "../components/notices.js";
 import { createResultCard } from "../components/result.js";
 import { createTimeline } from "../components/timeline.js";
-import { createBadge, createPageHeader, getRunState } from "../components/widgets.js";
+import {
+  applyFetchRefusal,
+  createBadge,
+  createPageHeader,
+  getRunState,
+} from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
 import { formatTitle } from "../core/format.js";
 import { encodePath } from "../core/http.js";
@@ -67,7 +72,7 @@ export function renderPage({ id, signal }) {
   }
   return createLiveView({
     load: loadRun,
-    render: (run) => renderRun(run, signal),
+    render: (run) => renderRun(applyFetchRefusal(run), signal),
     getDelaySeconds: (run) => (isFinished(run) ? null : 0.05),
     signal,
   });

@@ -1,6 +1,7 @@
 import { createEmptyState } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
 import {
+  applyFetchRefusal,
   createBadge,
   createPageHeader,
   createSubtext,
@@ -22,6 +23,8 @@ function describeState(run) {
   return run.escrow && `Computed at ${run.escrow}`;
 }
 
+const createStateCell = (run) => [createBadge(getRunState(run)), createSubtext(describeState(run))];
+
 const COLUMNS = [
   [
     "Run",
@@ -31,7 +34,7 @@ const COLUMNS = [
     ],
     "wide",
   ],
-  ["State", (run) => [createBadge(getRunState(run)), createSubtext(describeState(run))]],
+  ["State", (run) => createStateCell(applyFetchRefusal(run))],
   ["Requester", (run) => run.requester],
   ["Submitted", (run) => createTime(run.submitted_at)],
 ];
