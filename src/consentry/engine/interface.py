@@ -83,6 +83,7 @@ class Scan(Struct, frozen=True):
     requester: str = ""  # "member/user". Requesters share the workers fairly
     estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
     cells: CellScan | None = None
+    is_selective: bool = False  # A hint that few rows of each part pass the row filter
 
     def estimate_output_bytes(self) -> float:
         if self.estimate is None:

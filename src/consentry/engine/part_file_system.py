@@ -24,6 +24,7 @@ from consentry.model.sql import quote_literal
 
 _PROTOCOL = "part"
 URL_PREFIX = f"{_PROTOCOL}://"
+_SMALL_READ_BYTES_MAX = 16 << 10
 # A part is immutable. DuckDB trusts a cached footer only if the file is not recent.
 _MODIFIED_AT = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
 
@@ -91,9 +92,9 @@ class _PartReader(io.RawIOBase):
     def __init__(self, mount: _Mount) -> None:
         self._mount = mount
         self._position = 0
-        self._blocks_offset = 0
-        # The last verified range, in which the next read often starts
-        self._blocks = memoryview(b"")
+        # The last verified ranges, with their offsets. DuckDB alternates between columns and
+        # its Bloom filters, which are a few bytes at the end of the file.
+        self._ranges = {is_small: (0, memoryview(b"")) for is_small in (False, True)}
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
         assert whence == os.SEEK_SET
@@ -106,15 +107,17 @@ class _PartReader(io.RawIOBase):
     def read(self, byte_count: int = -1, /) -> memoryview:
         start = self._position
         end = self._position = min(start + byte_count, self._mount.part.byte_count)
-        if not self._blocks_offset <= start <= end <= self._blocks_offset + len(self._blocks):
-            offset = start - start % BLOCK_BYTES
-            try:
-                self._blocks = _read_blocks(self._mount.part, offset, end + -end % BLOCK_BYTES)
-            except OSError:
-                self._mount.failure_count += 1
-                raise
-            self._blocks_offset = offset
-        return self._blocks[start - self._blocks_offset : end - self._blocks_offset]
+        for offset, blocks in self._ranges.values():
+            if offset <= start <= end <= offset + len(blocks):
+                return blocks[start - offset : end - offset]
+        offset = start - start % BLOCK_BYTES
+        try:
+            blocks = _read_blocks(self._mount.part, offset, end + -end % BLOCK_BYTES)
+        except OSError:
+            self._mount.failure_count += 1
+            raise
+        self._ranges[byte_count <= _SMALL_READ_BYTES_MAX] = offset, blocks
+        return blocks[start - offset : end - offset]
 
 
 def _read_blocks(part: PartFile, start: int, end: int) -> memoryview:

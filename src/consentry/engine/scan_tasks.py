@@ -14,6 +14,7 @@ OUTPUT_COST_FACTOR = 4
 _TASK_COST = 96 << 20  # About 0.1 s
 # Partial aggregates shrink with the rows that each covers, and links are scarcer than cores.
 _AGGREGATED_ROW_COUNT_MAX = 20 << 20
+_SELECTIVE_ROW_BYTES_MAX = 0.01  # A few rows of an estimate's sample
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,10 +55,11 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
     # An aggregate with few groups gains nothing from a long task.
     has_many_groups = scan.fragment.is_grouped and estimate.output_row_bytes >= 1
     row_count_max = _AGGREGATED_ROW_COUNT_MAX if has_many_groups else _TASK_COST / row_cost
+    is_selective = estimate.output_row_bytes < _SELECTIVE_ROW_BYTES_MAX
     for parts, row_count in _group_parts(scan.parts, estimate.row_counts, row_count_max):
         yield ScanTask(
             input_index,
-            replace(scan, parts=tuple(parts), estimate=None),
+            replace(scan, parts=tuple(parts), estimate=None, is_selective=is_selective),
             row_count * row_cost,
             row_count * estimate.output_row_bytes,
         )

@@ -13,8 +13,9 @@ from consentry.engine.messages import MemoryLimitError
 from consentry.engine.worker.buckets import encode_buckets, format_bucket_query
 from consentry.engine.worker.exact_export import format_exact_query
 from consentry.engine.worker.key_lists import create_join_keys, format_key_list_sql
+from consentry.engine.worker.lookups import format_lookup_source
 from consentry.engine.worker.segments import EncodedSegment
-from consentry.engine.worker.sources import open_source
+from consentry.engine.worker.sources import open_source, open_view
 from consentry.model.description import describe_fragment_failure
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Fragment
@@ -30,11 +31,13 @@ def iter_bucket_segments(
 ) -> Iterator[tuple[int, EncodedSegment]]:
     """Yield each segment after its bucket, which is 0 if the scan has no `bucket_hash`."""
     values = get_parameter_values(scan, member)
-    with hide_engine_errors(scan.fragment, member), open_source(scan) as cursor:
-        sql = format_bucket_query(scan.fragment.sql, scan.bucket_hash)
-        sql = format_exact_query(cursor, sql, values, scan.fragment.columns, is_lossless=True)
-        with database.open_reader(cursor, sql, values) as reader:
-            yield from encode_buckets(reader, scan.bucket_hash, is_compressed)
+    with hide_engine_errors(scan.fragment, member):
+        lookup_sql = format_lookup_source(scan, values)
+        with open_view(scan, lookup_sql) if lookup_sql else open_source(scan) as cursor:
+            sql = format_bucket_query(scan.fragment.sql, scan.bucket_hash)
+            sql = format_exact_query(cursor, sql, values, scan.fragment.columns, is_lossless=True)
+            with database.open_reader(cursor, sql, values) as reader:
+                yield from encode_buckets(reader, scan.bucket_hash, is_compressed)
 
 
 def count_rows(scan: Scan, member: str) -> int:

@@ -16,33 +16,31 @@ from consentry.model.sql import quote_identifier
 
 _IDLE_CURSOR_COUNT_MAX = 32
 
-_idle_cursors: list[tuple[object, database.Cursor]] = []  # With the key of `source`; newest first
+_idle_cursors: list[tuple[str, database.Cursor]] = []  # With the SQL of `source`; newest first
+
+
+def open_source(
+    scan: Scan, row_count_max: int | None = None
+) -> contextlib.AbstractContextManager[database.Cursor]:
+    sql = format_source(scan.parts, scan.table_columns, has_row_index=scan.cells is not None)
+    return open_view(scan, sql if row_count_max is None else f"{sql} LIMIT {row_count_max}")
 
 
 @contextlib.contextmanager
-def open_source(scan: Scan, row_count_max: int | None = None) -> Iterator[database.Cursor]:
-    """Yield a connection with the relations of `scan`. It is reused unless the body fails."""
-    has_row_index = scan.cells is not None
-    key = (
-        tuple(part.blob_id for part in scan.parts),
-        scan.table_columns,
-        row_count_max,
-        has_row_index,
-    )
-    index = next((i for i, item in enumerate(_idle_cursors) if item[0] == key), None)
+def open_view(scan: Scan, sql: str) -> Iterator[database.Cursor]:
+    """Yield a connection in which `source` is `sql`. It is reused unless the body fails."""
+    index = next((i for i, item in enumerate(_idle_cursors) if item[0] == sql), None)
     cursor = None if index is None else _idle_cursors.pop(index)[1]
     with mount_parts(scan.parts), contextlib.ExitStack() as on_failure:
         if cursor is None:
             cursor = on_failure.enter_context(database.open_cursor())
-            sql = format_source(scan.parts, scan.table_columns, has_row_index)
-            limit = "" if row_count_max is None else f"LIMIT {row_count_max}"
-            cursor.execute(f"CREATE TEMP VIEW source AS {sql} {limit}")
+            cursor.execute(f"CREATE TEMP VIEW source AS {sql}")
         else:
             on_failure.enter_context(cursor)
         with _bind_join_keys(cursor, scan.key_filter):
             yield cursor
         on_failure.pop_all()
-    _idle_cursors.insert(0, (key, cursor))
+    _idle_cursors.insert(0, (sql, cursor))
     del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
 
 
