@@ -1,0 +1,67 @@
+# Running stages on the escrow's nodes
+
+## Problem
+
+[Partitions](partitioned-joins.md) were attempts of their own. Each scanned the owners' tables again, and was computed
+only once all of its input was staged. [The planner](stage-plans.md) now gives any query a list of stages. This entry
+is about moving their rows, and about what a failure costs.
+
+## Decisions
+
+| Question | Choice | Other options |
+|---|---|---|
+| How does a node get its buckets? | Ordinary requests, each for about 16 MiB of one stripe's buckets. They reuse the release log, fences, checksums and hedging unchanged | One request per bucket and stripe would be about 3,600 ledger writes for the 50 GB join. One long stream per stripe needs checkpoints and credits in the wire protocol. Without credits, TCP lets the small owners finish first, so no bucket is complete until late. Neither was built |
+| What do permits name? | Nothing new. The hash keys and buckets are in the request, and can only select rows of an approved fragment | With the layout in the permits, the first attempt would have to be abandoned, and approvers without tables would learn the input size |
+| Rows that small owners already sent | The coordinating node hashes them with the owners' expression | Asking again would release them twice |
+| Who decides what runs? | One node, from the final job backwards: a bucket is needed while a needed consumer lacks its output | Running forwards, a successor would load buckets whose consumers have finished |
+| Where do outputs stay? | In unlinked files on the node that computed them. Inputs of the final job are copied to the coordinating node at once | Replicated blobs, as for partitions, triple the bytes on the links that set the floor, and need records and deletion |
+| How are nondeterministic tasks repeated? | An output lists the execution of each such task behind it. Outputs that disagree are never combined | Restarting the run on any loss is simpler, but a standard deviation is already nondeterministic |
+| Does a node queue for disk when it joins? | No. The coordinating node reserves the whole run's size on itself | Two runs that each hold one node and wait for the other's would deadlock |
+| Is the plan decided in the ledger? | No. Its digest names the sessions, so a successor with the same estimates finds them, and any other starts afresh | |
+
+Rows of a fragment without a key are hashed too, by some of their columns. Positions would be cheaper, but two replicas
+need not scan in one order. For the same reason a fragment that an owner cuts with a `LIMIT` is pulled whole.
+
+Arrow's `take` has no kernel for the view type in which DuckDB exports a `BLOB`, `BIT` or `BIGNUM`. Such columns
+are cast to plain binary and back. A `UNION` that contains one cannot be cast.
+
+## Measurements
+
+All are from one shared 32-core machine with a load average of 30 to 230, and from single runs. So bytes and counts are
+exact, CPU times are rough, and seconds say little. Loopback has no compression and no link limit.
+
+MEASUREMENTS
+
+**Hashing at the owner.** For 2 million rows of four columns and 80 buckets, in one thread:
+
+| | Scan, CPU s | Divide, encode and compress, CPU s | Compressed MB |
+|---|---|---|---|
+| One stream | 0.21 | 0.18 | 18.2 |
+| Buckets | 0.23 | 0.38 | 21.1 |
+
+So stages cost an owner half as much CPU again, and 16% more bytes, probably because a bucket's times are further apart. With 160 buckets, a
+scan task of a million rows gave segments below the 8,192 rows at which packing began, and the join released 960 instead of 635 MB.
+
+**Not measured.** These need real links: sending buckets while the scan still runs, the limit of 40 streams per node, and
+the threshold of 256 MiB. That threshold is a calculation: about 0.75 s of one link, against 0.15 s of five and a round of permits.
+
+## Memory
+
+DuckDB spills in every attempt. After an out-of-memory error a job gets all of the node's memory, then one thread.
+A task is then divided by more bits of its hash, and by segments of its probe side, since no hash divides a hot key.
+
+| Check | Result |
+|---|---|
+| 22 TPC-H queries, 534 MB of tables, 53 MB of job memory | All equal pooled DuckDB. This runs in CI |
+| 36 reference analyses and 5 joins at scale 0.1 (5 GB), five nodes of 100 MiB | 40 equal pooled DuckDB. `trace_funds` is refused |
+| 500 generated queries, with tasks grouped and divided at random | No difference |
+
+Inside a recursive CTE, DuckDB builds its hash table on the large table, and does not spill it. The same query ran in 100 MB with the
+recursive reference as the right input and join reordering disabled. The planner does not write it that way.
+
+## Left open
+
+- All rows of one key go to one node. The reference data's hottest key has 0.9% of the rows, and its five shares
+  lie between 19.5 and 20.5%. Spreading a hot bucket over nodes would need its size before it is sent.
+- An exchange starts only when the whole earlier stage has ended.
+- Fragments that join keys or a semi-join narrow cross only the coordinating node's link.
