@@ -3,7 +3,7 @@
 ## Problem
 
 [Partitions](partitioned-joins.md) were attempts of their own. Each scanned the owners' tables again, and was computed
-only once all of its input was staged. [The planner](stage-plans.md) now gives any query a list of stages. This entry
+only once all of its input was staged. [The planner](stage-planner.md) now gives any query a list of stages. This entry
 is about moving their rows, and about what a failure costs.
 
 ## Decisions
@@ -30,7 +30,17 @@ are cast to plain binary and back. A `UNION` that contains one cannot be cast.
 All are from one shared 32-core machine with a load average of 30 to 230, and from single runs. So bytes and counts are
 exact, CPU times are rough, and seconds say little. Loopback has no compression and no link limit.
 
-MEASUREMENTS
+`python -m bench.reference local --passes join`, at scale 0.1 with 409 MiB per node and no worker started beforehand:
+
+| Five joins | Released MB | Release records | CPU s of all nodes | Seconds: sum, deviation, distinct, median, self-join |
+|---|---|---|---|---|
+| Partitions (af8d2bf) | 4,006 | 2,336 | 254 | 2.7, 3.1, 9.1, 3.3, 3.5 |
+| Stages (b03be47) | 3,426 | 971 | 187 | 3.0, 2.4, 4.0, 3.2, 3.4 |
+
+**One scan.** If every request scans its stripe again, the join under a sum takes 68.9 instead of 30.9 CPU seconds, and 4.2 instead of 2.5 s.
+
+**Failures.** A patch killed one owner node in the middle of a stream, and one escrow node after two of its tasks. All five joins
+equalled pooled DuckDB. The join under a sum released 700 instead of 596 MB, which is about the lost node's fifth.
 
 **Hashing at the owner.** For 2 million rows of four columns and 80 buckets, in one thread:
 
@@ -53,6 +63,7 @@ A task is then divided by more bits of its hash, and by segments of its probe si
 | Check | Result |
 |---|---|
 | 22 TPC-H queries, 534 MB of tables, 53 MB of job memory | All equal pooled DuckDB. This runs in CI |
+| The same with 2.7 GB, on five nodes of 53 MB | All equal pooled DuckDB |
 | 36 reference analyses and 5 joins at scale 0.1 (5 GB), five nodes of 100 MiB | 40 equal pooled DuckDB. `trace_funds` is refused |
 | 500 generated queries, with tasks grouped and divided at random | No difference |
 

@@ -18,7 +18,9 @@ from consentry.model.stages import FragmentLayout, Stage, StageInput, StagePlan,
 # The one "bucket" of the task that divides the rows which the coordinating node has staged
 STAGED_ROWS = -1
 
-_BUCKET_BYTES_MAX = 128 << 20
+_BUCKET_BYTES_MIN, _BUCKET_BYTES_MAX = 32 << 10, 128 << 20
+# The planner gives a smaller relation to one task, so under a lower limit it is told larger sizes.
+_PLANNED_LIMIT_BYTES_MIN = 2 << 20
 _BUCKETS_PER_LIMIT = 2
 _BUCKETS_PER_MEMORY = 16  # Several tasks run at once, each with three times its input
 # An input below this share of a bucket is pulled in one stream instead of one for each node.
@@ -105,7 +107,9 @@ def is_read_by_bucket(plan: StagePlan, name: str) -> bool:
 def choose_bucket_count(byte_count: int, node_count: int, bucket_bytes: int) -> int:
     """Return a power of two times `node_count`. Owners see it, so it is coarse."""
     count = node_count
-    while count * bucket_bytes < byte_count and 2 * count <= BUCKET_COUNT_MAX:
+    while (
+        count * max(bucket_bytes, _BUCKET_BYTES_MIN) < byte_count and 2 * count <= BUCKET_COUNT_MAX
+    ):
         count *= 2
     return count
 
@@ -128,8 +132,9 @@ async def create_scheme(
     )
     node_count = len(roster.get_member(resources.member).nodes)
     bucket_count = choose_bucket_count(byte_count, node_count, bucket_bytes)
+    factor = max(_PLANNED_LIMIT_BYTES_MIN / limit_bytes, 1)
     size_classes = tuple(
-        (item.name, 1 << round(math.log2(max(fragment_bytes.get(item.name, 0), 1))))
+        (item.name, 1 << round(math.log2(max(factor * fragment_bytes.get(item.name, 0), 1))))
         for item in fragments
     )
     measures_groups = not execution.conditions.allows_single_values
