@@ -127,6 +127,13 @@ def print_line(text: object = "", style: str = "", *, stderr: bool = False) -> N
     get_console(stderr=stderr).print(create_text(text, style), soft_wrap=True)
 
 
+def print_unavailable(members: Sequence[str]) -> None:
+    if members:
+        print_line(
+            f"This list is incomplete: no answer from {', '.join(members)}.", "yellow", stderr=True
+        )
+
+
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     from rich import box
     from rich.table import Table

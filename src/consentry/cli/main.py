@@ -22,6 +22,7 @@ COMMANDS = {
     "run": ("runs:run", "Propose a contract, wait, and print or save the result."),
     "start": ("runs:start", "Start another run of a contract."),
     "status": ("runs:status", "Show the state of a run."),
+    "rerun": ("runs:rerun", "Repeat an earlier run, optionally with other parameters."),
     "fetch": ("runs:fetch", "Print or save the result of a run."),
     "cancel": ("runs:cancel", "Cancel a run."),
     "runs": ("runs:runs", "List runs."),

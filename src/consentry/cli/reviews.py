@@ -1,6 +1,7 @@
 """The officer's commands for reviewing contracts."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from textwrap import indent
 from typing import TYPE_CHECKING, Any
 
@@ -19,6 +20,10 @@ from consentry.cli.flows import print_flows
 
 if TYPE_CHECKING:
     from consentry.model.views import ContractInfo
+
+_contract_ids_argument = click.argument(
+    "contract_ids", metavar="CONTRACT_ID...", nargs=-1, required=True
+)
 
 
 @click.command(cls=Command)
@@ -46,24 +51,30 @@ def show(contract_id: str) -> None:
 
 
 @click.command(cls=Command)
-@click.argument("contract_id")
+@_contract_ids_argument
 @click.option("--max-result-rows", type=click.IntRange(min=1), help="Refuse a larger result.")
 @click.option("--min-group-size", type=click.IntRange(min=1), help="Refuse smaller groups.")
 @click.option("--pre", multiple=True, metavar="CEL", help="Add a precondition.")
 @click.option("--post", multiple=True, metavar="SQL", help="Add a postcondition.")
-def approve(contract_id: str, **conditions: Any) -> None:
-    """Approve CONTRACT_ID, optionally with additional conditions."""
-    info = connect().approve(contract_id, conditions)
-    print_result(info, lambda: _print_header(info))
+def approve(contract_ids: tuple[str, ...], **conditions: Any) -> None:
+    """Approve each CONTRACT_ID, optionally with additional conditions. Stops at an error."""
+    client = connect()
+    _decide_each(contract_ids, lambda contract_id: client.approve(contract_id, conditions))
 
 
 @click.command(cls=Command)
-@click.argument("contract_id")
+@_contract_ids_argument
 @click.option("--reason", default="", help="Shown to the requester.")
-def reject(contract_id: str, reason: str) -> None:
-    """Reject CONTRACT_ID."""
-    info = connect().reject(contract_id, reason)
-    print_result(info, lambda: _print_header(info))
+def reject(contract_ids: tuple[str, ...], reason: str) -> None:
+    """Reject each CONTRACT_ID. Stops at an error."""
+    client = connect()
+    _decide_each(contract_ids, lambda contract_id: client.reject(contract_id, reason))
+
+
+def _decide_each(contract_ids: Sequence[str], decide: Callable[[str], "ContractInfo"]) -> None:
+    """Print each decision when it is made, so that a later error hides none."""
+    for info in map(decide, contract_ids):
+        print_result(info, partial(_print_header, info))
 
 
 def _print_list(infos: Sequence["ContractInfo"], limit: int) -> None:

@@ -15,6 +15,7 @@ from consentry.cli.common import (
     print_line,
     print_result,
     print_table,
+    print_unavailable,
     timeout_option,
 )
 
@@ -121,6 +122,7 @@ def holdings(limit: int) -> None:
         for item in objects
     )
     print_result(objects, lambda: print_table(headers, rows))
+    print_unavailable(objects.unavailable_members)
 
 
 def _print_status(status: "RevocationStatus") -> None:

@@ -3,7 +3,7 @@
 import os
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -22,12 +22,14 @@ from consentry.cli.common import (
     print_line,
     print_result,
     print_table,
+    print_unavailable,
     timeout_option,
 )
 from consentry.cli.flows import print_flows
 
 if TYPE_CHECKING:
     from consentry.client.blocking import Run
+    from consentry.model.contract import ContractDraft
     from consentry.model.views import Explanation, RunStatus
 
 PROGRESS_INTERVAL_SECONDS = 0.5
@@ -43,6 +45,33 @@ def _check_output(_context: click.Context, _parameter: object, path: Path | None
     return path
 
 
+def _parse_parameters(_context: click.Context, _option: object, texts: tuple[str, ...]) -> Any:
+    if not all("=" in text for text in texts):
+        raise click.BadParameter("expected NAME=VALUE")
+    return dict(text.split("=", 1) for text in texts)
+
+
+def _load_values(texts: dict[str, str]) -> dict[str, Any]:
+    """Read each value as a contract file's `parameters` would be read."""
+    from consentry.model.drafts import parse_parameter
+
+    return {name: parse_parameter(name, text) for name, text in texts.items()}
+
+
+def _load_contract(path: Path, parameters: dict[str, str]) -> "ContractDraft":
+    from consentry.client.documents import replace_parameters
+
+    return replace_parameters(path, _load_values(parameters))
+
+
+_parameter_option = click.option(
+    "--param",
+    "parameters",
+    multiple=True,
+    metavar="NAME=VALUE",
+    callback=_parse_parameters,
+    help="Replace the value of a parameter. VALUE is YAML.",
+)
 _contract_argument = click.argument("contract", type=click.Path(path_type=Path))
 _key_option = click.option(
     "--idempotency-key", metavar="KEY", help="Repeating a key returns the same run."
@@ -58,18 +87,20 @@ _output_option = click.option(
 
 @click.command(cls=Command)
 @_contract_argument
-def explain(contract: Path) -> None:
+@_parameter_option
+def explain(contract: Path, parameters: dict[str, str]) -> None:
     """Show what CONTRACT would release and who must approve it. Proposes nothing."""
-    plan = connect().explain(contract)
+    plan = connect().explain(_load_contract(contract, parameters))
     print_result(plan, lambda: _print_explanation(plan))
 
 
 @click.command(cls=Command)
 @_contract_argument
 @_key_option
-def submit(contract: Path, idempotency_key: str | None) -> None:
+@_parameter_option
+def submit(contract: Path, parameters: dict[str, str], idempotency_key: str | None) -> None:
     """Propose CONTRACT and print its run, without waiting."""
-    _print_new_run(connect().submit(contract, idempotency_key).status)
+    _print_new_run(connect().submit(_load_contract(contract, parameters), idempotency_key).status)
 
 
 @click.command(cls=Command)
@@ -85,13 +116,35 @@ def start(contract_id: str, idempotency_key: str | None) -> None:
 @_key_option
 @_output_option
 @timeout_option(None)
+@_parameter_option
 def run(
-    contract: Path, idempotency_key: str | None, output: Path | None, timeout_seconds: float | None
+    contract: Path,
+    parameters: dict[str, str],
+    idempotency_key: str | None,
+    output: Path | None,
+    timeout_seconds: float | None,
 ) -> None:
     """Propose CONTRACT, show its progress, and print or save the result."""
-    new_run = connect().submit(contract, idempotency_key)
-    print_line(f"Run {new_run.run_id} of contract {new_run.contract_id}", "dim", stderr=True)
-    _deliver_result(new_run, output, timeout_seconds)
+    new_run = connect().submit(_load_contract(contract, parameters), idempotency_key)
+    _follow_run(new_run, output, timeout_seconds)
+
+
+@click.command(cls=Command)
+@click.argument("run_id")
+@_parameter_option
+@_key_option
+@_output_option
+@timeout_option(None)
+def rerun(
+    run_id: str,
+    parameters: dict[str, str],
+    idempotency_key: str | None,
+    output: Path | None,
+    timeout_seconds: float | None,
+) -> None:
+    """Like `run`, with a copy of the contract of RUN_ID."""
+    new_run = connect().rerun(run_id, _load_values(parameters), idempotency_key)
+    _follow_run(new_run, output, timeout_seconds)
 
 
 @click.command(cls=Command)
@@ -126,9 +179,11 @@ def cancel(run_id: str) -> None:
 
 @click.command(cls=Command)
 @limit_option
-def runs(limit: int) -> None:
+@click.option("--search", default="", help="A part of a title, a run id or a contract id.")
+def runs(limit: int, search: str) -> None:
     """List your runs and those that name you as a recipient, newest first."""
-    statuses = [listed_run.status for listed_run in connect().list_runs(limit)]
+    found = connect().list_runs(limit, search)
+    statuses = [listed_run.status for listed_run in found]
     rows = (
         (
             item.run_id,
@@ -141,6 +196,7 @@ def runs(limit: int) -> None:
     )
     headers = ("Run", "Submitted", "State", "Requester", "Title")
     print_result(statuses, lambda: print_table(headers, rows))
+    print_unavailable(found.unavailable_members)
 
 
 def _print_explanation(plan: "Explanation") -> None:
@@ -176,6 +232,11 @@ def _print_new_run(run_status: "RunStatus") -> None:
     _print_status(run_status)
     if run_status.state == "refused":
         click.get_current_context().exit(EXIT_REFUSED)
+
+
+def _follow_run(new_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:
+    print_line(f"Run {new_run.run_id} of contract {new_run.contract_id}", "dim", stderr=True)
+    _deliver_result(new_run, output, timeout_seconds)
 
 
 def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:

@@ -8,7 +8,7 @@ from typing import Any, Concatenate, Self
 from consentry.client.asynchronous import AsyncClient, ProfileSource, connect_async
 from consentry.client.notebook import RunStatus
 from consentry.client.runs import AsyncRun
-from consentry.client.session import DEFAULT_TIMEOUT_SECONDS
+from consentry.client.session import DEFAULT_TIMEOUT_SECONDS, Listing
 from consentry.client.threads import (
     BlockingWrapper,
     Parameters,
@@ -85,14 +85,17 @@ class Client(BlockingWrapper):
         """Send outstanding receipts and close the connections. Also happens at exit."""
         self._finalizer()
 
-    def list_runs(self, limit: int | None = None) -> list[Run]:
-        """Return runs, newest first."""
-        return [Run(self, run) for run in self._loop_thread.run(self._target.list_runs(limit))]
+    def list_runs(self, limit: int | None = None, search: str = "") -> Listing[Run]:
+        """Return the user's runs and those that name the user as a recipient, newest first."""
+        runs = self._loop_thread.run(self._target.list_runs(limit, search))
+        return Listing((Run(self, run) for run in runs), runs.unavailable_members)
 
     list_catalogs = wrap_coroutine(AsyncClient.list_catalogs)
     explain = wrap_coroutine(AsyncClient.explain)
     submit = _wrap_run(AsyncClient.submit)
     start_run = _wrap_run(AsyncClient.start_run)
+    rerun = _wrap_run(AsyncClient.rerun)
+    get_draft = wrap_coroutine(AsyncClient.get_draft)
     get_run = _wrap_run(AsyncClient.get_run)
 
     list_pending = wrap_coroutine(AsyncClient.list_pending)

@@ -6,7 +6,7 @@ from typing import Any, TypedDict, Unpack
 
 from consentry.client.documents import Document, encode_policy
 from consentry.client.endpoint import Endpoint
-from consentry.client.session import ClientBase, Deadline, quote
+from consentry.client.session import ClientBase, Deadline, Listing, quote
 from consentry.model.api import (
     ApproveRequest,
     PolicyInfo,
@@ -172,10 +172,9 @@ class ConsentMethods(ClientBase):
     async def list_revocations(self) -> list[RevocationStatus]:
         return await self._session.request("GET", "/v1/revocations", list[RevocationStatus])
 
-    async def list_holdings(self, limit: int | None = None) -> list[Holding]:
+    async def list_holdings(self, limit: int | None = None) -> Listing[Holding]:
         """Return the results and intermediates that escrows store of this member's data."""
-        pages = self._session.iter_pages("/v1/holdings", Holding, limit=limit)
-        return [holding async for holding in pages]
+        return await self._session.read_listing("/v1/holdings", Holding, None, limit)
 
     async def get_policy(self) -> PolicyInfo:
         return await self._session.request("GET", "/v1/policy", PolicyInfo)
@@ -188,7 +187,7 @@ class ConsentMethods(ClientBase):
         """Apply another officer's proposal, and return the new version."""
         for proposal in await self.list_policy_proposals():
             if proposal.proposal_id == proposal_id:
-                return await self.apply_policy(proposal.policy, proposal.base_version)
+                return await self.apply_policy(f"{proposal.text.rstrip()}\n", proposal.base_version)
         raise NotFoundError(
             f"no proposal {proposal_id!r} waits; it lapses once a version is applied"
         )

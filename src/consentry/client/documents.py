@@ -10,7 +10,7 @@ import msgspec
 from consentry.model.contract import ContractDraft
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
 from consentry.model.drafts import draft_to_document, load_draft, parse_draft
-from consentry.model.errors import InvalidPolicyError
+from consentry.model.errors import InvalidContractError, InvalidPolicyError
 
 Contract = ContractDraft
 
@@ -24,14 +24,26 @@ def _is_path(document: object) -> bool:
     return isinstance(document, os.PathLike)
 
 
-def encode_contract(contract: Contract | Document) -> bytes:
+def _read_draft(contract: Contract | Document) -> Contract:
     source: Any = contract
     if _is_path(source):
-        draft = load_draft(source)
-    else:
-        fields = msgspec.structs.asdict(source) if isinstance(source, Contract) else source
-        draft = parse_draft(fields, Path.cwd())
-    return msgspec.json.encode(draft_to_document(draft))
+        return load_draft(source)
+    fields = msgspec.structs.asdict(source) if isinstance(source, Contract) else source
+    return parse_draft(fields, Path.cwd())
+
+
+def encode_contract(contract: Contract | Document) -> bytes:
+    return msgspec.json.encode(draft_to_document(_read_draft(contract)))
+
+
+def replace_parameters(contract: Contract | Document, values: Mapping[str, Any]) -> Contract:
+    """Return `contract` with other values for some of its parameters."""
+    draft = _read_draft(contract)
+    for name in values:
+        if name not in draft.parameters:
+            known = ", ".join(draft.parameters) or "none"
+            raise InvalidContractError(f"parameters: {name!r} is not among the contract's: {known}")
+    return msgspec.structs.replace(draft, parameters={**draft.parameters, **values})
 
 
 def encode_policy(policy: Document) -> bytes:

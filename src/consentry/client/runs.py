@@ -1,14 +1,14 @@
 """What analysts do: explain and submit contracts, follow runs and fetch results."""
 
 import secrets
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from consentry.client import results
-from consentry.client.documents import Contract, Document, encode_contract
+from consentry.client.documents import Contract, Document, encode_contract, replace_parameters
 from consentry.client.endpoint import Endpoint
 from consentry.client.notebook import Explanation, RunStatus
-from consentry.client.session import ClientBase, Deadline, Session, quote
+from consentry.client.session import ClientBase, Deadline, Listing, Session, quote
 from consentry.model.storage import Catalog
 from consentry.model.views import RunState
 
@@ -152,7 +152,27 @@ class RunMethods(ClientBase):
         status = await self._session.request("GET", f"/v1/runs/{quote(run_id)}", RunStatus)
         return AsyncRun(self._session, status)
 
-    async def list_runs(self, limit: int | None = None) -> list[AsyncRun]:
-        """Return the user's runs and those that name the user as a recipient, newest first."""
-        statuses = self._session.iter_pages("/v1/runs", RunStatus, limit=limit)
-        return [AsyncRun(self._session, status) async for status in statuses]
+    async def list_runs(self, limit: int | None = None, search: str = "") -> Listing[AsyncRun]:
+        """Return the user's runs and those that name the user as a recipient, newest first.
+
+        `search` is a part of a title, a run id or a contract id.
+        """
+        query = {"search": search or None}
+        statuses = await self._session.read_listing("/v1/runs", RunStatus, query, limit)
+        runs = (AsyncRun(self._session, status) for status in statuses)
+        return Listing(runs, statuses.unavailable_members)
+
+    async def get_draft(self, contract_id: str) -> dict[str, Any]:
+        """Return a document that `submit` accepts, and that proposes the same contract again."""
+        path = f"/v1/contracts/{quote(contract_id)}/draft"
+        return await self._session.request("GET", path, dict[str, Any])
+
+    async def rerun(
+        self,
+        run_id: str,
+        parameters: Mapping[str, Any] | None = None,
+        idempotency_key: str | None = None,
+    ) -> AsyncRun:
+        """Propose the contract of `run_id` again, with the given `parameters` replaced."""
+        draft = await self.get_draft((await self.get_run(run_id)).contract_id)
+        return await self.submit(replace_parameters(draft, parameters or {}), idempotency_key)

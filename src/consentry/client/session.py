@@ -6,7 +6,7 @@ import random
 import ssl
 import time
 import urllib.parse
-from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from functools import cached_property
 from typing import Any, TypeVar
@@ -42,6 +42,14 @@ def quote(path_segment: str) -> str:
     if path_segment in ("", ".", ".."):
         raise InvalidRequestError(f"{path_segment!r} is not a valid identifier")
     return urllib.parse.quote(path_segment, safe="")
+
+
+class Listing(list[ResultT]):
+    """A list that lacks the items of `unavailable_members`, which did not answer."""
+
+    def __init__(self, items: Iterable[ResultT], unavailable_members: Iterable[str]) -> None:
+        super().__init__(items)
+        self.unavailable_members = tuple(dict.fromkeys(unavailable_members))
 
 
 class Deadline:
@@ -125,14 +133,30 @@ class Session:
         limit: int | None = None,
     ) -> AsyncGenerator[ResultT]:
         """Yield the items of a paginated list: all, or the first `limit`."""
+        async for page in self._iter_page_objects(path, item_type, query, limit):
+            for item in page.items:
+                yield item
+
+    async def read_listing(
+        self, path: str, item_type: type[ResultT], query: Query | None, limit: int | None
+    ) -> Listing[ResultT]:
+        """Like `iter_pages`, for a list that other members contribute to."""
+        pages = [page async for page in self._iter_page_objects(path, item_type, query, limit)]
+        return Listing(
+            (item for page in pages for item in page.items),
+            (member for page in pages for member in page.unavailable_members),
+        )
+
+    async def _iter_page_objects(
+        self, path: str, item_type: type[ResultT], query: Query | None, limit: int | None
+    ) -> AsyncGenerator[Page[ResultT]]:
         page_type = Page[item_type]  # type: ignore[valid-type]
         remaining_count = math.inf if limit is None else limit
         cursor = None
         while remaining_count > 0:
             position = {"cursor": cursor, "limit": min(remaining_count, PAGE_SIZE_MAX)}
             page = await self.request("GET", path, page_type, query={**(query or {}), **position})
-            for item in page.items:
-                yield item
+            yield page
             remaining_count -= len(page.items)
             cursor = page.next_cursor
             if cursor is None:

@@ -11,7 +11,6 @@ from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
-from consentry.model.errors import UnavailableError
 from consentry.model.identity import User
 from consentry.model.records import (
     AUDIT_TOPIC,
@@ -23,11 +22,11 @@ from consentry.model.records import (
 from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.model.views import Holding
 from consentry.protocol.approving import is_covered
-from consentry.transport.hedging import call_member
 
 _DELETION_BATCH_SIZE = 100
 _DELETION_CONCURRENCY = 3  # A batch spends most of its time waiting for writes that are not urgent.
 _DELETION_GROUP = "pending_deletion"
+_LISTING_TIMEOUT_SECONDS = 5.0
 _SWEEP_INTERVAL_SECONDS = 60.0
 
 
@@ -71,20 +70,18 @@ class Holdings:
 
     async def list_holdings(
         self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
-    ) -> list[Holding]:
-        """Return the holdings before the `Holding.position` in `cursor`, latest expiry first."""
+    ) -> tuple[list[Holding], list[str]]:
+        """Return the holdings before the `Holding.position` in `cursor`, latest expiry first.
+
+        Also returns the escrows that did not answer.
+        """
         user.require_role("officer", "auditor")
         resources = self._resources
-
-        async def ask_escrow(escrow: str) -> Sequence[Holding]:
-            try:
-                return await call_member(resources.transport, escrow, ListHoldings(cursor, limit))
-            except UnavailableError as error:
-                raise UnavailableError(f"escrow {escrow} did not answer: {error}") from None
-
-        replies = await gather_or_cancel(map(ask_escrow, await list_escrows(resources)))
-        holdings = [holding for reply in replies for holding in reply]
-        return sorted(holdings, key=lambda holding: holding.position, reverse=True)[:limit]
+        requests = dict.fromkeys(await list_escrows(resources), ListHoldings(cursor, limit))
+        replies = await resources.poll_members(requests, _LISTING_TIMEOUT_SECONDS)
+        holdings = [holding for reply in replies.values() for holding in reply]
+        holdings.sort(key=lambda holding: holding.position, reverse=True)
+        return holdings[:limit], [escrow for escrow in requests if escrow not in replies]
 
     async def request_deletions(self, target: ScopeGeneration) -> None:
         """Tell requesters and escrows of a revocation. Safety does not depend on this."""

@@ -22,6 +22,7 @@ class PolicyVersion(Struct, frozen=True):
     proposed_by: str | None = None  # The first officer, if the version needed two
     # The last version that may be stricter than its predecessor, and so ended all retention terms
     retention_generation: int = 0
+    text: str | None = None  # The YAML that `policy` was parsed from
 
     @property
     def successor_key(self) -> str:
@@ -34,6 +35,7 @@ class PolicyProposal(Struct, frozen=True):
     user: str
     proposed_at: float
     loosenings: tuple[str, ...]
+    text: str | None = None
 
     @property
     def proposal_id(self) -> str:
@@ -64,7 +66,11 @@ class Policies:
         return [decode(record.value, PolicyProposal) async for page in pages for record in page]
 
     async def apply_policy(
-        self, user: User, policy: Policy, expected_version: int | None = None
+        self,
+        user: User,
+        policy: Policy,
+        expected_version: int | None = None,
+        text: str | None = None,
     ) -> PolicyVersion:
         """Return the new version. Raises `ConflictError` unless it follows `expected_version`.
 
@@ -81,14 +87,14 @@ class Policies:
             # Otherwise the successor is chosen already, possibly for a copy of this request.
             if base_version == current.version:
                 await self._check_names(policy)
-                proposed_by = await self._find_first_officer(user, policy, current)
+                proposed_by = await self._find_first_officer(user, policy, current, text)
             if base_version <= current.version:
                 key = get_sequence_key(POLICY_PREFIX, base_version + 1)
                 generation = current.retention_generation
                 if current.policy.retained_inputs and list_loosenings(policy, current.policy):
                     generation = base_version + 1
                 proposal = PolicyVersion(
-                    base_version + 1, policy, user.name, proposed_by, generation
+                    base_version + 1, policy, user.name, proposed_by, generation, text
                 )
                 chosen = await resources.ledger.decide(
                     [resources.create_record(key, proposal, topic=AUDIT_TOPIC)]
@@ -98,7 +104,8 @@ class Policies:
                     return applied
             if expected_version is not None:
                 raise ConflictError(
-                    f"the policy is no longer at version {expected_version}; apply it again"
+                    f"the policy is no longer at version {expected_version}; merge your change "
+                    "into the current version, and apply that"
                 )
 
     async def _check_names(self, policy: Policy) -> None:
@@ -110,7 +117,7 @@ class Policies:
         )
 
     async def _find_first_officer(
-        self, user: User, policy: Policy, current: PolicyVersion
+        self, user: User, policy: Policy, current: PolicyVersion, text: str | None
     ) -> str | None:
         """Return the other officer who has proposed `policy`, or None if it needs no other."""
         if current.policy.required_officers < 2:
@@ -119,7 +126,7 @@ class Policies:
         if not loosenings:
             return None
         now = self._resources.environment.get_time()
-        proposal = PolicyProposal(current.version, policy, user.name, now, loosenings)
+        proposal = PolicyProposal(current.version, policy, user.name, now, loosenings, text)
         users = [p.user for p in await self.list_proposals(current.version) if p.policy == policy]
         if first_officer := next((name for name in users if name != user.name), None):
             return first_officer

@@ -1,7 +1,8 @@
 """The dependencies of the protocol services, which the simulator replaces."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -11,12 +12,14 @@ from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
+from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.model.rate_limit import RateLimiter
 from consentry.model.signing import Signer
-from consentry.model.tasks import TaskSet
+from consentry.model.tasks import TaskSet, gather_or_cancel
 from consentry.tables.interface import BlobStore, Tables
-from consentry.transport.interface import Request, Transport
+from consentry.transport.hedging import call_member
+from consentry.transport.interface import Request, ResponseT, Transport
 
 # A page occupies the event loop for a few milliseconds.
 _PAGE_SIZE = 250
@@ -82,6 +85,22 @@ class Resources:
             await self.transport.call(node, request)
 
         self.tasks.start(call_node())
+
+    async def poll_members(
+        self, requests: Mapping[str, Request[ResponseT]], timeout_seconds: float
+    ) -> dict[str, ResponseT]:
+        """Send each member its request, and return the replies of those that answer in time."""
+        replies: dict[str, ResponseT] = {}
+
+        async def poll_member(member: str) -> None:
+            with suppress(ConsentryError, TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    replies[member] = await call_member(self.transport, member, requests[member])
+
+        await gather_or_cancel(
+            poll_member(name) for name in requests if name in self.environment.roster
+        )
+        return {member: replies[member] for member in requests if member in replies}
 
     async def find_record(self, key: str) -> Record | None:
         """Return an immutable record from the local replica or, failing that, from a majority."""

@@ -33,6 +33,7 @@ class Page(Struct, Generic[ItemT], frozen=True):
 
     items: list[ItemT]
     next_cursor: str | None = None
+    unavailable_members: tuple[str, ...] = ()  # They did not answer, so their items are missing
 
 
 class ApproveRequest(Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,7 +65,7 @@ class PolicyInfo(Struct, frozen=True):
     version: int
     user: str
     policy: dict[str, Any]
-    text: str  # `policy` as YAML
+    text: str  # `policy` as YAML, with its author's comments
     proposed_by: str | None = None  # The first officer, if the version needed two
 
 
@@ -104,6 +105,7 @@ class UserInfo(Struct, frozen=True):
     member: str
     name: str
     roles: tuple[Role, ...]
+    node_urls: tuple[str, ...] = ()  # The API addresses of the member's nodes
 
 
 class SignInOptions(Struct, frozen=True):

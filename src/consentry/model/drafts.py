@@ -34,6 +34,10 @@ QUERY_COUNT_MAX = 32
 _CONTRACT_TEXT_LENGTH_MAX = 4 * DOCUMENT_BYTES_MAX
 
 
+class _ParameterDocument(msgspec.Struct, forbid_unknown_fields=True):
+    value: Any
+
+
 def load_draft(path: str | Path) -> ContractDraft:
     """Read a YAML or JSON contract. A `function` path is relative to the file's directory."""
     with reraise_as(InvalidContractError, str(path)):
@@ -70,6 +74,14 @@ def draft_to_document(draft: ContractDraft) -> dict[str, Any]:
         msgspec.structs.replace(draft, parameters=parameters)
     )
     return document
+
+
+def parse_parameter(name: str, text: str) -> Any:
+    """Return the value that the YAML `text` has under `parameters` in a contract file."""
+    with reraise_as(InvalidContractError, f"parameters.{name[:80]}"):
+        # In a document of its own, a number would be read as JSON and not by the YAML rules.
+        document = load_document(f"value: {text}")
+        return resolve_type_tags(convert_document(document, _ParameterDocument).value)
 
 
 def parse_conditions(document: Mapping[str, Any] | str | bytes) -> Conditions:

@@ -45,6 +45,7 @@ class OidcProvider:
         self._lock = asyncio.Lock()
         self._metadata: tuple[_Discovery, jwt.PyJWKSet] | None = None
         self._downloaded_at = float("-inf")
+        self._failure = "", float("-inf")  # The message and the time of the last failed download
 
     async def authenticate(self, token: str) -> User:
         """Return the user of a bearer JWT."""
@@ -84,7 +85,7 @@ class OidcProvider:
 
     async def _verify_token(self, token: str, audience: str) -> dict[str, Any]:
         try:
-            return jwt.decode(
+            claims: dict[str, Any] = jwt.decode(
                 token,
                 await self._get_key(jwt.get_unverified_header(token).get("kid")),
                 algorithms=ALGORITHMS,
@@ -95,6 +96,12 @@ class OidcProvider:
             )
         except jwt.PyJWTError as error:
             raise AuthenticationError(f"invalid OIDC token: {error}") from None
+        # OpenID Connect Core 1.0, section 3.1.3.7. An API's own audience serves any client.
+        if audience == self._config.client_id:
+            has_one_audience = claims["aud"] in (audience, [audience])
+            if claims.get("azp", audience if has_one_audience else None) != audience:
+                raise AuthenticationError(f"invalid OIDC token: azp must be {audience!r}")
+        return claims
 
     async def _get_key(self, key_id: str | None) -> jwt.PyJWK:
         for age_seconds_max in (KEYS_AGE_SECONDS_MAX, KEYS_AGE_SECONDS_MIN):
@@ -130,7 +137,15 @@ class OidcProvider:
             return self._metadata
         async with self._lock:
             if time.monotonic() - self._downloaded_at >= KEYS_AGE_SECONDS_MIN:
-                self._metadata = await self._download_metadata()
+                # Otherwise each request in the queue would wait for a timeout of its own.
+                message, failed_at = self._failure
+                if time.monotonic() - failed_at < KEYS_AGE_SECONDS_MIN:
+                    raise UnavailableError(message)
+                try:
+                    self._metadata = await self._download_metadata()
+                except UnavailableError as error:
+                    self._failure = str(error), time.monotonic()
+                    raise
                 self._downloaded_at = time.monotonic()
         assert self._metadata is not None
         return self._metadata
@@ -157,7 +172,7 @@ class OidcProvider:
         try:
             async with (
                 aiohttp.ClientSession(
-                    timeout=aiohttp.ClientTimeout(PROVIDER_TIMEOUT_SECONDS)
+                    timeout=aiohttp.ClientTimeout(PROVIDER_TIMEOUT_SECONDS), trust_env=True
                 ) as http,
                 http.request(
                     "POST" if form else "GET",
@@ -176,7 +191,7 @@ class OidcProvider:
                 return msgspec.json.decode(await response.read(), type=response_type)
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
             raise UnavailableError(
-                f"request to the OIDC provider at {url} failed: {error}"
+                f"request to the OIDC provider at {url} failed: {str(error) or 'no answer'}"
             ) from None
 
 

@@ -49,6 +49,7 @@ class _WorkCollector(Collector):
 
 class Metrics:
     def __init__(self, context: NodeContext) -> None:
+        self.served_certificate = b""  # PEM. The file may be newer, until a reload
         self._registry = registry = prometheus_client.CollectorRegistry()
         prometheus_client.ProcessCollector(registry=registry)
         registry.register(_WorkCollector(context))
@@ -110,13 +111,19 @@ class Metrics:
                 lambda: get_disk_free_bytes(context),
             ),
             "certificate_expiry_timestamp_seconds": (
-                "When the node's certificate expires.",
-                lambda: get_certificate_expiry(context),
+                "When the certificate that the node serves expires.",
+                self.get_certificate_expiry,
             ),
         }
         for name, (description, get_value) in gauges.items():
             gauge = prometheus_client.Gauge(f"consentry_{name}", description, registry=registry)
             gauge.set_function(get_value)
+
+    def get_certificate_expiry(self) -> float:
+        from cryptography import x509  # Several megabytes, which an unmonitored node does not need
+
+        certificate = x509.load_pem_x509_certificate(self.served_certificate)
+        return certificate.not_valid_after_utc.timestamp()
 
     def record_request(self, operation: str, status: int, duration_seconds: float) -> None:
         self._requests.labels(operation, status).inc()
@@ -134,10 +141,3 @@ class Metrics:
 
 def get_disk_free_bytes(context: NodeContext) -> int:
     return shutil.disk_usage(context.config.directory).free
-
-
-def get_certificate_expiry(context: NodeContext) -> float:
-    from cryptography import x509  # Several megabytes, which an unmonitored node does not need
-
-    certificate = x509.load_pem_x509_certificate(context.config.certificate_path.read_bytes())
-    return certificate.not_valid_after_utc.timestamp()

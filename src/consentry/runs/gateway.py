@@ -19,7 +19,7 @@ from consentry.runs.coordination import Coordinator, RunReport, create_not_recip
 from consentry.runs.drafting import Drafter
 from consentry.runs.driver import commit_outcome
 from consentry.runs.explanation import explain_contract
-from consentry.runs.listing import ReceivedRuns, select_newest
+from consentry.runs.listing import ListReceivedRuns, ReceivedRuns, matches_search, select_newest
 from consentry.runs.refusals import add_later_refusals
 from consentry.runs.submissions import RUN_TOPIC, Submission, Submissions
 
@@ -106,22 +106,34 @@ class Gateway:
         return report
 
     async def list_runs(
-        self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
-    ) -> list[RunStatus]:
-        """Return an analyst's own and received runs; for an officer or auditor, the member's."""
-        records = await self._resources.ledger.list_records(
+        self,
+        user: User,
+        cursor: tuple[float, str] | None = None,
+        limit: int = 100,
+        search: str = "",
+    ) -> tuple[list[RunStatus], list[str]]:
+        """Return an analyst's own and received runs; for an officer or auditor, the member's.
+
+        Also returns the members that did not answer.
+        """
+        runs: list[RunRecord] = []
+        async for page in self._resources.iter_pages(
             RUN_TOPIC,
             subject=None if _may_supervise(user) else user.name,
             cursor=cursor and (cursor[0], get_run_key(cursor[1])),
-            limit=limit,
             is_descending=True,
-        )
-        reports = await gather_or_cancel(
-            self._get_report(user, decode(record.value, RunRecord).run_id) for record in records
-        )
+        ):
+            decoded = (decode(record.value, RunRecord) for record in page)
+            runs += [run for run in decoded if matches_search(run, search)]
+            if len(runs) >= limit:
+                break
+        reports = await gather_or_cancel(self._get_report(user, run.run_id) for run in runs[:limit])
+        unavailable_members: list[str] = []
         if "analyst" in user.roles:
-            reports += await self._received_runs.list_reports(user.name, cursor, limit)
-        return await add_later_refusals(self._resources, select_newest(reports, limit))
+            request = ListReceivedRuns(user.name, cursor, limit, search)
+            received, unavailable_members = await self._received_runs.list_reports(request)
+            reports = select_newest(reports + received, limit)
+        return await add_later_refusals(self._resources, reports), unavailable_members
 
     async def cancel(self, user: User, run_id: str) -> RunStatus:
         """Refuse the run unless it already has an outcome, which then stays as it is."""

@@ -1,8 +1,6 @@
 """Finds the runs that name a user as a recipient, at every member."""
 
-import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Annotated
 
 from msgspec import Meta
@@ -12,11 +10,9 @@ from consentry.consent.validity import find_local_decision
 from consentry.ledger.interface import Record
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.contract import is_recipient
-from consentry.model.errors import ConsentryError
 from consentry.model.runs import RunRecord, get_requester, get_run_key
 from consentry.model.tasks import gather_or_cancel
 from consentry.runs.coordination import Coordinator, RunReport
-from consentry.transport.hedging import call_member
 from consentry.transport.interface import Peer, Request
 
 _RECIPIENT_TOPIC = "recipient"
@@ -31,6 +27,11 @@ class ListReceivedRuns(Request[list[RunReport]], frozen=True):
     user: str
     cursor: Cursor | None
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
+    search: str = ""
+
+
+def matches_search(run: RunRecord, search: str) -> bool:
+    return search.strip().casefold() in f"{run.title}\n{run.run_id}\n{run.contract_id}".casefold()
 
 
 def create_recipient_records(run: RunRecord) -> list[Record]:
@@ -66,23 +67,21 @@ class ReceivedRuns:
     def start(self) -> None:
         self._resources.transport.register(ListReceivedRuns, self._handle_request)
 
-    async def list_reports(self, user: str, cursor: Cursor | None, limit: int) -> list[RunReport]:
-        """Return up to `limit` runs of each member, except those members that do not answer."""
-        resources, request = self._resources, ListReceivedRuns(user, cursor, limit)
-
-        async def ask_member(member: str) -> list[RunReport]:
-            if member == resources.member:
-                return await self._list_own_reports(member, request)
-            with suppress(ConsentryError, TimeoutError):
-                async with asyncio.timeout(_TIMEOUT_SECONDS):
-                    reports = await call_member(resources.transport, member, request)
-                    return [item for item in reports if get_requester(item.status.run_id) == member]
-            return []
-
-        members = [member.name for member in resources.environment.roster]
-        return [
-            item for reply in await gather_or_cancel(map(ask_member, members)) for item in reply
+    async def list_reports(self, request: ListReceivedRuns) -> tuple[list[RunReport], list[str]]:
+        """Return up to `request.limit` runs of each member, and the members that did not answer."""
+        resources = self._resources
+        others = [
+            item.name for item in resources.environment.roster if item.name != resources.member
         ]
+        replies = await resources.poll_members(dict.fromkeys(others, request), _TIMEOUT_SECONDS)
+        replies[resources.member] = await self._list_own_reports(resources.member, request)
+        reports = [
+            item
+            for member, reply in replies.items()
+            for item in reply
+            if get_requester(item.status.run_id) == member
+        ]
+        return reports, [member for member in others if member not in replies]
 
     async def _handle_request(self, peer: Peer, request: ListReceivedRuns) -> list[RunReport]:
         return await self._list_own_reports(peer.member, request)
@@ -108,8 +107,11 @@ class ReceivedRuns:
                 is_descending=True,
             )
             run_ids = [item.key.removeprefix(_get_index_key("")).split()[0] for item in records]
+            runs = await gather_or_cancel(map(self._coordinator.get_run, run_ids))
             page = await gather_or_cancel(
-                self._coordinator.get_report(run_id, request.user, 0.0) for run_id in run_ids
+                self._coordinator.get_report(run.run_id, request.user, 0.0)
+                for run in runs
+                if matches_search(run, request.search)
             )
             reports += [item for item in page if self._is_visible(item, recipient)]
             if len(records) < request.limit:

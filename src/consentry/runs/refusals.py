@@ -1,19 +1,15 @@
 """Adds to the status of a ready run why an approver would no longer permit its delivery."""
 
-import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
 
 from msgspec.structs import replace
 
 from consentry.consent.resources import Resources
 from consentry.consent.validity import ListRefusals
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError, ErrorInfo, RefusalReason
-from consentry.model.tasks import gather_or_cancel
+from consentry.model.errors import ErrorInfo, RefusalReason
 from consentry.model.views import RunStatus
 from consentry.runs.coordination import RunReport
-from consentry.transport.hedging import call_member
 
 # An approver that is slower leaves the status as it is. A fetch still needs its permit.
 _TIMEOUT_SECONDS = 2.0
@@ -32,17 +28,8 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
             for node in report.result.approvers:
                 result = report.status.contract_id, report.result.origin_ids
                 results.setdefault(node.member, {})[index] = result
-
-    async def ask_approver(member: str) -> dict[int, ErrorInfo]:
-        with suppress(ConsentryError, TimeoutError):
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
-                request = ListRefusals(tuple(results[member].values()))
-                return await call_member(resources.transport, member, request)
-        return {}
-
-    members = [member for member in results if member in resources.environment.roster]
-    replies = await gather_or_cancel(map(ask_approver, members))
-    for member, reply in zip(members, replies, strict=True):
+    requests = {member: ListRefusals(tuple(items.values())) for member, items in results.items()}
+    for member, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items():
         for position, index in enumerate(results[member]):
             refusal = reply.get(position)
             if refusal is None or refusal.reason is None:

@@ -24,13 +24,21 @@ def alliance(browser, create_module_alliance):
 
 
 @pytest.fixture(scope="module")
-def browser():
-    executable_path = shutil.which("chromium")
+def browser_program():
+    return "chromium"
+
+
+@pytest.fixture(scope="module")
+def browser(browser_program):
+    executable_path = shutil.which(browser_program)
     if executable_path is None:
-        pytest.skip("Chromium is not installed")
+        pytest.skip(f"{browser_program} is not installed")
     expect.set_options(timeout=30_000)
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable_path)
+        if browser_program == "chromium":
+            yield playwright.chromium.launch(executable_path=executable_path)
+        else:  # This channel drives an unmodified Firefox, through WebDriver BiDi.
+            yield playwright.firefox.launch(channel="moz-firefox", executable_path=executable_path)
 
 
 @pytest.fixture

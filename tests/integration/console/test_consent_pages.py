@@ -206,6 +206,9 @@ def test_revocation_progress_and_reinstatement(alliance, open_console, save_scre
         click(page, "Revoke now")
         row = page.get_by_role("row", name="devices")
         expect(row).to_contain_text("waiting for bank_01")
+        page.reload()
+        expect(row.locator(".badge")).to_have_text("Recorded")
+        expect(page.locator("main")).not_to_contain_text("The revocation is acknowledged")
         save_screenshot(page, "progress")
     finally:
         for index in range(3):
@@ -246,8 +249,8 @@ def test_policy_is_previewed_before_it_applies(alliance, open_console, save_scre
     editor = page.get_by_label("Policy as YAML")
     editor.fill(editor.input_value().replace("action: review", "action: reject"))
     click(page, "Preview and apply…")
-    expect(page.get_by_role("dialog")).to_contain_text("Waiting, then rejected")
-    expect(page.get_by_role("dialog").get_by_role("link", name="Waits")).to_be_visible()
+    expect(page.get_by_role("dialog")).to_contain_text("Would reject1")
+    expect(page.get_by_role("dialog")).to_contain_text(f"Waits {run.contract_id[:10]}")
     save_screenshot(page, "policy_preview")
     click(page, "Cancel")
     assert officer.get_contract(run.contract_id).state == "pending"

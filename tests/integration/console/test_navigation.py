@@ -1,10 +1,17 @@
 import json
+from datetime import timedelta
+from pathlib import Path
 
 from click.testing import CliRunner
+from cryptography import x509
 from playwright.sync_api import expect
 
 from consentry.cli.main import main
+from consentry.client.profile import load_profile
+from consentry.node.certificates import create_authority, issue_node_certificate
+from consentry.node.config import load_config
 from tests.integration.console.actions import click, submit_contract
+from tests.unit.api.oidc_provider import run_provider
 
 
 def test_every_page_of_every_role_renders(alliance, open_console, save_screenshot):
@@ -67,24 +74,56 @@ def test_entered_token_survives_sign_out(open_console, save_screenshot):
     expect(open_console("bank_01", "analyst").locator(".account strong")).to_have_text("analyst")
 
 
-def test_token_in_the_url_counts_only_after_single_sign_on_began(alliance, create_page):
-    token = alliance.connect("bank_01", "admin").create_token("analyst_2", ["analyst"]).token
-    page = create_page()
-    page.route(
-        "**/v1/sign-in/options",
-        lambda route: route.fulfill(json={"member": "bank_01", "has_oidc": True}),
+def test_single_sign_on(alliance, create_page, tmp_path):
+    node = alliance.get_node("bank_01", 2)
+    config_path = Path(node.data_directory) / "node.toml"
+    config_text = config_path.read_text()
+    with run_provider(tmp_path) as provider:
+        config_path.write_text(
+            f"""{config_text}
+            [oidc]
+            issuer = "{provider.issuer}"
+            client_id = "console"
+            client_secret = "a:b c"
+            name_claim = "email"
+            roles_claim = "realm.groups"
+            role_mapping = {{compliance = "officer"}}
+            ca_path = "{provider.ca_path}"
+            """
+        )
+        try:
+            alliance.restart_node("bank_01", 2)
+        finally:
+            config_path.write_text(config_text)
+        # A token in a link counts only after this tab has started single sign-on.
+        token = load_profile(alliance.get_profile_path("bank_01", "analyst")).token
+        page = create_page()
+        page.goto(f"{node.api_url}/#token={token}")
+        expect(page.locator("h1")).to_have_text("Sign in")
+        page.goto(f"{node.api_url}/#/policy")
+        click(page, "Continue with single sign-on")
+        expect(page.locator(".account strong")).to_have_text("officer_2@bank.example")
+    expect(page.locator("h1")).to_have_text("Policy")
+    assert "token" not in page.url
+    headers = {"Authorization": f"Bearer {page.evaluate('sessionStorage.token')}"}
+    click(page, "Sign out")
+    expect(page.locator("h1")).to_have_text("Sign in")
+    assert page.request.get(f"{node.api_url}/v1/user", headers=headers).status == 401
+
+
+def test_health_shows_the_served_certificate(alliance, open_console):
+    path = load_config(Path(alliance.get_node("bank_01", 0).data_directory)).certificate_path
+    served_pem = path.read_text()
+    expiry = x509.load_pem_x509_certificate(served_pem.encode()).not_valid_after_utc
+    renewed = issue_node_certificate(
+        create_authority("bank_01"), 0, ["127.0.0.1"], timedelta(days=3)
     )
-    page.route(
-        "**/v1/sign-in",
-        lambda route: route.fulfill(status=303, headers={"Location": f"/#token={token}"}),
-    )
-    page.goto(f"{alliance.get_node('bank_01', 0).api_url}/#token={token}")
-    click(page, "Continue with single sign-on")
-    expect(page.locator(".account strong")).to_have_text("analyst_2")
-    assert token not in page.url
-    with page.expect_response("**/v1/sign-out") as event:
-        click(page, "Sign out")
-    assert event.value.ok
+    path.write_text(renewed.certificate_pem)
+    try:
+        page = open_console("bank_01", "admin")
+        expect(page.locator(f'time[title^="{expiry:%Y-%m-%d}"]')).to_be_visible()
+    finally:
+        path.write_text(served_pem)
 
 
 def test_command_prints_a_link_that_fills_in_the_token(alliance, create_page):

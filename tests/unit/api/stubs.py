@@ -111,7 +111,7 @@ class StubNode:
             config=SimpleNamespace(
                 directory=directory,
                 index=index,
-                api_urls={index: self.url},
+                api_urls=(self.url,) * (index + 1),
                 listen=SimpleNamespace(api_address=f"127.0.0.1:{self.port}"),
                 certificate_path=directory / "node.crt",
                 key_path=directory / "node.key",

@@ -1,102 +1,22 @@
-import base64
-import hashlib
-import json
-import ssl
-import threading
-import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+import asyncio
+import socket
 from urllib.parse import parse_qsl, urlencode, urlsplit
 
-import jwt
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from consentry.model.errors import AuthenticationError, UnavailableError
 from consentry.node import authentication_oidc
 from consentry.node.authentication_config import OidcConfig
-from consentry.node.certificates import create_authority, issue_node_certificate
 from tests.unit.api.http_client import send_request
+from tests.unit.api.oidc_provider import run_provider
 from tests.unit.api.stubs import StubMember
-
-
-class ProviderHandler(BaseHTTPRequestHandler):
-    def do_GET(self):
-        provider = self.server
-        if self.path == "/.well-known/openid-configuration":
-            endpoints = ("authorization_endpoint", "token_endpoint", "jwks_uri")
-            urls = {name: f"{provider.issuer}/{name}" for name in endpoints}
-            self.send_json(200, {"issuer": provider.issuer, **urls})
-        else:
-            key = jwt.algorithms.ECAlgorithm.to_jwk(provider.key.public_key(), as_dict=True)
-            self.send_json(200, {"keys": [{**key, "kid": provider.key_id}]})
-
-    def do_POST(self):
-        form = dict(parse_qsl(self.rfile.read(int(self.headers["Content-Length"])).decode()))
-        request = self.server.authorizations.pop(form["code"], {})
-        digest = hashlib.sha256(form["code_verifier"].encode()).digest()
-        challenge = base64.urlsafe_b64encode(digest).decode().rstrip("=")
-        credentials = base64.b64encode(b"console:a%3Ab+c").decode()
-        if self.headers["Authorization"] != f"Basic {credentials}" or "client_secret" in form:
-            self.send_json(401, {"error": "invalid_client"})
-        elif (challenge, form["redirect_uri"]) != (
-            request.get("code_challenge"),
-            request.get("redirect_uri"),
-        ):
-            self.send_json(400, {"error": "invalid_grant"})
-        else:
-            id_token = self.server.create_token(aud="console", nonce=request["nonce"])
-            self.send_json(200, {"id_token": id_token})
-
-    def send_json(self, status, value):
-        data = json.dumps(value).encode()
-        self.send_response(status)
-        self.send_header("Content-Length", str(len(data)))
-        self.end_headers()
-        self.wfile.write(data)
-
-    def log_message(self, *arguments):
-        pass
-
-
-class MockProvider(ThreadingHTTPServer):
-    def __init__(self, directory):
-        super().__init__(("127.0.0.1", 0), ProviderHandler)
-        authority = create_authority("provider")
-        key_pair = issue_node_certificate(authority, 0, ["127.0.0.1"])
-        self.ca_path = directory / "provider_ca.pem"
-        self.ca_path.write_text(authority.certificate_pem)
-        (directory / "provider.pem").write_text(key_pair.certificate_pem + key_pair.key_pem)
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        context.load_cert_chain(directory / "provider.pem")
-        self.socket = context.wrap_socket(self.socket, server_side=True)
-        self.issuer = f"https://127.0.0.1:{self.server_port}"
-        self.authorizations = {}
-        self.replace_key("key_1")
-
-    def replace_key(self, key_id):
-        self.key_id, self.key = key_id, ec.generate_private_key(ec.SECP256R1())
-
-    def create_token(self, key=None, algorithm="ES256", **overrides):
-        claims = {
-            "iss": self.issuer,
-            "aud": "consentry",
-            "sub": "17",
-            "exp": time.time() + 600,
-            "email": "officer_2@bank.example",
-            "email_verified": True,
-            "realm": {"groups": ["compliance", "admin"]},
-            **overrides,
-        }
-        claims = {name: value for name, value in claims.items() if value is not None}
-        key = None if algorithm == "none" else jwt.Key.load(key or self.key, algorithm)
-        return jwt.encode(claims, key, algorithm, headers={"kid": self.key_id})
 
 
 @pytest.fixture
 def provider(tmp_path):
-    with MockProvider(tmp_path) as provider:
-        threading.Thread(target=provider.serve_forever, args=(0.01,), daemon=True).start()
+    with run_provider(tmp_path) as provider:
         yield provider
-        provider.shutdown()
 
 
 @pytest.fixture
@@ -193,3 +113,41 @@ def test_sign_in_of_another_browser_is_refused(member, provider, fault):
     else:
         provider.authorizations["code_1"][fault] = "other"
     assert finish_sign_in(member, cookie, query).status == 401
+
+
+def create_client(issuer, **fields):
+    config = OidcConfig(issuer=issuer, client_id="console", role_mapping={"x": "officer"}, **fields)
+    return authentication_oidc.OidcProvider(config)
+
+
+@pytest.mark.parametrize(
+    "claims", [{"aud": ["console", "other"]}, {"aud": "console", "azp": "other"}]
+)
+def test_token_issued_to_another_client_is_refused(provider, claims):
+    client = create_client(provider.issuer, ca_path=str(provider.ca_path))
+    with pytest.raises(AuthenticationError, match="azp"):
+        asyncio.run(client.authenticate(provider.create_token(groups=["x"], **claims)))
+    token = provider.create_token(groups=["x"], **claims | {"azp": "console"})
+    assert asyncio.run(client.authenticate(token)).roles == {"officer"}
+
+
+def test_silent_proxy_is_used_and_asked_once(provider, monkeypatch):
+    monkeypatch.setattr(authentication_oidc, "PROVIDER_TIMEOUT_SECONDS", 0.5)
+    client = create_client(provider.issuer, ca_path=str(provider.ca_path))
+
+    async def send_requests():
+        calls = [client.authenticate(provider.create_token()) for _ in range(4)]
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        for name in ("https_proxy", "no_proxy", "NO_PROXY"):
+            monkeypatch.delenv(name, raising=False)
+        assert [type(error) for error in asyncio.run(send_requests())] == [UnavailableError] * 4
+        proxy.setblocking(False)
+        with proxy.accept()[0] as connection:
+            assert connection.recv(1000).startswith(
+                f"CONNECT 127.0.0.1:{provider.server_port}".encode()
+            )
+        with pytest.raises(BlockingIOError):
+            proxy.accept()

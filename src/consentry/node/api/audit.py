@@ -10,6 +10,7 @@ from consentry.model.api import Page
 from consentry.model.audit_export import EXPORT_MEDIA_TYPE
 from consentry.model.errors import InvalidRequestError
 from consentry.model.views import AuditRecord
+from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
 UnixTime = Annotated[float, Meta(ge=0, le=2**40)]
@@ -37,7 +38,7 @@ async def list_audit_records(
     """List the audit records that match every given filter, ordered by time."""
     records = await _create_audit_log(call).list_records(
         call.user,
-        contract_id=contract_id,
+        contract_id=contract_id and await resolve_contract_id(call, contract_id),
         kind=kind,
         table=table,
         destination=destination,

@@ -57,10 +57,12 @@ _DOCUMENT_PARSERS: dict[type, Callable[[bytes], object]] = {
 
 
 class RouteDispatcher:
-    def __init__(self, context: NodeContext, authenticator: Authenticator) -> None:
+    def __init__(
+        self, context: NodeContext, authenticator: Authenticator, metrics: Metrics
+    ) -> None:
         self._context = context
         self._authenticator = authenticator
-        self._metrics = Metrics(context)
+        self._metrics = metrics
         self._rate_limiter = RateLimiter(USER_REQUESTS_PER_SECOND)
         self._open_request_counts: Counter[str] = Counter()
 

@@ -10,7 +10,7 @@ from consentry.model.errors import UnavailableError
 from consentry.model.tasks import gather_or_cancel
 from consentry.node.api.routing import Call, Router
 from consentry.node.context import NodeContext
-from consentry.node.metrics import METRICS_MEDIA_TYPE, get_certificate_expiry, get_disk_free_bytes
+from consentry.node.metrics import METRICS_MEDIA_TYPE, get_disk_free_bytes
 
 router = Router()
 
@@ -58,7 +58,7 @@ async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
         state=state,
         message=message,
         disk_free_bytes=get_disk_free_bytes(context),
-        certificate_expires_at=get_certificate_expiry(context),
+        certificate_expires_at=call.metrics.get_certificate_expiry(),
         peers=tuple(
             PeerHealth(
                 member.name,

@@ -1,16 +1,19 @@
 """Routes for the member's policy."""
 
+import re
 from typing import Annotated, Any
 
 import msgspec
 import yaml
 
-from consentry.consent.policies import PolicyVersion
+from consentry.consent.policies import PolicyProposal, PolicyVersion
 from consentry.model.api import PolicyInfo, PolicyPreview, PolicyProposalInfo
 from consentry.node.api.routing import Call, Router
 from consentry.policy.document import Policy
 
 router = Router()
+
+_VERSION_COMMENT = re.compile(r"\A# Version \d+.*\n")  # Added by `consentry policy show`
 
 Version = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -31,7 +34,10 @@ async def apply_policy(
     Under `required_officers: 2` a looser policy fails with the code `policy_pending`, and waits as
     a proposal until another officer sends the same policy.
     """
-    applied = await call.context.services.policies.apply_policy(call.user, body, expected_version)
+    source = _VERSION_COMMENT.sub("", (await call.request.read()).decode("utf-8-sig"))
+    text = None if source.lstrip().startswith("{") else source  # JSON has no comments to keep
+    policies = call.context.services.policies
+    applied = await policies.apply_policy(call.user, body, expected_version, text)
     await call.context.services.catalog.announce_change()
     if applied.version > 1:  # The loss of the first version leaves a policy that permits nothing.
         await call.context.services.witnesses.publish()
@@ -55,16 +61,19 @@ async def list_policy_proposals(call: Call) -> list[PolicyProposalInfo]:
             item.user,
             item.proposed_at,
             item.loosenings,
-            *_format_policy(item.policy),
+            *_format_policy(item),
         )
         for item in await policies.list_proposals((await policies.get_policy()).version)
     ]
 
 
 def _describe_version(item: PolicyVersion) -> PolicyInfo:
-    return PolicyInfo(item.version, item.user, *_format_policy(item.policy), item.proposed_by)
+    return PolicyInfo(item.version, item.user, *_format_policy(item), item.proposed_by)
 
 
-def _format_policy(policy: Policy) -> tuple[dict[str, Any], str]:
-    document = msgspec.json.decode(msgspec.json.encode(policy))
-    return document, yaml.safe_dump(document, sort_keys=False, default_flow_style=None, width=100)
+def _format_policy(item: PolicyVersion | PolicyProposal) -> tuple[dict[str, Any], str]:
+    document = msgspec.json.decode(msgspec.json.encode(item.policy))
+    text = item.text or yaml.safe_dump(
+        document, sort_keys=False, default_flow_style=None, width=100
+    )
+    return document, text

@@ -3,6 +3,7 @@
 from consentry.model.api import ApproveRequest, Page, RejectRequest
 from consentry.model.validation import check_conditions
 from consentry.model.views import ContractInfo
+from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
 router = Router()
@@ -31,12 +32,14 @@ async def list_contracts(
 @router.route("GET", "/v1/contracts/{contract_id}")
 async def get_contract(call: Call, contract_id: str) -> ContractInfo:
     """Return a contract, its flows and this member's decision."""
+    contract_id = await resolve_contract_id(call, contract_id)
     return await call.context.services.reviews.get_contract(call.user, contract_id)
 
 
 @router.route("POST", "/v1/contracts/{contract_id}/approve")
 async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -> ContractInfo:
     """Approve a contract, optionally with additional conditions."""
+    contract_id = await resolve_contract_id(call, contract_id)
     check_conditions("conditions", body.conditions)
     return await call.context.services.reviews.approve(
         call.user, contract_id, body.conditions, body.idempotency_key
@@ -46,6 +49,7 @@ async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -
 @router.route("POST", "/v1/contracts/{contract_id}/reject")
 async def reject_contract(call: Call, contract_id: str, body: RejectRequest) -> ContractInfo:
     """Reject a contract. The requester sees `reason`."""
+    contract_id = await resolve_contract_id(call, contract_id)
     return await call.context.services.reviews.reject(
         call.user, contract_id, body.reason, body.idempotency_key
     )

@@ -3,6 +3,7 @@
 from consentry.model.api import Name, Page, ReinstateRequest, RevokeRequest
 from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope, ScopeKind
 from consentry.model.views import Holding, RevocationPreview, RevocationStatus
+from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
 router = Router()
@@ -18,7 +19,7 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
     """
     status = await call.context.services.revocations.revoke(
         call.user,
-        Scope(body.kind, body.name),
+        await _create_scope(call, body.kind, body.name),
         body.reason,
         body.wait_seconds,
         body.idempotency_key,
@@ -36,13 +37,15 @@ async def list_revocations(call: Call) -> list[RevocationStatus]:
 @router.route("GET", "/v1/revocations/status")
 async def get_revocation(call: Call, kind: ScopeKind, name: Name) -> RevocationStatus:
     """Return the state of a scope's latest revocation, and whom it waits for."""
-    return await call.context.services.revocations.get_status(call.user, Scope(kind, name))
+    scope = await _create_scope(call, kind, name)
+    return await call.context.services.revocations.get_status(call.user, scope)
 
 
 @router.route("GET", "/v1/revocations/preview")
 async def preview_revocation(call: Call, kind: ScopeKind, name: Name) -> RevocationPreview:
     """Return what a revocation of the scope would stop now."""
-    return await call.context.services.revocations.preview(call.user, Scope(kind, name))
+    scope = await _create_scope(call, kind, name)
+    return await call.context.services.revocations.preview(call.user, scope)
 
 
 @router.route("POST", "/v1/reinstatements")
@@ -52,6 +55,10 @@ async def reinstate_scope(call: Call, body: ReinstateRequest) -> RevocationStatu
         call.user, Scope(body.kind, body.name), body.generation
     )
     return await _announce_change(call, status)
+
+
+async def _create_scope(call: Call, kind: ScopeKind, name: str) -> Scope:
+    return Scope(kind, await resolve_contract_id(call, name) if kind == "contract" else name)
 
 
 async def _announce_change(call: Call, status: RevocationStatus) -> RevocationStatus:
@@ -65,8 +72,8 @@ async def _announce_change(call: Call, status: RevocationStatus) -> RevocationSt
 async def list_holdings(call: Call, cursor: str | None = None, limit: Limit = 100) -> Page[Holding]:
     """List the results and intermediates that escrows store of this member's data.
 
-    The latest expiry comes first.
+    The latest expiry comes first. `unavailable_members` lists the escrows that did not answer.
     """
     holdings = call.context.services.holdings
-    items = await holdings.list_holdings(call.user, parse_cursor(cursor), limit)
-    return create_page(items, limit, lambda holding: holding.position)
+    items, unavailable = await holdings.list_holdings(call.user, parse_cursor(cursor), limit)
+    return create_page(items, limit, lambda holding: holding.position, unavailable)

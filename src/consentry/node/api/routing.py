@@ -115,10 +115,13 @@ def parse_cursor(cursor: str | None) -> tuple[float, str] | None:
 
 
 def create_page(
-    items: Sequence[ItemT], limit: int, get_position: Callable[[ItemT], tuple[float, str]]
+    items: Sequence[ItemT],
+    limit: int,
+    get_position: Callable[[ItemT], tuple[float, str]],
+    unavailable_members: Sequence[str] = (),
 ) -> Page[ItemT]:
     """Wrap `items`, which are the end of the list if there are fewer than `limit`."""
     if len(items) < limit:
-        return Page(list(items))
+        return Page(list(items), None, tuple(unavailable_members))
     time, key = get_position(items[-1])
-    return Page(list(items), f"{time!r}_{key}")
+    return Page(list(items), f"{time!r}_{key}", tuple(unavailable_members))

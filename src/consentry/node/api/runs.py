@@ -1,9 +1,14 @@
 """Routes for analysts: explain, submit, follow and cancel runs."""
 
+from typing import Any
+
 from consentry.model.api import Name, Page, WaitSeconds
 from consentry.model.contract import ContractDraft
+from consentry.model.drafts import draft_to_document
+from consentry.model.repetition import DraftForm, create_form, restore_draft
 from consentry.model.storage import Catalog
 from consentry.model.views import Explanation, RunStatus
+from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
 router = Router()
@@ -24,6 +29,20 @@ async def list_catalogs(call: Call, members: str | None = None) -> list[Catalog]
 async def explain_contract(call: Call, body: ContractDraft) -> Explanation:
     """Return a contract's flows, approvers and expected decisions without proposing it."""
     return await call.context.services.gateway.explain(call.user, body)
+
+
+@router.route("GET", "/v1/contracts/{contract_id}/draft")
+async def get_draft(call: Call, contract_id: str) -> dict[str, Any]:
+    """Return a document that proposes the same contract again."""
+    contract_id = await resolve_contract_id(call, contract_id)
+    info = await call.context.services.reviews.get_contract(call.user, contract_id)
+    return draft_to_document(restore_draft(info.contract))
+
+
+@router.route("POST", "/v1/draft-forms")
+async def create_draft_form(call: Call, body: ContractDraft) -> DraftForm:
+    """Split a contract document into the fields of the console's editor. Stores nothing."""
+    return create_form(body)
 
 
 @router.route("POST", "/v1/runs")
@@ -50,15 +69,21 @@ async def submit_contract(
 @router.route("POST", "/v1/contracts/{contract_id}/runs")
 async def start_run(call: Call, contract_id: str, idempotency_key: Name | None = None) -> RunStatus:
     """Start another run of a contract, within its `max_runs`."""
-    key = _get_key(call, idempotency_key)
+    key, contract_id = _get_key(call, idempotency_key), await resolve_contract_id(call, contract_id)
     return await call.context.services.gateway.start_run(call.user, contract_id, key)
 
 
 @router.route("GET", "/v1/runs")
-async def list_runs(call: Call, cursor: str | None = None, limit: Limit = 100) -> Page[RunStatus]:
-    """List the user's runs and those that name the user as a recipient, newest first."""
-    runs = await call.context.services.gateway.list_runs(call.user, parse_cursor(cursor), limit)
-    return create_page(runs, limit, lambda run: (run.submitted_at, run.run_id))
+async def list_runs(
+    call: Call, search: Name = "", cursor: str | None = None, limit: Limit = 100
+) -> Page[RunStatus]:
+    """List the user's runs and those that name the user as a recipient, newest first.
+
+    `search` is a part of a title, a run id or a contract id.
+    """
+    gateway = call.context.services.gateway
+    runs, unavailable = await gateway.list_runs(call.user, parse_cursor(cursor), limit, search)
+    return create_page(runs, limit, lambda run: (run.submitted_at, run.run_id), unavailable)
 
 
 @router.route("GET", "/v1/runs/{run_id}")

@@ -15,6 +15,7 @@ from consentry.node.api.handling import RouteDispatcher, handle_unknown_route
 from consentry.node.api.openapi import create_description
 from consentry.node.api.routing import Call, Route, Router
 from consentry.node.context import NodeContext
+from consentry.node.metrics import Metrics
 from consentry.transport.addresses import split_address
 from consentry.transport.tls import set_abortive_close
 
@@ -72,8 +73,9 @@ class ApiServer:
         self._authenticator = Authenticator(context)
         self._ssl_context = create_tls_context(is_server=True)
         self._ssl_context.num_tickets = 0
+        self._metrics = Metrics(context)
         self.reload_certificate()
-        dispatcher = RouteDispatcher(context, self._authenticator)
+        dispatcher = RouteDispatcher(context, self._authenticator, self._metrics)
         application = web.Application(client_max_size=DOCUMENT_BYTES_MAX)
         for route in ROUTES:
             application.router.add_route(route.method, route.path, dispatcher.create_handler(route))
@@ -83,6 +85,7 @@ class ApiServer:
     def reload_certificate(self) -> None:
         """Use the node's current certificate file for new connections."""
         self._ssl_context.load_cert_chain(self._config.certificate_path, self._config.key_path)
+        self._metrics.served_certificate = self._config.certificate_path.read_bytes()
 
     async def start(self) -> None:
         await self._runner.setup()

@@ -14,7 +14,12 @@ router = Router()
 @router.route("GET", "/v1/user")
 async def get_user(call: Call) -> UserInfo:
     """Return the caller's member, name and roles."""
-    return UserInfo(call.context.environment.member, call.user.name, tuple(sorted(call.user.roles)))
+    return UserInfo(
+        call.context.environment.member,
+        call.user.name,
+        tuple(sorted(call.user.roles)),
+        call.context.config.api_urls,
+    )
 
 
 @router.route("POST", "/v1/tokens", roles=("admin",))

@@ -1,26 +1,23 @@
 // What a policy would do to waiting and approved contracts, shown before it is applied.
 
 import { tags } from "../core/dom.js";
-import { formatNumber } from "../core/format.js";
-import {
-  createBulletList,
-  createContractLink,
-  createStatistics,
-  createSubtext,
-} from "./widgets.js";
+import { formatNumber, formatTitle } from "../core/format.js";
+import { createBulletList, createStatistics, createSubtext } from "./widgets.js";
 
-const { div, h3, p } = tags;
+const { code, div, h3, p } = tags;
 
 const EFFECT_LABELS = {
-  approved: "Waiting, then approved",
-  rejected: "Waiting, then rejected",
-  ended: "Approved, then ended",
+  approved: "Would approve",
+  rejected: "Would reject",
+  ended: "Would end",
 };
 
 function createContractList(label, { count, contracts }) {
   const hiddenCount = count - contracts.length;
   const items = contracts.map(({ contract_id, title, message }) => [
-    createContractLink(contract_id, title),
+    formatTitle(title),
+    " ",
+    code(contract_id.slice(0, 10)), // A link would discard the edited policy
     createSubtext(message),
   ]);
   if (hiddenCount) items.push(`and ${formatNumber(hiddenCount)} more`);
@@ -37,7 +34,7 @@ export function createPolicyPreview(preview) {
     p(
       { class: "muted" },
       effects.some(([, { count }]) => count > 0)
-        ? "An approval lets data leave, and a rejection is final. Restoring the policy undoes neither."
+        ? "An approval lets data leave, and a rejection is final. An approved contract ends at its next run or fetch."
         : "No waiting or approved contract is affected.",
     ),
   ];

@@ -14,12 +14,12 @@ const CELLS_PER_PAGE_MAX = 5000;
 const ROWS_PER_PAGE_MAX = 100;
 
 /** Each download is a new delivery with fresh permits, so a revocation stops it. */
-function createDownloadButton(runId, label, extension, onRefusal) {
+function createDownloadButton(runId, label, extension, getSorting, onRefusal) {
   return createActionButton(label, async () => {
     const worker = new ResultWorker();
     try {
       saveFile(
-        await worker.call("createFile", getToken(), runId, extension),
+        await worker.call("createFile", getToken(), runId, extension, getSorting()),
         `${runId}.${extension}`,
       );
     } catch (error) {
@@ -31,7 +31,7 @@ function createDownloadButton(runId, label, extension, onRefusal) {
   });
 }
 
-async function createResultTable(worker, { columns, rowCount, isComplete }) {
+async function createResultTable(worker, { columns, rowCount, isComplete }, onSort) {
   const pageSize = Math.min(ROWS_PER_PAGE_MAX, Math.ceil(CELLS_PER_PAGE_MAX / columns.length));
   const getCellClass = (index) => (columns[index].isNumeric ? "number" : null);
   const headings = columns.map((column, index) =>
@@ -65,7 +65,9 @@ async function createResultTable(worker, { columns, rowCount, isComplete }) {
   async function sortRows(index) {
     const order = headings[index].ariaSort === "ascending" ? "descending" : "ascending";
     for (const heading of headings) heading.ariaSort = heading === headings[index] ? order : null;
-    await worker.call("sortRows", index, order === "descending");
+    const sorting = [index, order === "descending"];
+    onSort(sorting);
+    await worker.call("sortRows", ...sorting);
     await showRows(0);
   }
 
@@ -75,12 +77,13 @@ async function createResultTable(worker, { columns, rowCount, isComplete }) {
 
 /** `onRefusal(error)` is called once a delivery is refused. */
 export function createResultCard(runId, signal, onRefusal) {
+  let sorting = null;
   const size = span({ class: "muted" });
   const content = div({ class: "stack" });
   const downloads = div(
     { class: "row" },
-    createDownloadButton(runId, "Download CSV", "csv", onRefusal),
-    createDownloadButton(runId, "Download Arrow", "arrows", onRefusal),
+    createDownloadButton(runId, "Download CSV", "csv", () => sorting, onRefusal),
+    createDownloadButton(runId, "Download Arrow", "arrows", () => null, onRefusal),
   );
   const worker = new ResultWorker();
   signal.addEventListener("abort", () => worker.terminate());
@@ -103,7 +106,7 @@ export function createResultCard(runId, signal, onRefusal) {
             "A download contains all rows.",
           ),
         preview.rowCount
-          ? await createResultTable(worker, preview)
+          ? await createResultTable(worker, preview, (value) => (sorting = value))
           : createEmptyState("No rows", "The query ran on the full input, and no row matched."),
         p(
           { class: "subtext" },

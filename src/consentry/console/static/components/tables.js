@@ -1,9 +1,10 @@
 // Tables of records. A column is `[heading, createCell(item), className]`.
 
 import { setChildren, tags } from "../core/dom.js";
-import { formatNumber } from "../core/format.js";
+import { formatNames, formatNumber } from "../core/format.js";
 import { createLiveView } from "../core/polling.js";
 import { callApi } from "../core/session.js";
+import { createNotice } from "./notices.js";
 
 const { button, div, span, table, tbody, td, th, thead, tr } = tags;
 
@@ -67,11 +68,24 @@ export async function createPagedTable({
     });
     cursors[index + 1] = page.next_cursor ?? undefined;
     pager.update(index * PAGE_SIZE, page.items.length, page.next_cursor !== null);
-    return page.items;
+    return page;
   }
 
-  const render = (items) => (items.length ? createTable(columns, items) : emptyState);
-  const view = await createLiveView({ load: loadPage, render, getDelaySeconds, signal });
+  const render = ({ items, unavailable_members: members }) => [
+    members.length > 0 &&
+      createNotice(
+        "warning",
+        "This list is incomplete.",
+        `No answer from ${formatNames(members, 8)}.`,
+      ),
+    items.length ? createTable(columns, items) : emptyState,
+  ];
+  const view = await createLiveView({
+    load: loadPage,
+    render,
+    getDelaySeconds: (page) => getDelaySeconds(page.items),
+    signal,
+  });
   return [view, pager];
 }
 

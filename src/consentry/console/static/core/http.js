@@ -43,7 +43,10 @@ export async function sendRequest(token, method, path, { query = {}, body, signa
 
 export function throwTransferError(error) {
   if (error.name === "AbortError") throw error;
-  const message =
-    "The node did not answer, or the connection broke. Try again, or open the console on another node.";
-  throw new ApiError({ code: "unreachable", message });
+  throw createTransferError();
+}
+
+export function createTransferError() {
+  const message = "The node did not answer, or the connection broke.";
+  return new ApiError({ code: "unreachable", message });
 }

@@ -1,12 +1,14 @@
 // Renders the page that the URL fragment names.
 
+import { createActionButton } from "../components/forms.js";
 import { createHoldNotice } from "../components/hold.js";
 import { createEmptyState, createErrorNotice, createSpinner } from "../components/notices.js";
 import { setChildren, tags } from "./dom.js";
+import { throwTransferError } from "./http.js";
 import { HOME_PATHS, ROUTES } from "./routes.js";
-import { hasRole } from "./session.js";
+import { callApi, hasRole } from "./session.js";
 
-const { button, div } = tags;
+const { div } = tags;
 
 let pageController = new AbortController();
 
@@ -31,10 +33,12 @@ async function createContent({ route, id, query }, signal) {
   const moduleName = id ? route?.itemModule : route?.path;
   if (!moduleName) return createEmptyState("No such page", "Choose a page from the navigation.");
   try {
-    const { renderPage } = await import(`../pages/${moduleName}.js`);
+    const { renderPage } = await import(`../pages/${moduleName}.js`).catch(throwTransferError);
     return await renderPage({ id: id && decodeURIComponent(id), query, signal });
   } catch (error) {
-    const retry = div(button({ onclick: () => location.reload() }, "Try again"));
+    // A browser repeats a failed import only after a reload, which needs a node that answers.
+    const reloadPage = () => callApi("GET", "health/live").then(() => location.reload());
+    const retry = div(createActionButton("Try again", reloadPage));
     return [createErrorNotice(error, "The page could not be loaded"), retry];
   }
 }

@@ -4,7 +4,7 @@ import { sendRequest, throwTransferError } from "./http.js";
 
 const REQUEST_TIMEOUT_SECONDS = 60;
 
-export const session = { member: "", name: "", roles: [] };
+export const session = { member: "", name: "", roles: [], node_urls: [] };
 
 export function getToken() {
   return sessionStorage.getItem("token");

@@ -1,13 +1,19 @@
 import { mergeCatalogs, quoteIdentifier } from "../components/catalog.js";
-import { encodeDraft, loadDraft, storeDraft } from "../components/draft.js";
+import {
+  encodeDraft,
+  importDraft,
+  loadDraft,
+  receiveDraft,
+  storeDraft,
+} from "../components/draft.js";
 import { createEditor } from "../components/editor.js";
 import { createExplanation } from "../components/explanation.js";
-import { createField, createForm } from "../components/forms.js";
+import { createField, createForm, openFormDialog } from "../components/forms.js";
 import { createErrorNotice, createSpinner } from "../components/notices.js";
 import { createCard, createPageHeader, createSubtext } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
 import { encodePath } from "../core/http.js";
-import { openRoute } from "../core/router.js";
+import { openRoute, reloadRoute } from "../core/router.js";
 import { callApi } from "../core/session.js";
 
 const { button, code, details, div, fieldset, input, kbd, label, legend, p, span, summary } = tags;
@@ -54,7 +60,21 @@ function createSchemaBrowser(catalogs, insertText) {
   );
 }
 
-export async function renderPage({ signal }) {
+function openFileDialog() {
+  openFormDialog({
+    title: "Open a contract file",
+    content: createField(
+      "YAML or JSON file",
+      input({ type: "file", name: "file", required: true, accept: ".yaml,.yml,.json" }),
+      "It replaces the draft in the editor.",
+    ),
+    submitLabel: "Open",
+    submit: async ({ file }) => importDraft(await file.text()).then(reloadRoute),
+  });
+}
+
+export async function renderPage({ query, signal }) {
+  if (query.draft) receiveDraft(query.draft);
   let draft = loadDraft();
   const roster = await callApi("GET", "roster", { signal });
   const sqlEditor = createEditor({
@@ -157,6 +177,7 @@ export async function renderPage({ signal }) {
     createPageHeader(
       "New analysis",
       "Write a contract. No data moves until every owner has approved it.",
+      button({ onclick: openFileDialog }, "Open file…"),
     ),
     div(
       { class: "with-sidebar" },

@@ -106,8 +106,8 @@ function describeContract({ contract_id, contract }) {
 const COLUMNS = [
   ["Time", (record) => formatTime(record.time), "nowrap"],
   ["Kind", (record) => createBadge(record.kind)],
-  ["Record", createRecordDetails, "wide"],
-  ["Contract", describeContract],
+  ["Record", createRecordDetails, "half"],
+  ["Contract", describeContract, "half"],
   ["Approved by", (record) => record.contract?.approved_by.join(", ")],
   ["Size", describeSize, "number"],
 ];
@@ -134,31 +134,36 @@ function createFilterForm(query) {
   );
 }
 
-async function downloadExport({ since, until }) {
+function parsePeriod({ first_day, last_day }) {
+  const parseDay = (text, offsetSeconds) => (text ? Date.parse(text) / 1000 + offsetSeconds : null);
+  return { since: parseDay(first_day, 0), until: parseDay(last_day, SECONDS_PER_DAY) };
+}
+
+/** The export has every record of the dates in `form`, since its hash chain allows no gaps. */
+async function downloadExport(form) {
   const response = await sendRequest(getToken(), "GET", "audit/export", {
-    query: { since, until },
+    query: parsePeriod(Object.fromEntries(new FormData(form))),
   });
   saveFile(await response.blob().catch(throwTransferError), `${session.member}-audit.ndjson`);
 }
 
 export async function renderPage({ query, signal }) {
-  const parseDay = (text, offsetSeconds) => (text ? Date.parse(text) / 1000 + offsetSeconds : null);
+  const form = createFilterForm(query);
   const filters = {
     kind: query.kind,
     table: query.table?.trim(),
     destination: query.destination?.trim(),
     contract_id: query.contract_id?.trim(),
-    since: parseDay(query.first_day, 0),
-    until: parseDay(query.last_day, SECONDS_PER_DAY),
+    ...parsePeriod(query),
   };
   return [
     createPageHeader(
       "Audit log",
-      `Every release, decision and change at ${session.member}, newest first.`,
+      `Every release, decision and change at ${session.member}, newest first. An export has all records of the chosen dates.`,
       hasRole("auditor") &&
-        createActionButton("Download signed export", () => downloadExport(filters)),
+        createActionButton("Download signed export", () => downloadExport(form)),
     ),
-    div({ class: "card" }, createFilterForm(query)),
+    div({ class: "card" }, form),
     await createPagedTable({
       path: "audit",
       query: { ...filters, order: "desc" },

@@ -1,18 +1,25 @@
+import { createBulkDecision } from "../components/bulk-decision.js";
 import { CONTRACT_COLUMNS } from "../components/contract-columns.js";
 import { createEmptyState } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
 import { createPageHeader, createTime } from "../components/widgets.js";
-import { session } from "../core/session.js";
+import { hasRole, session } from "../core/session.js";
 
 export async function renderPage({ signal }) {
+  const bulk = hasRole("officer") ? createBulkDecision() : null;
   return [
     createPageHeader(
       "Inbox",
       `Contracts that wait for an officer of ${session.member}, oldest first.`,
+      bulk?.actions,
     ),
     await createPagedTable({
       path: "pending",
-      columns: [...CONTRACT_COLUMNS, ["Expires", (info) => createTime(info.contract.expires_at)]],
+      columns: [
+        ...(bulk ? [bulk.column] : []),
+        ...CONTRACT_COLUMNS,
+        ["Expires", (info) => createTime(info.contract.expires_at)],
+      ],
       emptyState: createEmptyState(
         "Nothing to review",
         "A proposal appears here when no rule of the policy decides it.",

@@ -1,6 +1,7 @@
 import { createCodeBlock } from "../components/code.js";
 import { createEditor } from "../components/editor.js";
 import { createActionButton, createForm, openFormDialog } from "../components/forms.js";
+import { createNotice } from "../components/notices.js";
 import { createPolicyPreview } from "../components/policy-preview.js";
 import { createTable } from "../components/tables.js";
 import {
@@ -10,12 +11,12 @@ import {
   createPageHeader,
   createStatistics,
 } from "../components/widgets.js";
-import { tags } from "../core/dom.js";
+import { setChildren, tags } from "../core/dom.js";
 import { formatNames } from "../core/format.js";
 import { reloadRoute } from "../core/router.js";
 import { callApi, hasRole, session } from "../core/session.js";
 
-const { button, code, div, p } = tags;
+const { button, code, details, div, p, summary } = tags;
 
 const RULE_COLUMNS = [
   ["Name", (rule) => rule.name],
@@ -56,11 +57,44 @@ async function openApplicationDialog(text, baseVersion) {
   });
 }
 
-function createPolicyForm({ version, text }) {
+/** List the lines that a colleague's version has removed from `base` and added to it. */
+function createMergeNotice(base, current, onMerged) {
+  const [baseLines, currentLines] = [base, current].map(({ text }) => text.split("\n"));
+  const listChanges = (sign, lines, otherLines) =>
+    lines.filter((line) => !otherLines.includes(line)).map((line) => `${sign} ${line}`);
+  const changes = [
+    ...listChanges("-", baseLines, currentLines),
+    ...listChanges("+", currentLines, baseLines),
+  ];
+  return createNotice(
+    "warning",
+    `${current.user} applied version ${current.version} while you edited version ${base.version}.`,
+    div(
+      { class: "stack" },
+      p("Your text is unchanged. Merge these changes into it, or it will undo them:"),
+      createCodeBlock(changes.join("\n") || "# Only the order of lines differs", "yaml"),
+      details(summary(`Version ${current.version}`), createCodeBlock(current.text, "yaml")),
+      div(button({ type: "button", onclick: onMerged }, "I have merged them")),
+    ),
+  );
+}
+
+function createPolicyForm(base) {
+  const { text } = base;
   const editor = createEditor({ name: "text", label: "Policy as YAML", language: "yaml", text });
+  const conflict = div();
   async function previewPolicy(values) {
+    const current = await callApi("GET", "policy");
+    if (current.version !== base.version) {
+      const changeBase = () => {
+        base = current;
+        setChildren(conflict);
+      };
+      setChildren(conflict, createMergeNotice(base, current, changeBase));
+      return conflict.scrollIntoView({ block: "nearest" });
+    }
     try {
-      await openApplicationDialog(values.text, version);
+      await openApplicationDialog(values.text, base.version);
     } catch (error) {
       editor.markError(error.message);
       throw error;
@@ -73,6 +107,7 @@ function createPolicyForm({ version, text }) {
   return createForm(
     previewPolicy,
     editor,
+    conflict,
     div({ class: "row spread" }, note, button({ class: "primary" }, "Preview and apply…")),
   );
 }

@@ -1,4 +1,5 @@
-import { openFormDialog } from "../components/forms.js";
+import { importDraft } from "../components/draft.js";
+import { createActionButton, openFormDialog } from "../components/forms.js";
 import { createErrorNotice } from "../components/notices.js";
 import { createResultCard } from "../components/result.js";
 import { createTimeline } from "../components/timeline.js";
@@ -10,10 +11,10 @@ import {
 } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
 import { formatTitle } from "../core/format.js";
-import { encodePath } from "../core/http.js";
+import { encodePath, sendRequest } from "../core/http.js";
 import { createLiveView } from "../core/polling.js";
-import { reloadRoute } from "../core/router.js";
-import { callApi, getQualifiedName, hasRole } from "../core/session.js";
+import { openRoute, reloadRoute } from "../core/router.js";
+import { callApi, getQualifiedName, getToken, hasRole, session } from "../core/session.js";
 
 const { a, button, div, p } = tags;
 
@@ -27,6 +28,13 @@ function openCancellationDialog(runId) {
     submitClass: "destructive",
     submit: () => callApi("POST", encodePath`runs/${runId}/cancel`).then(reloadRoute),
   });
+}
+
+/** The document stays text, because JavaScript would change the numbers in it. */
+async function openCopy(contractId) {
+  const response = await sendRequest(getToken(), "GET", encodePath`contracts/${contractId}/draft`);
+  await importDraft(await response.text());
+  openRoute("#/analysis");
 }
 
 function renderRun(run, signal) {
@@ -46,7 +54,11 @@ function renderRun(run, signal) {
     createPageHeader(
       formatTitle(run.title),
       [createBadge(getRunState(run)), ` Run ${run.run_id} by ${run.requester}`],
-      a({ class: "button", href: encodePath`#/contracts/${run.contract_id}` }, "View contract"),
+      // A member that only receives the result has no copy of the contract.
+      run.requester.startsWith(`${session.member}/`) && [
+        a({ class: "button", href: encodePath`#/contracts/${run.contract_id}` }, "View contract"),
+        hasRole("analyst") && createActionButton("Run again…", () => openCopy(run.contract_id)),
+      ],
       canCancel &&
         button(
           { class: "caution", onclick: () => openCancellationDialog(run.run_id) },

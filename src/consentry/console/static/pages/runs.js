@@ -1,3 +1,4 @@
+import { createField, createForm } from "../components/forms.js";
 import { createEmptyState } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
 import {
@@ -10,10 +11,11 @@ import {
 } from "../components/widgets.js";
 import { tags } from "../core/dom.js";
 import { formatLabel, formatNames, formatTitle, formatWait } from "../core/format.js";
-import { encodePath } from "../core/http.js";
+import { encodePath, encodeQuery } from "../core/http.js";
+import { openRoute } from "../core/router.js";
 import { hasRole, session } from "../core/session.js";
 
-const { a } = tags;
+const { a, button, div, input } = tags;
 
 function describeState(run) {
   if (run.reason === "expired") return null;
@@ -39,7 +41,7 @@ const COLUMNS = [
   ["Submitted", (run) => createTime(run.submitted_at)],
 ];
 
-export async function renderPage({ signal }) {
+export async function renderPage({ query: { search }, signal }) {
   const subject = hasRole("officer", "auditor")
     ? `The runs of all analysts of ${session.member}`
     : "Your runs and those that name you as a recipient";
@@ -49,10 +51,24 @@ export async function renderPage({ signal }) {
       `${subject}, newest first.`,
       hasRole("analyst") && a({ class: "button primary", href: "#/analysis" }, "New analysis"),
     ),
+    createForm(
+      (values) => openRoute(`#/runs${encodeQuery(values)}`),
+      div(
+        { class: "filters" },
+        createField("Title or id", input({ name: "search", value: search, maxlength: 256 })),
+        button("Search"),
+      ),
+    ),
     await createPagedTable({
       path: "runs",
+      query: { search },
       columns: COLUMNS,
-      emptyState: createEmptyState("No runs", "A run starts when an analyst submits a contract."),
+      emptyState: createEmptyState(
+        "No runs",
+        search
+          ? "No title or id contains this text."
+          : "A run starts when an analyst submits a contract.",
+      ),
       getDelaySeconds: (runs) =>
         runs.some((run) => ["pending_approval", "running"].includes(run.state)) ? 3 : null,
       signal,

@@ -11,7 +11,7 @@ function quoteText(text) {
   return `"${prefix}${text.includes('"') ? text.replaceAll('"', '""') : text}"`;
 }
 
-function encodeRows(table) {
+function encodeRows(table, rowOrder) {
   const columns = table.children.map((column) => {
     const isQuoted = !isFixedFormat(column.type);
     const values = column.toArray();
@@ -22,7 +22,8 @@ function encodeRows(table) {
   });
   return Array.from(
     { length: table.numRows },
-    (_, index) => `${columns.map((formatCell) => formatCell(index)).join(",")}\r\n`,
+    (_, index) =>
+      `${columns.map((formatCell) => formatCell(rowOrder?.[index] ?? index)).join(",")}\r\n`,
   ).join("");
 }
 
@@ -34,6 +35,14 @@ export async function createCsvBlob(stream) {
     if (isRecordBatch) parts.push(new Blob([encodeRows(decodeTable([...contextMessages, bytes]))]));
     else contextMessages.push(bytes);
   }
-  const header = decodeTable(contextMessages).names.map(quoteText).join(",");
+  return addHeader(decodeTable(contextMessages), parts);
+}
+
+export function createSortedCsvBlob(table, rowOrder) {
+  return addHeader(table, [encodeRows(table, rowOrder)]);
+}
+
+function addHeader(table, parts) {
+  const header = table.names.map(quoteText).join(",");
   return new Blob([BYTE_ORDER_MARK, header, "\r\n", ...parts], { type: "text/csv" });
 }

@@ -1,6 +1,6 @@
 // The page's handle on a result worker.
 
-import { ApiError } from "../core/http.js";
+import { ApiError, createTransferError } from "../core/http.js";
 
 const WORKER_URL = "/console/results/worker.js";
 // The only Trusted Types policy that the Content-Security-Policy allows. It ignores its input.
@@ -11,7 +11,7 @@ const policy = globalThis.trustedTypes?.createPolicy("result-worker", {
 export class ResultWorker {
   #worker = new Worker(policy?.createScriptURL("") ?? WORKER_URL, { type: "module" });
   #failure = new Promise((_, reject) => {
-    this.#worker.onerror = () => reject(new Error("The result worker failed. Reload the page."));
+    this.#worker.onerror = () => reject(createTransferError()); // Its script did not load
   });
 
   /** Call an operation of worker.js, and return its result. */

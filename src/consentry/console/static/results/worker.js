@@ -1,7 +1,7 @@
 // Receives, decodes, sorts and converts results off the page's thread.
 
 import { throwTransferError } from "../core/http.js";
-import { createCsvBlob } from "./csv.js";
+import { createCsvBlob, createSortedCsvBlob } from "./csv.js";
 import { fetchResult } from "./delivery.js";
 import { iterateMessages } from "./messages.js";
 import { decodeTable, formatValue, isNumeric, isSortable } from "./values.js";
@@ -60,7 +60,13 @@ function sortRows(columnIndex, isDescending) {
   });
 }
 
-function createFile(token, runId, extension) {
+/** `sorting` holds the arguments of `sortRows`. Only a result that fits a preview has them. */
+async function createFile(token, runId, extension, sorting) {
+  if (extension === "csv" && sorting) {
+    await loadPreview(token, runId);
+    sortRows(...sorting);
+    return createSortedCsvBlob(table, rowOrder);
+  }
   return fetchResult(token, runId, (response) =>
     extension === "csv" ? createCsvBlob(response.body) : response.blob().catch(throwTransferError),
   );
