@@ -137,6 +137,7 @@ class Stripe(Struct, frozen=True, array_like=True):
 
     start: Annotated[int, Meta(ge=0)] = 0
     end: Annotated[int, Meta(ge=0)] | None = None
+    count: Annotated[int, Meta(ge=1, le=64)] = 1  # Of the input's stripes. Only ranks the stream
 
 
 class InputRequest(Struct, frozen=True):

@@ -19,7 +19,9 @@ from consentry.runtime.priority import Priority, PrioritySemaphore
 # One stream alone would leave it idle during slow start, and whenever its receiver is busy.
 LINK_CAPACITY = 12
 _BULK_LINK_WEIGHT = 3
-_BULK_BYTES_MIN = 32 << 20
+_BULK_BYTES_MIN = 192 << 20  # Of all of the owner's stripes
+# A byte of output also costs time on the link and at the escrow.
+_OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 _LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep the link idle
 _PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes longer than the scans
@@ -58,15 +60,19 @@ class Transfer:
         self._pending = deque(list_scan_tasks(scans))
         self._running: deque[tuple[_RunningTask, asyncio.Task[None]]] = deque()
         requester = scans[0].requester
-        self._scan_priority = Priority(requester, sum(task.cost for task in self._pending))
-        writer.priority.size = sum(task.output_bytes for task in self._pending)
-        self._is_sequential = self._scan_priority.size < _PARALLEL_COST_MIN
+        # Stripes have similar sizes in any run, so the rank is that of all of the owner's stripes.
+        output_bytes = sum(task.output_bytes * task.scan.stripe_count for task in self._pending)
+        cost = sum(task.cost * task.scan.stripe_count for task in self._pending)
+        self._scan_priority = Priority(requester, cost + _OUTPUT_RANK_FACTOR * output_bytes)
+        writer.priority.size = output_bytes
+        self._is_staged = scans[0].bucket_hash is not None
+        self._is_sequential = sum(task.cost for task in self._pending) < _PARALLEL_COST_MIN
         self._failure_count = 0
         self._has_hung = False
 
     @property
     def _is_bulk(self) -> bool:
-        return self._writer.priority.size >= _BULK_BYTES_MIN
+        return self._is_staged or self._writer.priority.size >= _BULK_BYTES_MIN
 
     async def send_rows(self) -> None:
         """Raises the errors of `OutgoingStream.send`. Cancellation kills the running scans."""
@@ -146,8 +152,9 @@ class Transfer:
         """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
         previous_bytes = running.output_bytes or running.task.output_bytes
         running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
-        self._writer.priority.size += running.output_bytes - previous_bytes
-        self._scan_priority.size += OUTPUT_COST_FACTOR * (running.output_bytes - previous_bytes)
+        excess_bytes = (running.output_bytes - previous_bytes) * running.task.scan.stripe_count
+        self._writer.priority.size += excess_bytes
+        self._scan_priority.size += (OUTPUT_COST_FACTOR + _OUTPUT_RANK_FACTOR) * excess_bytes
 
 
 class LinkWriter:

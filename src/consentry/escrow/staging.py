@@ -28,6 +28,7 @@ from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import rank_from_node
 
 _LARGE_STREAM_BYTES_MIN = 16 << 20
+_ESTIMATE_DELAY_SECONDS = 0.05  # For the other owners' estimates, which show a large run
 _SHARE_COUNT_MAX = 16  # A smaller share of the limit would cost small runs a second round
 _UNANNOUNCED_BYTES_MAX = 64 << 20
 
@@ -107,6 +108,7 @@ class Staging:
         self._permit_set = encode(execution.held.permit_set)
         self._key_sets: Mapping[str, KeySet] = {}
         self._round_index = 0
+        self._estimated_bytes = 0
         self._pending: list[OwnerEstimate] = []  # Estimated, and not pulled yet
         # By owner, then by fragment name, round and first part
         self._parts: dict[str, dict[tuple[str, int, int], StagedPart]] = {
@@ -181,10 +183,17 @@ class Staging:
         unannounced_bytes_max = min(byte_count_max, _UNANNOUNCED_BYTES_MAX)
         if estimates := await self._pull_stream(owner, inputs, unannounced_bytes_max):
             answer = OwnerEstimate(owner, inputs, estimates)
-            if answer.byte_count > byte_count_max:
+            self._estimated_bytes += answer.byte_count
+            if answer.byte_count > byte_count_max and await self._may_be_large():
                 self._pending.append(answer)
             else:
                 await self._pull_stripes(answer, self._count_nodes(owner))
+
+    async def _may_be_large(self) -> bool:
+        """If not, an owner's stripes need not wait until every other owner has sent its rows."""
+        if self._estimated_bytes <= self._large_bytes // 2:
+            await asyncio.sleep(_ESTIMATE_DELAY_SECONDS)
+        return self._estimated_bytes > self._large_bytes // 2
 
     def _sum_fragment_bytes(self, large: Sequence[OwnerEstimate]) -> Counter[str]:
         fragment_bytes: Counter[str] = Counter()

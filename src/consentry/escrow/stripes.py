@@ -65,4 +65,5 @@ def list_stripes(starts: Sequence[int], count_max: int) -> list[Stripe]:
     all_starts = (0, *starts)
     count = min(len(all_starts), count_max)
     chosen = [all_starts[index * len(all_starts) // count] for index in range(count)]
-    return [Stripe(start, end) for start, end in zip(chosen, [*chosen[1:], None], strict=True)]
+    ends = [*chosen[1:], None]
+    return [Stripe(start, end, count) for start, end in zip(chosen, ends, strict=True)]

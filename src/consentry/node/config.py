@@ -44,7 +44,7 @@ class NodeLimits(Struct, frozen=True, kw_only=True):
     job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
     intermediate_bytes: int = 20 * 1024**3
     retained_bytes: int = RETAINED_BYTES  # Of the cells that owners allow this node to keep
-    partition_bytes: int = 256 * 1024**2  # Arrow size of the inputs above which a run has stages
+    partition_bytes: int = 512 * 1024**2  # Arrow size of the inputs above which a run has stages
     job_disk_bytes: int = JOB_DISK_BYTES
     result_bytes: int = RESULT_BYTES
     job_timeout_seconds: int = JOB_TIMEOUT_SECONDS

@@ -31,7 +31,8 @@ async def create_release_scan(
     for join in () if is_repeatable else plan.local_joins:
         if join.target_fragment == fragment.name and (join.check is None or request.is_matched):
             scan = await apply_local_join(resources, contract, plan, snapshots, join, scan)
-    return replace(scan, parts=scan.parts[request.stripe.start : request.stripe.end])
+    stripe = request.stripe
+    return replace(scan, parts=scan.parts[stripe.start : stripe.end], stripe_count=stripe.count)
 
 
 def _apply_keys(plan: Plan, scan: Scan, keys: JoinKeys, is_first_hop: bool) -> Scan:
