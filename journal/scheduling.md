@@ -67,3 +67,16 @@ Wrong guess: that the largest bank's links were the limit. Its hosts ran at 7.5 
 | Every waiting stream polled its receiver 20 times a second | The interval grows to 0.4 s |
 | Each stripe ran the whole fragment on a sample | The sample is counted first, which reads only the filter's columns |
 | Bulk scans had half the scanners at equal CPU priority. They slowed the small ones first, and left cores idle later | A pool of their own, of the full size, at niceness 15 |
+
+## Ranking by stream was wrong
+
+With those four changes, and with the owner-local joins and partial aggregates that landed meanwhile, the next waves were no better. One (73c787e) left 52 of 300
+analyses undelivered after 150 s, and its cause was not isolated. In the next, the small p50 was 29 s and five small analyses were undelivered after 60 s. A log of every scanner call's CPU time showed why:
+
+- Striping makes streams equal. A medium run's stripe of 25 MB went ahead of a small run's 35 MB of accounts, which was also demoted to the bulk pool.
+- The largest bank's stripes were requested only once every other owner had sent its rows, so a run queued twice.
+- At 256 MiB, the small analyses that read all accounts ran in stages, and so as bulk.
+
+Now a stream has the rank of all its owner's stripes, and a byte of output counts 20 times a filtered byte instead of 4. An owner's stripes start at once while the estimates so far are below half of
+the limit for stages, which is 512 MiB. Aggregating tasks cover 6 million rows instead of 20. Together (one wave, no faults, not measured one by one) the p99 were 38, 67 and 95 s, and the small p50 19 s.
+Estimates still took 29 of the 302 CPU-seconds of one host's scanners, so a stripe now takes its size from the first estimate instead of a sample of its own.

@@ -133,11 +133,12 @@ class AnnounceResult(Request[None], frozen=True):
 
 
 class Stripe(Struct, frozen=True, array_like=True):
-    """A range of the parts of a snapshot."""
+    """A range of the parts of a snapshot. Its other fields only rank the stream at the owner."""
 
     start: Annotated[int, Meta(ge=0)] = 0
     end: Annotated[int, Meta(ge=0)] | None = None
-    count: Annotated[int, Meta(ge=1, le=64)] = 1  # Of the input's stripes. Only ranks the stream
+    count: Annotated[int, Meta(ge=1, le=64)] = 1  # Of the input's stripes
+    size_class: Annotated[int, Meta(ge=0)] | None = None  # From the owner's `InputEstimate`
 
 
 class InputRequest(Struct, frozen=True):

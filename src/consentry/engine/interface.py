@@ -82,6 +82,8 @@ class Scan(Struct, frozen=True):
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` reads `JOIN_KEYS_RELATION`
     requester: str = ""  # "member/user". Requesters share the workers fairly
     estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
+    stripe_count: int = 1  # Of scans like this one, which the owner's nodes run for the same input
+    expected_bytes: int | None = None  # The output's size by an earlier estimate. Spares a sample
     cells: CellScan | None = None
     is_selective: bool = False  # A hint that few rows of each part pass the row filter
 

@@ -12,8 +12,8 @@ from consentry.model.part_files import PartFile
 OUTPUT_COST_FACTOR = 4
 
 _TASK_COST = 96 << 20  # About 0.1 s
-# Partial aggregates shrink with the rows that each covers, and links are scarcer than cores.
-_AGGREGATED_ROW_COUNT_MAX = 20 << 20
+# Partial aggregates shrink with the rows that each covers, but a larger hash table is slower.
+_AGGREGATED_ROW_COUNT_MAX = 6 << 20
 _SELECTIVE_ROW_BYTES_MAX = 0.01  # A few rows of an estimate's sample
 
 

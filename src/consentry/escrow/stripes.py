@@ -52,7 +52,7 @@ def divide_requests(
     inputs: Sequence[InputRequest], estimates: Sequence[InputEstimate], stream_count_max: int
 ) -> list[list[InputRequest]]:
     """Return the inputs of each stream. Together they have every stripe of `inputs` once."""
-    stripes = [list_stripes(item.stripe_starts, stream_count_max) for item in estimates]
+    stripes = [list_stripes(item, stream_count_max) for item in estimates]
     streams: list[list[InputRequest]] = [[] for _ in range(max(map(len, stripes)))]
     stream_cycle = itertools.cycle(streams)
     for request, input_stripes in zip(inputs, stripes, strict=True):
@@ -61,9 +61,9 @@ def divide_requests(
     return streams
 
 
-def list_stripes(starts: Sequence[int], count_max: int) -> list[Stripe]:
-    all_starts = (0, *starts)
+def list_stripes(estimate: InputEstimate, count_max: int) -> list[Stripe]:
+    all_starts, size_class = (0, *estimate.stripe_starts), estimate.size_class
     count = min(len(all_starts), count_max)
     chosen = [all_starts[index * len(all_starts) // count] for index in range(count)]
     ends = [*chosen[1:], None]
-    return [Stripe(start, end, count) for start, end in zip(chosen, ends, strict=True)]
+    return [Stripe(*bounds, count, size_class) for bounds in zip(chosen, ends, strict=True)]

@@ -32,7 +32,12 @@ async def create_release_scan(
         if join.target_fragment == fragment.name and (join.check is None or request.is_matched):
             scan = await apply_local_join(resources, contract, plan, snapshots, join, scan)
     stripe = request.stripe
-    return replace(scan, parts=scan.parts[stripe.start : stripe.end], stripe_count=stripe.count)
+    return replace(
+        scan,
+        parts=scan.parts[stripe.start : stripe.end],
+        stripe_count=stripe.count,
+        expected_bytes=None if stripe.size_class is None else stripe.size_class // stripe.count,
+    )
 
 
 def _apply_keys(plan: Plan, scan: Scan, keys: JoinKeys, is_first_hop: bool) -> Scan:

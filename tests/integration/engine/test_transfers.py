@@ -38,7 +38,7 @@ def create_bulk_scan(owner, part_count, sql="SELECT n FROM source"):
         for i in range(part_count)
     ]
     return replace(
-        create_part_scan(sql, *paths), estimate=ScanEstimate((1000,) * part_count, 8, 20_000)
+        create_part_scan(sql, *paths), estimate=ScanEstimate((1000,) * part_count, 8, 100_000)
     )
 
 

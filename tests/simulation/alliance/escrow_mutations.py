@@ -94,7 +94,7 @@ MUTATIONS = {
             Edit("escrow.stripes:divide_requests", "in input_stripes", "in input_stripes[:2]")
         ],
         stripes_overlap=[
-            Edit("escrow.stripes:list_stripes", "Stripe(start, end)", "Stripe(start)")
+            Edit("escrow.stripes:list_stripes", "Stripe(*bounds,", "Stripe(bounds[0], None,")
         ],
     ),
     **group_mutations(

@@ -31,8 +31,10 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
         row_counts = count_candidate_rows(row_filter, scan, values)
     output_row_bytes: float = _estimate_row_bytes(scan.fragment.columns)
     candidates = [index for index, row_count in enumerate(row_counts) if row_count]
+    if scan.expected_bytes is not None:
+        output_row_bytes = scan.expected_bytes / max(sum(row_counts), 1)
     # The actual size of one part's output is known as early as a sample would be.
-    if len(candidates) > 1 and sum(row_counts) * output_row_bytes > _SAMPLED_OUTPUT_BYTES_MIN:
+    elif len(candidates) > 1 and sum(row_counts) * output_row_bytes > _SAMPLED_OUTPUT_BYTES_MIN:
         # A time window covers its middle part entirely.
         index = candidates[len(candidates) // 2]
         sample = _Sample(replace(scan, parts=(scan.parts[index],)), row_counts[index], values)

@@ -158,7 +158,7 @@ async def create_scheme(
                 or not _is_distributed(plan, get_fragment(name))
             ):
                 continue
-            stripes = list_stripes(estimate.stripe_starts, get_stream_count_max(size, byte_count))
+            stripes = list_stripes(estimate, get_stream_count_max(size, byte_count))
             for stripe in stripes:
                 node_index = (node_index + 1) % replica_count
                 sources.append(Source(name, answer.owner, stripe, size // len(stripes), node_index))
