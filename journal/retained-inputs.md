@@ -59,3 +59,28 @@ deletion then missed the cells.
 | `DISTINCT` or `LIMIT` at the owner | Sent afresh. Cells would be within the flow, but would make the escrow keep rows that it never needed |
 | Hash buckets of a run with stages | Sent afresh. A node would need a selection per bucket, and the owner would hash the stripe once per request instead of once |
 
+## Measurements
+
+`python -m bench.reference local --scale 0.01 --banks 10 --wave 60 --fault-share 0 --passes each,wave,wave,wave`, with
+appends and contract revocations throughout, and `retained_inputs` for everything. The nodes shared four cores of a busy
+machine, so times are not reported. Each row is one run, and every result matched pooled DuckDB.
+
+| Escrow nodes | Retention | Each analysis once, cold | Wave 1 | Wave 2 | Wave 3 | Node CPU of wave 3 |
+|---|---|---|---|---|---|---|
+| 1 | Off | 155 MB | 137 MB | 129 MB | 129 MB | 31 s |
+| 1 | On | 48 MB | 25 MB | 25 MB | 31 MB | 36 s |
+| 10, in 2 members | Off | 156 MB | 152 MB | 149 MB | 134 MB | 57 s |
+| 10, in 2 members | On | 73 MB | 74 MB | 76 MB | 59 MB | 73 s |
+
+The target was 5% of the bytes. The warm waves sent 18 to 24% with one escrow node, and 44 to 51% with ten. They took 18 to 30% more CPU
+time in the last wave, and up to twice as much in earlier ones. An owner evaluates the filter twice for a part that lacks cells, and
+the loader decodes and encodes the rows once more. So retention pays only where links are the limit.
+
+| Cause of the miss | Evidence | What would remove it |
+|---|---|---|
+| Partial aggregates with many groups | With one node, five analyses that aggregate at the owners sent 29 of the 31 MB. The large joins fell from 64 to 1.2 MB | Flows of rows instead of aggregates where owners retain. Officers would then approve more |
+| Each node fills by itself | With ten nodes the large joins still sent 22 MB. With all 50 nodes as escrows, four waves sent 142, 146, 127 and 126 MB, before the column encodings | Cells that the nodes of an escrow share |
+| Runs with stages | At `--scale 0.03` with three banks, a repeated `forwarded_payments` sent 139 MB after 154, while `payee_risk` fell from 49 to 1.6 MB | Give each node a stable stripe of cells, and hash inside the escrow |
+
+Placement prefers a node that holds any cells of the run's owners, up to four jobs per worker. That was not compared with
+placement by load alone, and no whole day was simulated.
