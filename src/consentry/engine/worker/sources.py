@@ -1,7 +1,9 @@
 """Runs statements with DuckDB over an owner's Parquet parts, as the relation `source`."""
 
 import contextlib
+import re
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 
 import duckdb
 
@@ -14,34 +16,78 @@ from consentry.model.plan import JOIN_KEY_COUNT_MAX, JOIN_KEYS_RELATION, Column
 from consentry.model.retention import ROW_INDEX_COLUMN
 from consentry.model.sql import quote_identifier
 
-_IDLE_CURSOR_COUNT_MAX = 32
+_IDLE_VIEW_COUNT_MAX = 32
+# Opening and decoding Parquet takes most of the time of a small table's scan.
+_SMALL_TABLE_STORED_BYTES_MAX = 4 << 20
+_DECODED_BYTES_MAX = 48 << 20  # Of all tables together. One may have half of it
+_COLUMN_BYTES_MIN = 256 << 10  # DuckDB's block size
+_FIXED_WIDTH_TYPE = re.compile(
+    r"BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d, ]+\)|UUID|DATE"
+    r"|TIME[A-Z_ ]*"
+)
 
-_idle_cursors: list[tuple[str, database.Cursor]] = []  # With the SQL of `source`; newest first
+
+@dataclass(slots=True)
+class _View:
+    sql: str
+    cursor: database.Cursor
+    decoded_bytes: int | None = None  # 0 if it turned out not to fit
+
+
+_idle_views: list[_View] = []  # Newest first
 
 
 def open_source(
     scan: Scan, row_count_max: int | None = None
 ) -> contextlib.AbstractContextManager[database.Cursor]:
     sql = format_source(scan.parts, scan.table_columns, has_row_index=scan.cells is not None)
-    return open_view(scan, sql if row_count_max is None else f"{sql} LIMIT {row_count_max}")
+    if row_count_max is not None:
+        return open_view(scan, f"{sql} LIMIT {row_count_max}")
+    is_small = 0 < sum(part.byte_count for part in scan.parts) <= _SMALL_TABLE_STORED_BYTES_MAX
+    return open_view(scan, sql, may_decode=is_small)
 
 
 @contextlib.contextmanager
-def open_view(scan: Scan, sql: str) -> Iterator[database.Cursor]:
-    """Yield a connection in which `source` is `sql`. It is reused unless the body fails."""
-    index = next((i for i, item in enumerate(_idle_cursors) if item[0] == sql), None)
-    cursor = None if index is None else _idle_cursors.pop(index)[1]
-    with mount_parts(scan.parts), contextlib.ExitStack() as on_failure:
-        if cursor is None:
-            cursor = on_failure.enter_context(database.open_cursor())
+def open_view(scan: Scan, sql: str, *, may_decode: bool = False) -> Iterator[database.Cursor]:
+    """Yield a connection in which `source` is `sql`. It is reused unless the body fails.
+
+    With `may_decode`, the second use replaces the view with a table. Parts are immutable.
+    """
+    index = next((i for i, item in enumerate(_idle_views) if item.sql == sql), None)
+    view = _View(sql, database.open_cursor()) if index is None else _idle_views.pop(index)
+    with contextlib.ExitStack() as on_failure, mount_parts(scan.parts):
+        cursor = on_failure.enter_context(view.cursor)
+        if index is None:
             cursor.execute(f"CREATE TEMP VIEW source AS {sql}")
-        else:
-            on_failure.enter_context(cursor)
+        elif may_decode and view.decoded_bytes is None:
+            view.decoded_bytes = _decode_source(cursor, scan.table_columns)
         with _bind_join_keys(cursor, scan.key_filter):
             yield cursor
         on_failure.pop_all()
-    _idle_cursors.insert(0, (sql, cursor))
-    del _idle_cursors[_IDLE_CURSOR_COUNT_MAX:]
+    _idle_views.insert(0, view)
+    while len(_idle_views) > _IDLE_VIEW_COUNT_MAX or (
+        sum(item.decoded_bytes or 0 for item in _idle_views) > _DECODED_BYTES_MAX
+    ):
+        _idle_views.pop().cursor.close()
+
+
+def _decode_source(cursor: database.Cursor, columns: Sequence[Column]) -> int:
+    """Return an upper bound of the table's size, or 0 if `source` remains a view."""
+    texts = [column for column in columns if not _FIXED_WIDTH_TYPE.fullmatch(column.type)]
+    if any(column.type != "VARCHAR" for column in texts):
+        return 0
+    # A small file can hold any number of repeated bytes.
+    sizes = [f"{len(columns)}::BIGINT * ({_COLUMN_BYTES_MIN} + 16 * count(*))"]
+    sizes += (f"coalesce(sum(strlen({quote_identifier(item.name)})), 0)" for item in texts)
+    try:
+        (row,) = cursor.execute(f"SELECT {', '.join(sizes)} FROM source").fetchall()
+        if (byte_count := int(sum(row))) > _DECODED_BYTES_MAX // 2:
+            return 0
+        cursor.execute("CREATE TEMP TABLE decoded AS FROM source")
+    except duckdb.Error:  # The scan may not read the column that fails
+        return 0
+    cursor.execute("DROP VIEW source; ALTER TABLE decoded RENAME TO source")
+    return byte_count
 
 
 def format_source(
