@@ -24,21 +24,13 @@ def alliance(browser, create_module_alliance):
 
 
 @pytest.fixture(scope="module")
-def browser_program():
-    return "chromium"
-
-
-@pytest.fixture(scope="module")
-def browser(browser_program):
-    executable_path = shutil.which(browser_program)
+def browser():
+    executable_path = shutil.which("chromium")
     if executable_path is None:
-        pytest.skip(f"{browser_program} is not installed")
+        pytest.skip("Chromium is not installed")
     expect.set_options(timeout=30_000)
     with sync_playwright() as playwright:
-        if browser_program == "chromium":
-            yield playwright.chromium.launch(executable_path=executable_path)
-        else:  # This channel drives an unmodified Firefox, through WebDriver BiDi.
-            yield playwright.firefox.launch(channel="moz-firefox", executable_path=executable_path)
+        yield playwright.chromium.launch(executable_path=executable_path)
 
 
 @pytest.fixture
