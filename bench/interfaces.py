@@ -60,6 +60,9 @@ OPERATIONS = (
     Operation("analyst", "fetch {run}", "GET runs/{run}/result", "runs/{run}"),
     Operation("analyst", "cancel {waiting_run}", "POST runs/{waiting_run}/cancel"),
     Operation("analyst", "runs", "GET runs", "runs"),
+    Operation("analyst", "runs --search absent", "GET runs?search=absent", "runs?search=absent"),
+    Operation("analyst", "rerun {run}"),
+    Operation("officer", "policy preview {policy_path}"),
     Operation("officer", "pending", "GET pending", "inbox"),
     Operation("officer", "contracts", "GET contracts", "contracts"),
     Operation("officer", "show {contract}", "GET contracts/{contract}", "contracts/{contract}"),
@@ -110,7 +113,7 @@ OPERATIONS = (
         "revoke --contract {contract}",
         "POST revocations kind: contract\nname: {contract}",
     ),
-    Operation("officer", "policy apply {policy_path}"),
+    Operation("officer", "policy apply --yes {policy_path}"),
 )
 
 

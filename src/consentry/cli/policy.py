@@ -6,12 +6,15 @@ from typing import TYPE_CHECKING
 
 import click
 
-from consentry.cli.common import Group, connect, is_json, print_line, print_result
+from consentry.cli.common import Group, connect, print_line, print_result
 
 if TYPE_CHECKING:
+    from consentry.client.blocking import Client
+    from consentry.client.documents import Document
     from consentry.model.api import PolicyPreview
 
 _file_argument = click.argument("file", type=click.Path(path_type=Path))
+_yes_option = click.option("--yes", "is_confirmed", is_flag=True, help="Apply without a preview.")
 
 
 @click.group(cls=Group, invoke_without_command=True)
@@ -54,20 +57,14 @@ def preview(file: Path) -> None:
 
 @policy.command()
 @_file_argument
-@click.option("--yes", "is_confirmed", is_flag=True, help="Apply without a preview.")
+@_yes_option
 def apply(file: Path, is_confirmed: bool) -> None:
     """Replace the policy with FILE. Exit code 4 means that it waits for a second officer.
 
     It first prints the contracts that FILE decides or ends, and on a terminal asks to continue.
     """
-    client, base_version = connect(), None
-    if not is_confirmed and not is_json():
-        effects = client.preview_policy(file)
-        base_version = effects.base_version
-        if text := _describe_effects(effects):
-            print_line(text, stderr=True)
-            if sys.stdin.isatty():
-                click.confirm("Apply the policy?", abort=True, err=True)
+    client = connect()
+    base_version = None if is_confirmed else _confirm_effects(client, file)
     _print_version(client.apply_policy(file, base_version))
 
 
@@ -86,9 +83,25 @@ def proposals() -> None:
 
 @policy.command()
 @click.argument("proposal_id")
-def approve(proposal_id: str) -> None:
-    """Apply another officer's proposal."""
-    _print_version(connect().approve_policy(proposal_id))
+@_yes_option
+def approve(proposal_id: str, is_confirmed: bool) -> None:
+    """Apply another officer's proposal, after the same preview as `apply`."""
+    client = connect()
+    for proposal in client.list_policy_proposals():
+        if proposal.proposal_id == proposal_id and not is_confirmed:
+            _confirm_effects(client, proposal.policy)
+            break
+    _print_version(client.approve_policy(proposal_id))
+
+
+def _confirm_effects(client: "Client", document: "Document") -> int:
+    """Return the version that the preview is based on, unless the officer aborts."""
+    effects = client.preview_policy(document)
+    if text := _describe_effects(effects):
+        print_line(text, stderr=True)
+        if sys.stdin.isatty():
+            click.confirm("Apply the policy?", abort=True, err=True)
+    return effects.base_version
 
 
 def _describe_effects(effects: "PolicyPreview") -> str:
