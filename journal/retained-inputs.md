@@ -73,7 +73,7 @@ machine, so times are not reported. Each row is one run, and every result matche
 | 10, in 2 members | On | 73 MB | 74 MB | 76 MB | 59 MB | 73 s |
 
 The target was 5% of the bytes. The warm waves sent 18 to 24% with one escrow node, and 44 to 51% with ten. They took 18 to 30% more CPU
-time in the last wave, and up to twice as much in earlier ones. An owner evaluates the filter twice for a part that lacks cells, and
+time in the last wave, and up to 2.2 times as much in earlier ones. An owner evaluates the filter twice for a part that lacks cells, and
 the loader decodes and encodes the rows once more. So retention pays only where links are the limit.
 
 | Cause of the miss | Evidence | What would remove it |
