@@ -1,10 +1,11 @@
 """Searches and exports the local member's audit trail."""
 
 import math
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from consentry.consent.audit_contracts import CONTRACTS_PER_READ, add_contracts
 from consentry.consent.audit_records import (
@@ -32,6 +33,7 @@ from consentry.model.encoding import decode
 from consentry.model.environment import Environment
 from consentry.model.identity import User
 from consentry.model.records import (
+    ANY_RECIPIENT_TERM,
     AUDIT_INDEX_PERIOD_SECONDS,
     AUDIT_INDEX_TOPIC,
     AUDIT_TOPIC,
@@ -45,6 +47,13 @@ from consentry.model.views import AuditRecord
 
 # A batch occupies the event loop for a few milliseconds.
 BATCH_RECORD_COUNT = 250
+
+
+class _Search(msgspec.Struct, frozen=True):
+    key_prefix: str
+    term: str | None  # Of the index by which it skips periods
+    since: float = 0.0
+    until: float = math.inf
 
 
 class AuditLog:
@@ -69,12 +78,6 @@ class AuditLog:
     ) -> list[AuditRecord]:
         """Return up to `limit` matching records beyond `cursor`, with `since <= time < until`."""
         user.require_role("auditor", "officer")
-        start_time, end_time = (until, since) if is_descending else (since, until)
-        if cursor is None and start_time is not None:
-            cursor = (start_time, "")
-        key_prefix = get_key_prefix(kind) if kind else RELEASE_PREFIX if destination else ""
-        # The records of one contract have their own index.
-        term = None if contract_id else _get_index_term(kind, table, destination)
 
         def is_match(item: AuditRecord) -> bool:
             return (
@@ -83,27 +86,69 @@ class AuditLog:
                 and (table is None or table.lower() == item.table)
             )
 
-        async def find_matches(prefix: str, term: str | None, end: float | None) -> list[Record]:
-            found: list[Record] = []
-            async for batch in self._iter_batches(contract_id, prefix, cursor, is_descending, term):
-                records = [r for r in batch if end is None or (r.time >= end) == is_descending]
-                found += [item for item in records if is_match(create_audit_record(item, None))]
-                if len(found) >= limit or len(records) < len(batch):
-                    break
-            return found[:limit]
-
-        # The permits for deliveries are in no index.
-        matches = await find_matches(key_prefix, None if kind == "permit" else term, end_time)
-        if destination and not kind and not table:
-            if len(matches) == limit:  # No permit beyond the last release is on this page.
-                last_time = matches[-1].time
-                end_time = last_time if is_descending else math.nextafter(last_time, math.inf)
-            matches += await find_matches(PERMIT_PREFIX, None, end_time)
+        matches: list[Record] = []
+        for search in await self._plan_searches(contract_id, kind, table, destination):
+            start, end = (
+                max(search.since, since or 0.0),
+                min(search.until, math.inf if until is None else until),
+            )
+            if len(matches) == limit:  # Nothing beyond the last match can be on this page.
+                if is_descending:
+                    start = max(start, matches[-1].time)
+                else:
+                    end = min(end, math.nextafter(matches[-1].time, math.inf))
+            bounded = replace(search, since=start, until=end)
+            matches += await self._find_matches(
+                bounded, contract_id, cursor, is_descending, is_match, limit
+            )
             matches.sort(key=lambda record: (record.time, record.key), reverse=is_descending)
             del matches[limit:]
         closures = await self._read_records(_get_closure_keys(matches))
         items = [create_audit_record(r, closures.get(CLOSED_PREFIX + r.key)) for r in matches]
         return await add_contracts(items, self._read_records)
+
+    async def _plan_searches(
+        self, contract_id: str | None, kind: str | None, table: str | None, destination: str | None
+    ) -> list[_Search]:
+        """Return searches that together find each match exactly once."""
+        # The records of one contract have their own index.
+        term = None if contract_id else _get_index_term(kind, table, destination)
+        if not destination or table or kind not in (None, "permit"):
+            prefix = get_key_prefix(kind) if kind else RELEASE_PREFIX if destination else ""
+            return [_Search(prefix, term)]
+        searches = [] if kind else [_Search(RELEASE_PREFIX, term)]
+        first = None if contract_id else await self._seek_term(ANY_RECIPIENT_TERM, None, False)
+        if first is None:
+            return [*searches, _Search(PERMIT_PREFIX, None)]
+        # The permits that releases up to 0.3.0 stored are in no index.
+        indexed_since = first[0] + AUDIT_INDEX_PERIOD_SECONDS
+        return [
+            *searches,
+            _Search(PERMIT_PREFIX, f"recipient={destination}", since=indexed_since),
+            _Search(PERMIT_PREFIX, None, until=indexed_since),
+        ]
+
+    async def _find_matches(
+        self,
+        search: _Search,
+        contract_id: str | None,
+        cursor: tuple[float, str] | None,
+        is_descending: bool,
+        is_match: Callable[[AuditRecord], bool],
+        limit: int,
+    ) -> list[Record]:
+        start = (search.until if is_descending else search.since, "")
+        if 0 < start[0] < math.inf:
+            cursor = (min if is_descending else max)(cursor or start, start)
+        matches: list[Record] = []
+        async for batch in self._iter_batches(
+            contract_id, search.key_prefix, cursor, is_descending, search.term
+        ):
+            records = [record for record in batch if search.since <= record.time < search.until]
+            matches += [item for item in records if is_match(create_audit_record(item, None))]
+            if len(matches) >= limit or len(records) < len(batch):
+                break
+        return matches[:limit]
 
     async def iter_export(
         self, user: User, since: float | None = None, until: float | None = None

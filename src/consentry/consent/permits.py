@@ -12,7 +12,7 @@ from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, get_pe
 from consentry.consent.policies import Policies
 from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import CLOSED_PREFIX, GuardError
+from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
@@ -23,6 +23,7 @@ from consentry.model.records import (
     PermitClosure,
     PermitRecord,
     SlotRecord,
+    get_audit_index_fields,
     get_slot_key,
 )
 from consentry.model.runs import Outcome, get_outcome_key
@@ -182,10 +183,12 @@ class Permits:
         )
         resources.charge_records([attempt.holder.member, entry.contract.requester], [record])
         self._index.add_permit(key, attempt)  # At once, so that concurrent requests count it.
+        terms = guarded.record.list_index_terms()
+        records = [record, *(Record(**get_audit_index_fields(term, record.time)) for term in terms)]
 
         async def append_record() -> list[str]:
             try:
-                await resources.ledger.append([record], [*guarded.guard, CLOSED_PREFIX + key])
+                await resources.ledger.append(records, [*guarded.guard, CLOSED_PREFIX + key])
             except GuardError as error:
                 return error.keys
             return []

@@ -32,6 +32,8 @@ id, if any, as their subject.
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
 | `issued_receipt/<member>/<contract>/<id>`| The same at the escrow, for a retry          |
+| `later_refusal/<run>`                    | `ErrorInfo`: an approver revoked the result  |
+| `recipient/run/<run> <recipient>`        | Empty; indexes a run by its recipient        |
 | `void/<n>`                               | Voids each earlier approval                  |
 | `hold/<epoch>`                           | `HoldRecord`; `event/hold_ended.<epoch>`     |
 | `closed/hold/<epoch>`                    | The members that must close older attempts   |
@@ -62,6 +64,7 @@ from consentry.model.signing import Signed
 AUDIT_TOPIC = "audit"
 AUDIT_INDEX_TOPIC = "audit_index"
 AUDIT_INDEX_PERIOD_SECONDS = 60.0
+ANY_RECIPIENT_TERM = "recipient=*"  # Its first period shows since when deliveries are indexed
 CONTRACT_TOPIC = "contract"
 COVERAGE_TOPIC = "coverage"
 ESCROW_USE_TOPIC = "escrow_use"
@@ -96,8 +99,9 @@ def get_scope_prefix(scope: Scope) -> str:
 def get_audit_index_fields(term: str, time: float) -> dict[str, Any]:
     """Return the record that says: an audit record in the period of `time` matches `term`.
 
-    The terms are `table=<name>`, `destination=<member>` and `kind=rejection`. Append it together
-    with every such audit record. It is identical throughout a period, so replicas store it once.
+    The terms are `table=<name>`, `destination=<member>`, `recipient=<member>` and
+    `kind=rejection`. Append it together with every such audit record. It is identical throughout a
+    period, so replicas store it once.
     """
     start = time - time % AUDIT_INDEX_PERIOD_SECONDS
     key = f"{AUDIT_INDEX_TOPIC}/{term}/{start:.0f}"
@@ -169,6 +173,11 @@ class SlotRecord(Struct, frozen=True):
 class PermitRecord(Struct, frozen=True):
     attempt: Attempt
     scopes: tuple[ScopeGeneration, ...]  # Of the contract and of each granted origin
+
+    def list_index_terms(self) -> list[str]:
+        if self.attempt.recipient is None:
+            return []
+        return [f"recipient={self.attempt.recipient.partition('/')[0]}", ANY_RECIPIENT_TERM]
 
 
 class PermitClosure(Struct, frozen=True):

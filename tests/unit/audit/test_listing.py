@@ -18,7 +18,7 @@ from consentry.model.records import (
     ScopeRecord,
 )
 from consentry.policy.document import Policy
-from tests.unit.audit.trail import NODE, SIGNERS, Trail
+from tests.unit.audit.trail import ESCROW_NODE, NODE, SIGNERS, Trail
 
 TARGET = ScopeGeneration(Scope("purpose", "fraud"), 1)
 REJECTION = DecisionRecord(is_approved=False, policy_version=1, officers=("officer",))
@@ -125,3 +125,26 @@ def test_roles_limit_listing_and_export():
         trail.list_records(User("analyst", frozenset({"analyst", "admin"})))
     with pytest.raises(PermissionDeniedError):
         trail.export_lines(officer)
+
+
+@pytest.mark.parametrize("is_descending", [False, True])
+@pytest.mark.parametrize("limit", [1, 7, 1000])
+def test_destination_pages_merge_releases_with_indexed_and_older_deliveries(is_descending, limit):
+    trail = Trail()
+    for index in range(40):
+        if index == 15:  # The earlier permits stand for those of release 0.3.0.
+            records = trail.ledger.index_records
+            for key in [key for key in records if "recipient=" in key]:
+                del records[key]
+        member = ESCROW_NODE.member if index % 3 else "bank_09"
+        trail.add_run(attempt_fields={"kind": "delivery", "recipient": f"{member}/analyst"})
+    everything = trail.list_records(limit=1000, is_descending=is_descending)
+    expected = [item for item in everything if item.destination == ESCROW_NODE.member]
+    assert {item.kind for item in expected} == {"release", "permit"}
+    found, cursor = [], None
+    while page := trail.list_records(
+        destination=ESCROW_NODE.member, cursor=cursor, limit=limit, is_descending=is_descending
+    ):
+        found += page
+        cursor = page[-1].time, page[-1].key
+    assert found == expected

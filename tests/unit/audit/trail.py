@@ -73,7 +73,7 @@ class Trail:
         """The record's time is its index."""
         time = float(len(self.ledger.records))
         self.ledger.records[key] = Record(key, encode(value), time, "", topic, subject)
-        terms = value.list_index_terms() if isinstance(value, ReleaseRecord) else []
+        terms = value.list_index_terms() if isinstance(value, ReleaseRecord | PermitRecord) else []
         if isinstance(value, DecisionRecord) and not value.is_approved:
             terms.append("kind=rejection")
         for term in terms:
