@@ -18,9 +18,9 @@ from msgspec.structs import astuple, replace
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import NodeEntry
 from consentry.ledger.database import open_database
+from consentry.ledger.index import compute_checksum
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.locators import compute_locator
-from consentry.ledger.store import compute_checksum
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode, encode

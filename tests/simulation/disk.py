@@ -3,8 +3,10 @@
 import asyncio
 import errno
 import sqlite3
+from collections.abc import Mapping
 from contextlib import closing
 from functools import cache, reduce
+from types import MappingProxyType
 from typing import NamedTuple
 
 from consentry.ledger.database import SyncError
@@ -18,6 +20,7 @@ _CHECKPOINT_SYNC_COUNT = 4  # A checkpoint takes this many times as long as a sy
 class DiskImage(NamedTuple):
     database: bytes
     log_files: tuple[bytes, bytes] = (b"", b"")
+    archive_files: Mapping[str, bytes] = MappingProxyType({})
 
     def connect(self):
         connection = sqlite3.connect(":memory:", isolation_level=None)
@@ -62,6 +65,9 @@ class SimulatedDisk:
     def read_log_files(self):
         return reduce(_apply_write, self.cached_writes, self.image).log_files
 
+    def set_archive_file(self, digest, data):
+        self.image = self.image._replace(archive_files={**self.image.archive_files, digest: data})
+
     def sync_writes(self):
         while self.unsynced_writes:
             self._write_bytes(*self.unsynced_writes.pop(0))
@@ -93,12 +99,34 @@ def _apply_write(image, write):
     return image._replace(log_files=tuple(files))
 
 
+class SimulatedArchiveFiles:
+    """Implements `ArchiveFiles`."""
+
+    def __init__(self, disk):
+        self._disk = disk
+
+    def read_file(self, digest):
+        if digest not in self._disk.image.archive_files:
+            raise FileNotFoundError(digest)
+        return self._disk.image.archive_files[digest]
+
+    async def write_file(self, digest, data):
+        if self._disk.is_full:
+            raise OSError(errno.ENOSPC, "the disk is full")
+        await asyncio.sleep(self._disk.get_sync_delay())
+        self._disk.set_archive_file(digest, data)
+
+    async def list_digests(self):
+        return set(self._disk.image.archive_files)
+
+
 class SimulatedDatabase:
     """Implements `Database`. A killed process never runs the callback that completes a write."""
 
     def __init__(self, disk):
         self.connection = disk.image.connect()
         self.checkpoint_bytes = disk.checkpoint_bytes
+        self.archive_files = SimulatedArchiveFiles(disk)
         self._disk = disk
 
     def read_log(self):

@@ -13,9 +13,11 @@ from functools import partial
 from pathlib import Path
 from typing import Protocol
 
+from consentry.ledger.archive.files import DIRECTORY_NAME, ArchiveDirectory, ArchiveFiles
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import apply_changes, prepare_schema
 from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.files import sync_paths
 from consentry.runtime.cpu import CpuMeter
 
 _INLINE_SYNC_SECONDS_MAX = 0.004  # Below this, the handover to a thread costs more than it saves
@@ -41,6 +43,7 @@ class Database(Protocol):
 
     connection: sqlite3.Connection  # For reads. It sees each checkpoint atomically
     checkpoint_bytes: int  # The size of a log file at which a checkpoint starts
+    archive_files: ArchiveFiles
 
     def read_log(self) -> RedoLog: ...
 
@@ -113,13 +116,14 @@ class FileDatabase:
                 stack.callback(os.close, self._descriptors[-1])
             # SQLite has read the WAL from the page cache, and chains later commits behind it.
             _rewrite_file(Path(f"{path}-wal"))
-            _sync_directory(path.parent)
+            sync_paths([path.parent])
             self._sync_thread = stack.enter_context(closing(_StorageThread("ledger-sync")))
             self._checkpoint_thread = stack.enter_context(
                 closing(_StorageThread("ledger-checkpoint"))
             )
             self._resources = stack.pop_all()
         self._file_sizes = [log_path.stat().st_size for log_path in self._log_paths]
+        self.archive_files: ArchiveFiles = ArchiveDirectory(path.parent / DIRECTORY_NAME)
         self._sync_seconds = 0.0  # Moving average
         self._cpu_meter = CpuMeter(time.thread_time, _BUSY_CPU_SHARE)
 
@@ -206,14 +210,6 @@ def _rewrite_file(path: Path) -> None:
             file.write(chunk)
         file.flush()
         os.fsync(file.fileno())
-
-
-def _sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def open_database(path: Path, node_count: int) -> FileDatabase:

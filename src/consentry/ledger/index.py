@@ -1,19 +1,24 @@
-"""Finds a replica's records, among those in SQLite and those that are only in the redo log."""
+"""Finds a replica's records, which are in the redo log, in SQLite or in the archive."""
 
+import struct
+import zlib
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
 from functools import cache
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 from typing import cast
 
 from msgspec import Struct
 
+from consentry.ledger.archive.format import MANIFEST_TOPIC
+from consentry.ledger.archive.reader import ArchiveReader
 from consentry.ledger.digest_filter import DigestFilter
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.interface import Record
 from consentry.ledger.locators import compute_locator, compute_locator_range
 from consentry.ledger.messages import ListTopic
 from consentry.ledger.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION, Row, Table
+from consentry.model.errors import UnavailableError
 
 CACHE_SIZE_MAX = 1024
 _LOOKUP_SIZE_MAX = 32
@@ -23,6 +28,9 @@ _LAST_ENTRY_STATEMENT = (
     " ORDER BY locator DESC LIMIT 1"
 )
 _LAST_CHARACTER = "\U0010ffff"
+_MANIFEST_COUNT_MAX = 1 << 30
+
+_pack_time = struct.Struct("<d").pack
 
 
 class Entry(Struct, frozen=True, gc=False):
@@ -35,6 +43,17 @@ class Entry(Struct, frozen=True, gc=False):
     group: str
 
 
+class _ArchivedEntry(Entry, frozen=True):
+    """Its sequence is that of the latest manifest, on whose sync its existence may depend."""
+
+    record: Record
+
+
+def compute_checksum(record: Record) -> int:
+    """Return a number that distinguishes different contents under one key."""
+    return zlib.crc32(record.value, zlib.crc32(_pack_time(record.time)))
+
+
 @cache
 def _get_lookup_statement(key_count: int) -> str:
     # A join needs no temporary index, unlike `IN`.
@@ -45,10 +64,12 @@ def _get_lookup_statement(key_count: int) -> str:
 class RecordIndex:
     """Every method is synchronous, and raises `UnavailableError` if the storage fails."""
 
-    def __init__(self, commits: GroupCommit) -> None:
+    def __init__(self, commits: GroupCommit, archive: ArchiveReader) -> None:
+        self._archive = archive
+        self._manifest_sequence = 0
         self._commits = commits
         self._read = commits.read
-        # Records are replaced, but never deleted.
+        # Rows are deleted through `Table.PRUNED_RECORDS`, and stay visible until its checkpoint.
         self._pending_rows = cast("dict[str, Row]", commits.pending_rows[Table.RECORDS])
         self._recent_keys = sorted(self._pending_rows)  # Includes every pending key
         # Guards and `read_last` mostly repeat lookups of absent keys, so absence is cached too.
@@ -59,6 +80,28 @@ class RecordIndex:
         commits.last_sequence = commits.synced_sequence = max(sequences)
         self._digests = DigestFilter(commits)
         commits.checkpoint_listeners.append(self._digests.add_keys)
+        commits.checkpoint_listeners.append(self._forget_pruned_entries)
+        query = ListTopic({}, MANIFEST_TOPIC, None, "", None, _MANIFEST_COUNT_MAX, False)
+        for entry in self.find_topic_rows(query):
+            archive.add_manifest(self.load_record(entry))
+
+    def add_manifest(self, record: Record) -> None:
+        """Make the records of a segment visible. Its manifest `record` was just inserted."""
+        self._archive.add_manifest(record)
+        self._manifest_sequence = self._commits.last_sequence
+        self.clear_caches()
+
+    def _forget_pruned_entries(self, keys: Iterable[str]) -> None:
+        if self._commits.pending_rows[Table.PRUNED_RECORDS]:
+            self.clear_caches()
+
+    def _create_archived_entry(self, record: Record) -> Entry:
+        columns = (record.key, compute_checksum(record), record.time, record.group)
+        return _ArchivedEntry(self._manifest_sequence, *columns, record)
+
+    def _find_archived_entry(self, key: str) -> Entry | None:
+        record = self._archive.find_record(key)
+        return None if record is None else self._create_archived_entry(record)
 
     def clear_caches(self) -> None:
         self.cached_entries.clear()
@@ -86,6 +129,7 @@ class RecordIndex:
         if len(entries) > CACHE_SIZE_MAX:
             entries.clear()
         unknown = []
+        has_archive = bool(self._archive.manifests)
         for key in keys:
             if key not in entries:
                 if (row := self._pending_rows.get(key)) is not None:
@@ -93,13 +137,15 @@ class RecordIndex:
                 elif self._digests.may_contain(key):
                     unknown.append(key)
                 else:
-                    entries[key] = None
+                    entries[key] = self._find_archived_entry(key) if has_archive else None
         for start in range(0, len(unknown), _LOOKUP_SIZE_MAX):
             chunk = unknown[start : start + _LOOKUP_SIZE_MAX]
             rows = self._read(_get_lookup_statement(len(chunk)), list(map(compute_locator, chunk)))
-            entries.update(dict.fromkeys(chunk))
             for row in rows:
                 entries[row[1]] = Entry(*row)
+            for key in chunk:
+                if key not in entries:
+                    entries[key] = self._find_archived_entry(key) if has_archive else None
 
     def find_entries(self, keys: Sequence[str]) -> list[Entry]:
         """Return the entries of those `keys` that exist."""
@@ -124,6 +170,9 @@ class RecordIndex:
             if compute_locator(key).startswith(compute_locator(prefix)):
                 (entry,) = self.find_entries((key,))
                 break
+        archived_key = self._archive.find_last_key(prefix)
+        if archived_key is not None and (entry is None or archived_key > entry.key):
+            (entry,) = self.find_entries((archived_key,))
         if prefix.endswith("/"):  # `insert_record` invalidates only these
             self._last_entries[prefix] = entry
         return entry
@@ -144,7 +193,28 @@ class RecordIndex:
         ]
         return entries + [Entry(*row[:5]) for row in sorted(opened)]
 
+    def list_open_rows(self) -> list[Entry]:
+        """Return the open entries of all groups."""
+        rows = self._read("SELECT DISTINCT group_name FROM open_records")
+        groups = {row[0] for row in [*rows, *self._commits.pending_rows[Table.OPEN_RECORDS]]}
+        return [entry for group in sorted(groups) for entry in self.find_open_entries(group)]
+
     def find_topic_entries(self, query: ListTopic) -> list[Entry]:
+        entries = self.find_topic_rows(query)
+        if not self._archive.manifests:
+            return entries
+        end_time = entries[-1].time if entries and len(entries) == query.limit else None
+        keys = {entry.key for entry in entries}
+        entries += [
+            self._create_archived_entry(record)
+            for record in self._archive.list_topic_records(query, end_time)
+            if record.key not in keys
+        ]
+        entries.sort(key=attrgetter("time", "key"), reverse=query.is_descending)
+        return entries[: query.limit]
+
+    def find_topic_rows(self, query: ListTopic) -> list[Entry]:
+        """Like `find_topic_entries`, without the archive."""
         statement, parameters = _create_topic_statement(query)
         pending_rows = self._pending_rows
         limit = query.limit
@@ -155,7 +225,9 @@ class RecordIndex:
                 break
             limit *= 2
         rows += [
-            row for row in pending_rows.values() if row[5] == query.topic and _is_match(query, row)
+            row
+            for row in pending_rows.values()
+            if row[5] == query.topic and query.is_match(row[1], row[3], row[6])
         ]
         rows.sort(key=itemgetter(3, 1), reverse=query.is_descending)
         return [Entry(*row[:5]) for row in rows[: query.limit]]
@@ -171,10 +243,17 @@ class RecordIndex:
         return [Entry(*row[:5]) for row in rows[:limit]]
 
     def load_record(self, entry: Entry) -> Record:
+        if isinstance(entry, _ArchivedEntry):
+            return entry.record
         row = self._pending_rows.get(entry.key)
         if row is None:
             statement = "SELECT topic, subject, value FROM records WHERE sequence = ?"
-            (row,) = self._read(statement, (entry.sequence,))
+            if rows := self._read(statement, (entry.sequence,)):
+                (row,) = rows
+            elif record := self._archive.find_record(entry.key):  # A checkpoint just pruned it.
+                return record
+            else:
+                raise UnavailableError(f"the ledger's row for key {entry.key!r} has been replaced")
         return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
 
 
@@ -205,14 +284,3 @@ def _create_topic_statement(query: ListTopic) -> tuple[str, list[object]]:
 
 def _format_equality(expression: str, column: str, parameter: str) -> str:
     return f"{expression.format(column)} = {expression.format(parameter)}"
-
-
-def _is_match(query: ListTopic, row: Row) -> bool:
-    """Whether a row of the query's topic satisfies `_create_topic_statement`."""
-    _, key, _, time, _, topic, subject, _ = row
-    is_indexed = topic != "" if query.subject is None else subject == query.subject != ""
-    if not is_indexed or not key.startswith(query.key_prefix):
-        return False
-    if query.cursor is None:
-        return True
-    return (time, key) < query.cursor if query.is_descending else (time, key) > query.cursor

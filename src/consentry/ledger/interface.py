@@ -46,6 +46,11 @@ class LedgerStatus(Struct, frozen=True):
     storage_error: str | None  # Why the last write failed, until a later one succeeds
 
 
+def get_precedence(record: Record) -> tuple[float, bytes]:
+    """Return the sort key by which the lowest of several records under one key wins."""
+    return record.time, record.value
+
+
 def get_next_void_key(last: Record | None) -> str:
     """Return the key that the next forced recovery appends, given the last `void/` record."""
     return get_sequence_key(VOID_PREFIX, 1 if last is None else get_sequence_number(last.key) + 1)

@@ -3,7 +3,9 @@
 import asyncio
 from collections.abc import Awaitable
 from contextlib import nullcontext
+from functools import partial
 
+from consentry.ledger.archive.replication import ArchiveReplication
 from consentry.ledger.fingerprints import compute_fingerprint
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
@@ -97,10 +99,16 @@ class LogClient:
     """Copies the log of the peer `node` into the local store."""
 
     def __init__(
-        self, node: NodeId, transport: Transport, store: Store, catch_up_lock: asyncio.Lock
+        self,
+        node: NodeId,
+        transport: Transport,
+        store: Store,
+        archive: ArchiveReplication,
+        catch_up_lock: asyncio.Lock,
     ) -> None:
         """All clients of one store share `catch_up_lock`."""
         self._catch_up_lock = catch_up_lock
+        self._archive = archive
         self.node = node
         self._transport = transport
         self._store = store
@@ -141,7 +149,7 @@ class LogClient:
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
         # During a long catch-up all peers list the same records, which one of them should send.
         async with nullcontext() if page.is_last else self._catch_up_lock:
-            await self._fetch_missing_records(page)
+            await self._archive.run_with_repair(partial(self._fetch_missing_records, page))
         if page.cursor != self._cursor:
             self._store_cursor(page.cursor)
         return page

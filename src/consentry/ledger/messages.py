@@ -72,6 +72,15 @@ class ListTopic(_Query, tag=6):
     limit: int
     is_descending: bool
 
+    def is_match(self, key: str, time: float, subject: str) -> bool:
+        """Return whether a record of `topic` satisfies the other conditions."""
+        is_indexed = self.topic != "" if self.subject is None else subject == self.subject != ""
+        if not is_indexed or not key.startswith(self.key_prefix):
+            return False
+        if self.cursor is None:
+            return True
+        return (time, key) < self.cursor if self.is_descending else (time, key) > self.cursor
+
 
 Query = ReadKeys | ReadLast | ListOpen | ListTopic
 Operation = Append | Prepare | Accept | Query

@@ -8,11 +8,19 @@ from functools import partial
 from msgspec.structs import replace
 
 from consentry.ledger.anti_entropy import AntiEntropy
+from consentry.ledger.archive.archiver import Archiver
+from consentry.ledger.archive.replication import ArchiveReplication
 from consentry.ledger.channel import Channel
 from consentry.ledger.clock import MemberClock
 from consentry.ledger.database import Database
 from consentry.ledger.generations import GENERATION_PREFIX, claim_generation
-from consentry.ledger.interface import CLOSED_PREFIX, GuardError, LedgerStatus, Record
+from consentry.ledger.interface import (
+    CLOSED_PREFIX,
+    GuardError,
+    LedgerStatus,
+    Record,
+    get_precedence,
+)
 from consentry.ledger.log import LogClient, LogServer
 from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
@@ -45,9 +53,10 @@ from consentry.ledger.rounds import (
     create_backoff,
     create_unavailable_error,
 )
-from consentry.ledger.store import Store, get_precedence
+from consentry.ledger.store import Store
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
+from consentry.model.tasks import TaskSet
 from consentry.transport.interface import Peer, Transport
 
 
@@ -62,7 +71,9 @@ class ReplicatedLedger:
         nodes = environment.roster.get_member(environment.member).node_ids
         peers = [node for node in nodes if node != environment.node]
         catch_up_lock = asyncio.Lock()
-        clients = [LogClient(node, transport, store, catch_up_lock) for node in peers]
+        self.archive = archive = ArchiveReplication(transport, peers, store.archive)
+        self.archiver = Archiver(environment, store, archive, self.append)
+        clients = [LogClient(node, transport, store, archive, catch_up_lock) for node in peers]
         self._log_server = LogServer(environment.boot_id, replica)
         self._recovery = Recovery(environment, store, self._log_server, clients)
         self._anti_entropy = AntiEntropy(environment.boot_id, transport, replica, clients)
@@ -71,6 +82,7 @@ class ReplicatedLedger:
         self._quorum = Quorum(replica, channels)
         self._proposer = Proposer(environment, self._quorum, store, self.append)
         self._activated = asyncio.Event()
+        self._tasks = TaskSet()
         self._main_task: asyncio.Task[None] | None = None
         self._listeners: list[tuple[str, Callable[[Record], None]]] = []
         self._listened_prefixes: tuple[str, ...] = ()
@@ -81,6 +93,7 @@ class ReplicatedLedger:
         self._transport.register(LedgerListLog, self._list_log)
         self._transport.register(LedgerFetch, self._log_server.fetch_records)
         self._transport.register(LedgerNotify, self._anti_entropy.handle_notify)
+        self.archive.register_handlers()
         self._main_task = asyncio.create_task(self._run(clock))
 
     async def stop(self) -> None:
@@ -92,6 +105,7 @@ class ReplicatedLedger:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        await self._tasks.stop()
         await self._store.commits.close()
 
     @property
@@ -234,11 +248,13 @@ class ReplicatedLedger:
 
     async def _run(self, clock: MemberClock | None) -> None:
         await self._recovery.run()
+        await self.archiver.prepare_replica()
         if clock is not None:
             await clock.wait_until_sampled()
         self._replica.is_active = True
         self._store.listeners.append(self._call_listeners)
         self._anti_entropy.start()
+        self._tasks.start(self.archive.repair_files())
         self._activated.set()
         self._proposer.refresh_generations()
         self.add_listener(GENERATION_PREFIX, lambda _: self._proposer.refresh_generations())

@@ -9,7 +9,7 @@ from typing import Any
 from consentry.ledger.locators import compute_locator
 from consentry.model.errors import ConflictError, InvalidRequestError
 
-SCHEMA_VERSION = 3
+SCHEMA_VERSION = 4
 NODE_COUNTS = (1, 3, 5)
 
 # The checkpoint thread competes for the GIL after each statement, so one covers many rows.
@@ -68,6 +68,7 @@ class Table(IntEnum):
     BOOTS = 3
     CURSORS = 4
     REPLICA = 5
+    PRUNED_RECORDS = 6  # Only deletions, by sequence
 
 
 Row = tuple[Any, ...]
@@ -88,6 +89,7 @@ TABLE_LAYOUTS = {
     Table.BOOTS: ("boots", "boot_id", "boot_id, last_sequence"),
     Table.CURSORS: ("cursors", "node_index", "node_index, boot_id, sequence"),
     Table.REPLICA: ("replica", "rowid", "rowid, node_count, is_initialized, boot_hash"),
+    Table.PRUNED_RECORDS: ("records", "sequence", "sequence"),  # After the insertions
 }
 
 
@@ -105,6 +107,7 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
         f"{_VERSION_1_SCHEMA} INSERT INTO replica VALUES ({node_count:d}, 0, 0);",
         f"{_VERSION_2_ADDITIONS} INSERT INTO redo_log VALUES ({first_frame_id:d});",
         _VERSION_3_CHANGES,
+        "",  # Version 4 may have records in the archive, which earlier releases would overlook.
     ][version:]
     if migrations:
         connection.create_function("compute_locator", 1, compute_locator)

@@ -2,33 +2,21 @@
 
 import asyncio
 import hashlib
-import struct
-import zlib
 from collections.abc import Callable, Sequence
 
+from consentry.ledger.archive.format import MANIFEST_PREFIX
+from consentry.ledger.archive.reader import ArchiveReader
 from consentry.ledger.database import Database
 from consentry.ledger.fingerprints import RecentFingerprints, compute_fingerprint
 from consentry.ledger.group_commit import GroupCommit
-from consentry.ledger.index import Entry, RecordIndex
-from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.index import Entry, RecordIndex, compute_checksum
+from consentry.ledger.interface import CLOSED_PREFIX, Record, get_precedence
 from consentry.ledger.messages import Register
 from consentry.ledger.schema import REPLICA_ROW_KEY, Table
 from consentry.model.encoding import decode, encode
 
 # Boot ids are records, so that anti-entropy merges the sets incrementally.
 BOOT_PREFIX = "boot/"
-
-_pack_time = struct.Struct("<d").pack
-
-
-def compute_checksum(record: Record) -> int:
-    """Return a number that distinguishes different contents under one key."""
-    return zlib.crc32(record.value, zlib.crc32(_pack_time(record.time)))
-
-
-def get_precedence(record: Record) -> tuple[float, bytes]:
-    """Return the sort key by which the lowest of several records under one key wins."""
-    return record.time, record.value
 
 
 def _list_related_keys(records: Sequence[Record]) -> list[str]:
@@ -49,7 +37,8 @@ class Store:
 
     def __init__(self, database: Database) -> None:
         self.commits = commits = GroupCommit(database, self._release_memory)
-        self.index = RecordIndex(commits)
+        self.archive = ArchiveReader(database.archive_files)
+        self.index = RecordIndex(commits, self.archive)
         self._write = commits.write
         self._entries = self.index.cached_entries
         self.listeners: list[Callable[[Record, bool], None]] = []  # (record, is_new_key)
@@ -64,6 +53,7 @@ class Store:
 
     def _release_memory(self) -> None:
         self.index.clear_caches()
+        self.archive.clear_caches()
         self.fingerprints = RecentFingerprints(self.commits.last_sequence)
 
     def get_records(self, keys: Sequence[str]) -> list[Record]:
@@ -104,6 +94,29 @@ class Store:
             self.fingerprints.add_superseded(fingerprint)
         for record, checksum, fingerprint in accepted.values():
             self._insert(record, checksum, fingerprint)
+        for key in accepted:  # Afterwards, since it clears the cache that `_insert` relies on
+            if key.startswith(MANIFEST_PREFIX):
+                self.index.add_manifest(accepted[key][0])
+
+    def prune_row(self, entry: Entry) -> None:
+        """Delete the row of a record that the archive holds."""
+        self.commits.verify_writable()
+        self._close(entry)
+        # The next boot continues from the last row's sequence, which peers' cursors may refer to.
+        if entry.sequence != self.commits.last_sequence:
+            self._write(Table.PRUNED_RECORDS, entry.sequence, None)
+
+    def close_if_archived(self, entry: Entry) -> None:
+        """Close an open row whose closure this replica has received only through the archive."""
+        if self.archive.find_record(CLOSED_PREFIX + entry.key):
+            self.commits.verify_writable()
+            self._close(entry)
+
+    def drop_register_if_archived(self, key: str) -> None:
+        if key in self.registers and self.archive.find_record(key):
+            self.commits.verify_writable()
+            del self.registers[key]
+            self._write(Table.REGISTERS, key, None)
 
     def _insert(self, record: Record, checksum: int, fingerprint: int) -> None:
         key, group = record.key, record.group

@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -55,7 +56,11 @@ def write_file(path: Path, data: bytes, *, mode: int = 0o600) -> None:
 
 def sync_tree(directory: Path) -> None:
     """Make `directory` and everything in it durable."""
-    for path in (*directory.rglob("*"), directory, directory.parent):
+    sync_paths([*directory.rglob("*"), directory, directory.parent])
+
+
+def sync_paths(paths: Iterable[Path]) -> None:
+    for path in paths:
         descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)

@@ -123,7 +123,7 @@ async def _start_node(
 
     await context.ledger.wait_until_active()
     context.roster_store.load_local()
-    for component in (context.blobs, context.tables, context.services):
+    for component in (context.blobs, context.tables, context.services, context.ledger.archiver):
         component.start()
         components.push_async_callback(component.stop)
     trim_heap_periodically()

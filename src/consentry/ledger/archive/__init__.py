@@ -1,0 +1,1 @@
+"""Moves finished history out of SQLite into replicated files. See docs/archive.md."""

@@ -1,0 +1,113 @@
+"""The stored format of the archive. No I/O.
+
+A segment consists of data files, one index file, and a `Manifest` in the ledger that names them
+all by their SHA-256. A data file is a zstd frame of a MessagePack array of records. The index file
+is a sorted array of little-endian 64-bit integers: 48 bits of a term's hash, then the number of a
+data file that has the term. Each file starts with `_HEADER`, whose last byte is the version.
+"""
+
+import hashlib
+import sys
+from array import array
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import zstandard
+from msgspec import Struct
+
+from consentry.ledger.archive.rule import get_kind
+from consentry.ledger.interface import Record
+from consentry.ledger.locators import find_tag
+from consentry.model.encoding import encode
+
+MANIFEST_TOPIC = "archive"
+MANIFEST_PREFIX = "archive/"
+
+_HEADER = b"CSYARCH\x01"
+_FILE_NUMBER_BITS = 16
+_decode_records = msgspec.msgpack.Decoder(list[Record]).decode
+
+assert sys.byteorder == "little"  # The index is searched in place.
+
+
+class DataFile(Struct, frozen=True, array_like=True, gc=False):
+    digest: str
+    start_time: float
+    end_time: float  # Inclusive
+
+
+class Manifest(Struct, frozen=True):
+    index_digest: str
+    files: tuple[DataFile, ...]
+
+    def list_digests(self) -> list[str]:
+        return [*(file.digest for file in self.files), self.index_digest]
+
+    def create_record(self, now: float) -> Record:
+        """The key depends only on the contents, so no two segments can compete for one key."""
+        value = encode(self)
+        return Record(MANIFEST_PREFIX + compute_file_digest(value), value, now, "", MANIFEST_TOPIC)
+
+
+def compute_file_digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def encode_data_file(records: Sequence[Record]) -> bytes:
+    return _HEADER + zstandard.compress(msgspec.msgpack.encode(records))
+
+
+def decode_data_file(data: bytes) -> list[Record]:
+    return _decode_records(zstandard.decompress(data.removeprefix(_HEADER)))
+
+
+def get_key_term(key: str) -> str:
+    """The keys that share their first digest share a term, which also finds their prefixes."""
+    tag = find_tag(key, 64)
+    return f"key {key}" if tag is None else f"digest {tag:x}"
+
+
+def get_prefix_term(prefix: str) -> str:
+    return f"kind {get_kind(prefix)}" if find_tag(prefix) is None else get_key_term(prefix)
+
+
+def get_topic_term(topic: str, subject: str | None, key_prefix: str) -> str:
+    if subject is not None:
+        return f"subject {topic} {subject}"
+    kind, separator, _ = key_prefix.partition("/")
+    return f"topic {topic} {kind}" if separator else f"topic {topic}"
+
+
+def compute_index_items(records: Iterable[Record], file_number: int) -> list[int]:
+    terms: set[str] = set()
+    for record in records:
+        terms.update((get_key_term(record.key), get_prefix_term(record.key)))
+        if record.topic:
+            terms.add(get_topic_term(record.topic, None, ""))
+            terms.add(get_topic_term(record.topic, None, record.key))
+        if record.subject:
+            terms.add(get_topic_term(record.topic, record.subject, ""))
+    return [compute_term_hash(term) | file_number for term in terms]
+
+
+def compute_term_hash(term: str) -> int:
+    digest = hashlib.blake2b(term.encode(), digest_size=6).digest()
+    return int.from_bytes(digest) << _FILE_NUMBER_BITS
+
+
+def encode_index(items: Iterable[int]) -> bytes:
+    return _HEADER + array("Q", sorted(items)).tobytes()
+
+
+def decode_index(data: bytes) -> Sequence[int]:
+    return memoryview(data)[len(_HEADER) :].cast("Q")
+
+
+def find_file_numbers(index: Sequence[int], term_hash: int) -> list[int]:
+    numbers = []
+    position, end_item = bisect_left(index, term_hash), term_hash + (1 << _FILE_NUMBER_BITS)
+    while position < len(index) and index[position] < end_item:
+        numbers.append(index[position] - term_hash)
+        position += 1
+    return numbers

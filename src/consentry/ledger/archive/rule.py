@@ -1,0 +1,42 @@
+"""Which records may move into the archive.
+
+Archiving changes where a record is stored, never whether it exists: guards, reads, decisions and
+listings all search the archive too. So this rule, and the clock that it uses, affect only speed.
+A kind that is not listed stays in SQLite, as do scope revocations, policies, holds and rosters.
+"""
+
+from collections.abc import Callable
+
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+
+AGE_SECONDS_MIN = 30 * 86400.0
+
+# The records that every analysis adds. Stored archives rely on this set, so it must never shrink.
+_KINDS = frozenset(
+    """
+    contract plan review endorsement decision coverage origin slot
+    run proposed_outcome recipient receipt
+    permit permit_set release fence audit_index
+    computed placement failure delivered result result_origin blob deletion issued_receipt
+    """.split()  # noqa: SIM905
+)
+
+
+def get_kind(key: str) -> str:
+    """Return the first component of `key`, or of the key that it closes."""
+    return key.removeprefix(CLOSED_PREFIX).partition("/")[0]
+
+
+def has_archived_kind(key: str) -> bool:
+    return get_kind(key) in _KINDS
+
+
+def is_archivable(record: Record, now: float, get_record: Callable[[str], Record | None]) -> bool:
+    """Return whether `record` is old and, if it has a group, was closed equally long ago."""
+    cutoff_time = now - AGE_SECONDS_MIN
+    if not has_archived_kind(record.key) or record.time >= cutoff_time:
+        return False
+    if not record.group:
+        return True
+    closure = get_record(CLOSED_PREFIX + record.key)
+    return closure is not None and closure.time < cutoff_time

@@ -1,0 +1,255 @@
+"""Archiving loses no record and revives none, and each of its safety rules is necessary."""
+
+import asyncio
+import contextlib
+from collections import Counter
+
+import pytest
+
+from consentry.ledger.interface import Record
+from consentry.model.errors import UnavailableError
+from tests.simulation.ledger.archive_schedule import (
+    OLD_TIME,
+    ArchiveHistory,
+    ArchivingMachine,
+    run_archive_schedule,
+    shorten_archive_intervals,
+    verify_archived_state,
+)
+from tests.simulation.loop import Violation
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+from tests.simulation.world import EPOCH_SECONDS, World
+
+SETTLING_SECONDS = 90
+
+
+@contextlib.asynccontextmanager
+async def start_member(seed, node_count=3):
+    """Yield a member whose old records are stored everywhere, and are not archived yet."""
+    with shorten_archive_intervals():
+        world = World(seed, {"bank": node_count}, ArchivingMachine)
+        history, machines = ArchiveHistory(world), list(world.machines.values())
+        await world.boot_all()
+        for index in range(4):
+            await history.add_contract(machines[0].ledger, OLD_TIME, is_open=index == 0)
+        await asyncio.sleep(1.5)
+        yield world, history, machines
+        await world.boot_all()
+        await asyncio.sleep(SETTLING_SECONDS)
+        await verify_archived_state(world, history)
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(SETTLING_SECONDS):
+        while not condition():
+            await asyncio.sleep(0.0005)
+
+
+async def replace_writer_after_manifest(seed):
+    async with start_member(seed) as (world, _, machines):
+        await wait_until(lambda: has_manifest(machines[0]))
+        (manifest,) = machines[0].ledger._store.archive.manifests.values()
+        for machine in machines:
+            has_files = set(manifest.list_digests()) <= set(machine.disk.image.archive_files)
+            world.require(has_files, "durability", f"the manifest precedes {machine.node}'s files")
+        await wait_until(lambda: has_manifest(machines[1]))
+        machines[0].restore()
+
+
+def has_manifest(machine):
+    return bool(machine.ledger._store.archive.manifests)
+
+
+async def restore_disk_with_open_permit(seed):
+    async with start_member(seed) as (world, history, machines):
+        key = history.get_open_keys().pop()
+        image = machines[2].disk.image
+        closure = Record(f"closed/{key}", b"", OLD_TIME)
+        await machines[0].ledger.append([closure])
+        history.records[closure.key] = closure
+        history.retained_keys.remove(key)
+        await history.add_contract(machines[0].ledger, OLD_TIME)
+        await asyncio.sleep(SETTLING_SECONDS)
+        machines[2].restore(image)
+        await world.boot_all()
+        open_records = machines[2].ledger.list_open_local("permit")
+        world.require(not open_records, "open", "an old disk has reopened an archived permit")
+
+
+async def append_preceding_version(seed):
+    async with start_member(seed) as (_, history, machines):
+        await asyncio.sleep(SETTLING_SECONDS)
+        key = f"fence/{history.contract_ids[0]}"
+        history.records[key] = Record(key, b"earlier", OLD_TIME - 1)
+        await machines[1].ledger.append([history.records[key]])
+        await asyncio.sleep(5)
+        for machine in machines[1:]:  # Its next pass meets the row before it is archived again.
+            machine.ledger.archiver._has_new_manifest.set()
+        await asyncio.sleep(SETTLING_SECONDS)
+        for machine in machines:
+            actual = machine.ledger.get_local(key)
+            history.world.require(actual == history.records[key], "durability", f"read {actual}")
+        await history.add_contract(machines[0].ledger, OLD_TIME)
+
+
+async def lose_all_copies(seed):
+    """Old keys are then refused, and never reported as absent. New keys are unaffected."""
+    async with start_member(seed) as (world, history, machines):
+        await asyncio.sleep(SETTLING_SECONDS)
+        files = machines[0].disk.image.archive_files
+        manifests = machines[0].ledger._store.archive.manifests.values()
+        digests = [file.digest for manifest in manifests for file in manifest.files]
+        for machine in machines:
+            machine.crash()
+            for digest in digests:
+                machine.disk.set_archive_file(digest, b"corrupt")
+        await world.boot_all()
+        for check in (history.verify_guard, history.verify_read, history.verify_decision):
+            with pytest.raises(UnavailableError):
+                await check(machines[1].ledger, history.contract_ids[1])
+        await history.add_contract(machines[1].ledger, EPOCH_SECONDS)
+        await history.verify_read(machines[2].ledger, history.contract_ids[-1])
+        for digest in digests:  # From a backup, to one node
+            machines[2].disk.set_archive_file(digest, files[digest])
+
+
+async def corrupt_only_index(seed):
+    async with start_member(seed, node_count=1) as (_, _, (machine,)):
+        await asyncio.sleep(SETTLING_SECONDS)
+        machine.crash()
+        for manifest in machine.ledger._store.archive.manifests.values():
+            machine.disk.set_archive_file(manifest.index_digest, b"corrupt")
+
+
+async def replace_every_disk_in_turn(seed):
+    async with start_member(seed) as (world, _, machines):
+        await asyncio.sleep(SETTLING_SECONDS)
+        for machine in machines:
+            machine.restore()
+            await world.boot_all()
+            await wait_until(lambda machine=machine: not machine.ledger.archive.is_restoring)
+
+
+SCENARIOS = [
+    replace_writer_after_manifest,
+    restore_disk_with_open_permit,
+    append_preceding_version,
+    lose_all_copies,
+    corrupt_only_index,
+    replace_every_disk_in_turn,
+]
+_ARCHIVER = "ledger.archive.archiver:Archiver"
+_INDEX = "ledger.index:RecordIndex"
+_READER = "ledger.archive.reader:ArchiveReader"
+_REPLICATION = "ledger.archive.replication:ArchiveReplication"
+_RULE = "ledger.archive.rule:is_archivable"
+# Each removes one rule, and names the schedule that must detect it.
+MUTATIONS = {
+    "lookup_ignores_archive": (
+        Edit(f"{_INDEX}.cache_entries", "bool(self._archive.manifests)", "False"),
+        run_archive_schedule,
+    ),
+    "last_key_ignores_archive": (
+        Edit(f"{_INDEX}._find_last", "self._archive.find_last_key(prefix)", "None"),
+        run_archive_schedule,
+    ),
+    "listing_ignores_archive": (
+        Edit(f"{_INDEX}.find_topic_entries", "not self._archive.manifests", "True"),
+        run_archive_schedule,
+    ),
+    "listing_stops_at_first_full_page": (
+        Edit(f"{_READER}.list_topic_records", "min(end, sign * matches[-1].time)", "-math.inf"),
+        run_archive_schedule,
+    ),
+    "open_record_archived": (Edit(_RULE, "if not record.group", "if True"), run_archive_schedule),
+    "file_not_verified": (
+        Edit(f"{_READER}.read_verified_file", "compute_file_digest(data) != digest", "not data"),
+        run_archive_schedule,
+    ),
+    "unreadable_file_counts_as_empty": (
+        Edit(
+            f"{_READER}.find_record",
+            "for file in files]",
+            "for file in files if self.files.read_file(file.digest) != b'corrupt']",
+        ),
+        lose_all_copies,
+    ),
+    "manifest_precedes_replication": (
+        Edit(f"{_REPLICATION}.distribute_file", "in self._peers", "in []"),
+        replace_writer_after_manifest,
+    ),
+    "replacement_ready_without_files": (
+        Edit(f"{_REPLICATION}._restore_files", "while remaining:", "while False:"),
+        replace_every_disk_in_turn,
+    ),
+    "preceding_version_pruned": (
+        Edit(
+            f"{_ARCHIVER}._is_archived",
+            "get_precedence(archived) <= get_precedence(record)",
+            "True",
+        ),
+        append_preceding_version,
+    ),
+    "old_disk_keeps_open_rows": (
+        Edit(f"{_ARCHIVER}.prepare_replica", "await self._discard_superseded_state()", "None"),
+        restore_disk_with_open_permit,
+    ),
+    "archived_rows_kept": (
+        Edit(f"{_ARCHIVER}._prune_rows", "if self._is_archived(entry)", "if False"),
+        run_archive_schedule,
+    ),
+}
+
+
+@pytest.mark.parametrize("first_seed", range(0, 24, 12))
+def test_random_schedules_have_no_violation(first_seed):
+    counts = Counter()
+    for seed in range(first_seed, first_seed + 12):
+        counts.update(run_simulation(run_archive_schedule(seed)))
+    assert counts["completed operations"] > 100
+    assert counts["corrupted files"] > 5
+    assert counts["segments written during faults"] > 5
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_scenario_has_no_violation(scenario):
+    run_simulation(scenario(0))
+
+
+@pytest.mark.parametrize("node_index", [0, 1])
+def test_crash_at_each_step_loses_nothing(node_index):
+    """A step ends when the node's disk changes, from the first file until the rows are deleted."""
+
+    async def crash_after_steps(step_count):
+        async with start_member(0) as (_, _, machines):
+            machine = machines[node_index]
+            await wait_until(lambda: machine.disk.image.archive_files)
+            for _ in range(step_count):
+                image = machine.disk.image
+                if not any(image.list_keys("contract/")):
+                    return False
+                while machine.disk.image is image:
+                    await asyncio.sleep(0.0001 if not has_manifest(machine) else 0.01)
+            machine.crash(is_power_loss=True)
+            return True
+
+    step_count = 0
+    while run_simulation(crash_after_steps(step_count)):
+        step_count += 1
+    assert step_count >= 5
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_removed_rule_is_detected(name):
+    edit, schedule = MUTATIONS[name]
+    with apply_mutation([edit]):
+        for seed in range(40):
+            try:
+                run_simulation(schedule(seed))
+            except Violation as violation:
+                if violation.name != "liveness":
+                    return
+            except Exception:  # It shows only that the mutation breaks something.
+                continue
+    pytest.fail(f"no schedule detected the mutation {name}")
