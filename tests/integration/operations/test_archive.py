@@ -56,6 +56,8 @@ def test_archived_history_stays_searchable_and_binding(tmp_path):
         officer = alliance.connect(MEMBER, "officer")
         officer.revoke(contract_id=run.contract_id)  # Its acknowledgment closes the permits.
         contract_id = run.contract_id
+    with alliance:
+        alliance.start()  # Recovery makes the replicas agree, which `write_history` requires.
     write_history(alliance, History(MEMBER, ESCROW, [contract_id], contract_id, DAY_COUNT, 1, 0))
     for index in NODE_INDEXES:
         execute_statement(

@@ -120,16 +120,22 @@ class Archiver:
         is_old = any(entry.time < due_time for entry in self._find_oldest_contract())
         return is_old and not self._is_oldest_contract_archived()
 
-    async def _iter_rows(self) -> AsyncIterator[Entry]:
-        """Yield the rows of the archived kinds, in log order."""
+    async def _iter_rows(self, includes_oldest_contract: bool) -> AsyncIterator[Entry]:
+        """Yield the rows of the archived kinds in log order, but the oldest contract last.
+
+        That row is what starts a pass, so an interrupted pass starts again.
+        """
+        oldest_entries = self._find_oldest_contract()
         index, commits = self._store.index, self._store.commits
         sequence, end_sequence = 0, commits.last_sequence
         while sequence < end_sequence and (entries := index.list_log(sequence, _PAGE_SIZE)):
             sequence = entries[-1].sequence
             for entry in entries:
-                if has_archived_kind(entry.key):
+                if has_archived_kind(entry.key) and entry not in oldest_entries:
                     yield entry
             await asyncio.sleep(_PAUSE_SECONDS)
+        for entry in oldest_entries if includes_oldest_contract else ():
+            yield entry
 
     async def _write_segments(self) -> None:
         now = self._environment.get_time()
@@ -151,7 +157,7 @@ class Archiver:
         records: dict[str, Record] = {}
         byte_count = 0
         get_record = self._store.get_record
-        async for entry in self._iter_rows():
+        async for entry in self._iter_rows(includes_oldest_contract=True):
             if entry.time >= now - AGE_SECONDS_MIN or self._is_archived(entry):
                 continue
             if (record := get_record(entry.key)) and is_archivable(record, now, get_record):
@@ -197,7 +203,7 @@ class Archiver:
         # A row may be a later version of an archived record, so its time sets no bound.
         await self._discard_superseded_state()
         row_count, segment_count = 0, len(store.archive.manifests)
-        async for entry in self._iter_rows():
+        async for entry in self._iter_rows(self._is_oldest_contract_archived()):
             if self._is_archived(entry):
                 store.prune_row(entry)
                 if (row_count := row_count + 1) % _PAGE_SIZE == 0:
