@@ -94,6 +94,8 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "no_quorum", f"no answer from {', '.join(suspected_nodes)}"
     if context.blobs.is_restoring:
         return "recovering", "copying table parts and results from the member's other nodes"
+    if context.ledger.archive.is_restoring:
+        return "recovering", "copying archive files from the member's other nodes"
     if (sandbox_error := context.engine.get_sandbox_error()) is not None:
         return "no_sandbox", sandbox_error
     if context.services.hold.is_held_locally:  # Still ready, since officers need its API.
