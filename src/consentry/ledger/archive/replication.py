@@ -112,9 +112,12 @@ class ArchiveReplication:
             _logger.error("cannot list the archive: %s", error)
             return False
         failed_digests = set()
+        queue = sorted(remaining)
         while remaining:
             # Files that a lookup has needed come first.
-            digest = min(unreadable & remaining) if unreadable & remaining else max(remaining)
+            digest = min(needed) if (needed := unreadable & remaining) else queue.pop()
+            if digest not in remaining:
+                continue
             remaining.remove(digest)
             try:
                 await self.restore_file(digest)
