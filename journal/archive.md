@@ -44,6 +44,9 @@ The schema version is now 4, so that an earlier release refuses a ledger whose a
 
 After both fixes, 400 schedules with 21,755 checked operations and 2,159 corrupted files had no violation.
 
+Reading the callers found a third: the search for a short contract id lists by key prefix, and would have read
+every file. A term is now the first 8 digits of a digest, which is also the shortest id.
+
 ## Measurements
 
 `python -m bench.archive`: a member of 3 nodes with 100 contracts a day, copied from 14 real analyses. The

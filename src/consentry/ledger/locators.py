@@ -32,10 +32,10 @@ def compute_locator_range(prefix: str) -> tuple[bytes, bytes]:
     return start, start + _LAST_BYTE
 
 
-def find_tag(key: str, bit_count: int = TAG_BITS) -> int | None:
-    """Return the leading `bit_count` bits of the first digest of `key`, if it has one."""
+def find_tag(key: str) -> int | None:
+    """Return the leading `TAG_BITS` of the first digest of `key`, if it has one."""
     match = _search_digest(key)
-    return None if match is None else int(match[1][: bit_count // 4], 16)
+    return None if match is None else int(match[1][: TAG_BITS // 4], 16)
 
 
 def compute_tag_range(first_tag: int, last_tag: int) -> tuple[bytes, bytes]:

@@ -108,7 +108,8 @@ class ArchiveHistory:
 
     async def verify_listing(self, ledger, contract_id):
         random = self.world.random
-        subject, prefix = random.choice([None, contract_id]), random.choice(["", "decision/"])
+        subject = random.choice([None, contract_id])
+        prefix = random.choice(["", "decision/", f"decision/{contract_id[: random.randint(7, 9)]}"])
         is_descending, limit = random.random() < 0.5, random.choice([3, 10])
         expected = [
             record

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
 
@@ -238,6 +239,26 @@ def test_crash_at_each_step_loses_nothing(node_index):
     while run_simulation(crash_after_steps(step_count)):
         step_count += 1
     assert step_count >= 5
+
+
+def test_lookup_reads_only_the_files_that_it_needs():
+    async def count_file_reads():
+        async with start_member(0) as (_, history, machines):
+            ledger, reader = machines[0].ledger, machines[0].ledger._store.archive
+            for _ in range(20):
+                await history.add_contract(ledger, OLD_TIME)
+            await asyncio.sleep(SETTLING_SECONDS)
+            assert len(machines[0].disk.image.archive_files) > 12
+            reader.clear_caches()
+            with patch.object(reader.files, "read_file", wraps=reader.files.read_file) as read_file:
+                await history.add_contract(ledger, EPOCH_SECONDS)
+                assert read_file.call_count == 0
+                key = f"contract/{history.contract_ids[10]}"
+                records = await ledger.list_records("contract", key_prefix=key[:17], limit=2)
+                assert records == [history.records[key]]
+                assert read_file.call_count <= 2
+
+    run_simulation(count_file_reads())
 
 
 @pytest.mark.parametrize("name", MUTATIONS)

@@ -7,6 +7,7 @@ data file that has the term. Each file starts with `_HEADER`, whose last byte is
 """
 
 import hashlib
+import re
 import sys
 from array import array
 from bisect import bisect_left
@@ -26,6 +27,7 @@ MANIFEST_PREFIX = "archive/"
 
 _HEADER = b"CSYARCH\x01"
 _FILE_NUMBER_BITS = 16
+_match_short_id = re.compile(r"[^/]+/([0-9a-f]{8})").match
 _decode_records = msgspec.msgpack.Decoder(list[Record]).decode
 
 assert sys.byteorder == "little"  # The index is searched in place.
@@ -63,9 +65,9 @@ def decode_data_file(data: bytes) -> list[Record]:
 
 
 def get_key_term(key: str) -> str:
-    """The keys that share their first digest share a term, which also finds their prefixes."""
-    tag = find_tag(key, 64)
-    return f"key {key}" if tag is None else f"digest {tag:x}"
+    """Keys whose first digests start with the same 8 digits share a term."""
+    tag = find_tag(key)
+    return f"key {key}" if tag is None else f"digest {tag:08x}"
 
 
 def get_prefix_term(prefix: str) -> str:
@@ -75,6 +77,8 @@ def get_prefix_term(prefix: str) -> str:
 def get_topic_term(topic: str, subject: str | None, key_prefix: str) -> str:
     if subject is not None:
         return f"subject {topic} {subject}"
+    if match := _match_short_id(key_prefix):
+        return f"digest {match[1]}"
     kind, separator, _ = key_prefix.partition("/")
     return f"topic {topic} {kind}" if separator else f"topic {topic}"
 
@@ -84,8 +88,8 @@ def compute_index_items(records: Iterable[Record], file_number: int) -> list[int
     for record in records:
         terms.update((get_key_term(record.key), get_prefix_term(record.key)))
         if record.topic:
-            terms.add(get_topic_term(record.topic, None, ""))
-            terms.add(get_topic_term(record.topic, None, record.key))
+            prefixes = ("", record.key[: record.key.find("/") + 1], record.key)
+            terms.update(get_topic_term(record.topic, None, prefix) for prefix in prefixes)
         if record.subject:
             terms.add(get_topic_term(record.topic, record.subject, ""))
     return [compute_term_hash(term) | file_number for term in terms]

@@ -104,18 +104,16 @@ class ArchiveReader:
         start = -math.inf if query.cursor is None else sign * query.cursor[0]
         end = math.inf if end_time is None else sign * end_time
         files = self._find_files(get_topic_term(query.topic, query.subject, query.key_prefix))
-        ranges = sorted(
+        ranges = (
             (-file.end_time, -file.start_time, file.digest)
             if query.is_descending
             else (file.start_time, file.end_time, file.digest)
             for file in files
         )
         matches: list[Record] = []
-        for file_start, file_end, digest in ranges:
+        for file_start, _, digest in sorted(r for r in ranges if r[0] <= end and r[1] >= start):
             if file_start > end:
                 break
-            if file_end < start:
-                continue
             matches += [
                 item
                 for item in self._load_records(digest).values()
