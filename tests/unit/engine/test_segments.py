@@ -120,6 +120,17 @@ def test_packed_segment_keeps_columns_without_an_encoding_in_order(is_compressed
     assert decode_segment(segment, data).equals(batch)
 
 
+@pytest.mark.parametrize("row_count", [8, 8000])
+def test_segment_omits_the_contents_of_null_slots(row_count):
+    def encode_with_hidden_value(value):
+        values = struct.pack("<2q", 2**62, value) * (row_count // 2)
+        buffers = [pyarrow.py_buffer(data) for data in (b"\x55" * (row_count // 8), values)]
+        column = pyarrow.Array.from_buffers(pyarrow.int64(), row_count, buffers)
+        return encode_batch(pyarrow.record_batch({"id": column}).slice(2))
+
+    assert encode_with_hidden_value(0) == encode_with_hidden_value(123456789)
+
+
 def test_oversized_batch_is_split_in_order():
     batch = pyarrow.record_batch({"text": [str(index) * (1 << 20) for index in range(40)]})
     pieces = list(split_batch(batch))

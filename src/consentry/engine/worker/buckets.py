@@ -13,7 +13,7 @@ from consentry.engine.interface import BucketHash
 from consentry.engine.messages import LimitError
 from consentry.engine.worker.segments import (
     EncodedSegment,
-    clear_null_slots,
+    clear_unencodable_null_slots,
     encode_segment,
     split_batch,
 )
@@ -46,7 +46,7 @@ def encode_buckets(
     batches: Iterable[pyarrow.RecordBatch], bucket_hash: BucketHash | None, is_compressed: bool
 ) -> Iterator[tuple[int, EncodedSegment]]:
     """Encode the output of `format_bucket_query`. Without a hash, every row is in bucket 0."""
-    batches = map(clear_null_slots, batches)
+    batches = map(clear_unencodable_null_slots, batches)
     for bucket, batch in _group_rows(batches) if bucket_hash else zip(repeat(0), batches):
         for piece in split_batch(batch):
             segment, data = encode_segment(piece, is_compressed)

@@ -1,7 +1,7 @@
 """Converts between record batches and segments."""
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -95,7 +95,20 @@ def clear_null_slots(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
     DuckDB leaves there whatever its vector held: rows that a filter excluded, or freed memory of
     the process. Call this before a batch leaves the node, and before slicing it.
     """
-    columns = [_clear_null_slots(column) for column in batch.columns]
+    return _clear_columns(batch, lambda _: True)
+
+
+def clear_unencodable_null_slots(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
+    """Like `clear_null_slots`, for only the columns that `encode_segment` would copy unchanged."""
+    return _clear_columns(batch, lambda column_type: not is_encodable(column_type))
+
+
+def _clear_columns(
+    batch: pyarrow.RecordBatch, is_selected: Callable[[pyarrow.DataType], bool]
+) -> pyarrow.RecordBatch:
+    columns = [
+        _clear_null_slots(item) if is_selected(item.type) else item for item in batch.columns
+    ]
     return pyarrow.RecordBatch.from_arrays(columns, schema=batch.schema)
 
 
@@ -119,7 +132,7 @@ def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
 def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSegment:
     row_count = batch.num_rows
     if row_count not in _PACKED_ROW_COUNTS or not any(map(is_encodable, batch.schema.types)):
-        stream = _write_stream(batch)
+        stream = _write_stream(_clear_columns(batch, is_encodable))
         data = encode_block(stream, is_compressed)
         return Segment(row_count, len(data), None if data is stream else len(stream)), data
     columns, other_indexes, stream = [], [], memoryview(b"")
