@@ -10,10 +10,13 @@ from consentry.model.part_files import PartFile
 
 # Encoding and sending a byte costs about as much CPU time as filtering this many.
 OUTPUT_COST_FACTOR = 4
+BUCKETED_BYTES_MAX = 128 << 20  # The rows that a worker holds while it divides them into buckets
 
 _TASK_COST = 96 << 20  # About 0.1 s
 # Partial aggregates shrink with the rows that each covers, but a larger hash table is slower.
 _AGGREGATED_ROW_COUNT_MAX = 6 << 20
+# A task outputs a segment per bucket, and each has a fixed cost of about 0.5 ms.
+_BUCKET_BYTES_TARGET = 2 << 20
 _SELECTIVE_ROW_BYTES_MAX = 0.01  # A few rows of an estimate's sample
 
 
@@ -55,6 +58,10 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
     # An aggregate with few groups gains nothing from a long task.
     has_many_groups = scan.fragment.is_grouped and estimate.output_row_bytes >= 1
     row_count_max = _AGGREGATED_ROW_COUNT_MAX if has_many_groups else _TASK_COST / row_cost
+    if scan.bucket_hash is not None and estimate.output_row_bytes:
+        output_bytes = min(scan.bucket_hash.bucket_count * _BUCKET_BYTES_TARGET, BUCKETED_BYTES_MAX)
+        target = min(output_bytes / estimate.output_row_bytes, _AGGREGATED_ROW_COUNT_MAX)
+        row_count_max = max(row_count_max, target)
     is_selective = estimate.output_row_bytes < _SELECTIVE_ROW_BYTES_MAX
     for parts, row_count in _group_parts(scan.parts, estimate.row_counts, row_count_max):
         yield ScanTask(

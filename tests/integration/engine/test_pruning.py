@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.engine import database
+from consentry.engine.interface import BucketHash, ScanEstimate
 from consentry.engine.scan_tasks import list_scan_tasks
 from consentry.engine.worker.estimates import estimate_scan
 from consentry.model.parameters import create_parameters
@@ -171,3 +172,13 @@ def test_bounds_are_not_taken_from_a_corrupt_footer(daily_paths):
         create_filtered_scan(scan, "day = '2026-01-01'")
     daily_paths[0].write_bytes(data)
     assert len(read_ids(create_filtered_scan(scan, "day = '2026-01-01'"))) == 2000
+
+
+@pytest.mark.parametrize(("bucket_count", "expected_part_count"), [(5, 1), (160, 4)])
+def test_task_with_more_buckets_scans_more_parts(daily_paths, bucket_count, expected_part_count):
+    scan = replace(
+        create_part_scan("FROM source", *daily_paths),
+        bucket_hash=BucketHash("hash(id)", bucket_count, duckdb.__version__),
+        estimate=ScanEstimate((1 << 20,) * len(daily_paths), 8, 32),
+    )
+    assert {len(task.scan.parts) for task in list_scan_tasks([scan])} == {expected_part_count}

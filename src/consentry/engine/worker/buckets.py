@@ -11,6 +11,7 @@ import pyarrow.compute
 from consentry.engine.database import BATCH_ROW_COUNT
 from consentry.engine.interface import BucketHash
 from consentry.engine.messages import LimitError
+from consentry.engine.scan_tasks import BUCKETED_BYTES_MAX
 from consentry.engine.worker.segments import (
     EncodedSegment,
     clear_unencodable_null_slots,
@@ -19,8 +20,6 @@ from consentry.engine.worker.segments import (
 )
 from consentry.engine.worker.wire import SEGMENT_BYTES_MAX
 from consentry.model.errors import ConflictError
-
-_BUFFERED_BYTES_MAX = 64 << 20
 
 BucketBatch = tuple[int, pyarrow.RecordBatch]
 
@@ -74,7 +73,7 @@ def _group_rows(batches: Iterable[pyarrow.RecordBatch]) -> Iterator[BucketBatch]
             slices[bucket].append(rows)
             row_counts[bucket] += rows.num_rows
         buffered_bytes += batch.get_total_buffer_size()
-        if buffered_bytes >= _BUFFERED_BYTES_MAX:
+        if buffered_bytes >= BUCKETED_BYTES_MAX:
             yield from map(flush_bucket, sorted(slices))
             buffered_bytes = 0
     yield from map(flush_bucket, sorted(slices))
