@@ -213,6 +213,8 @@ def _copy_records(
         yield replace(
             record, key=key, value=value, time=record.time + shift_seconds, subject=subject
         )
-        if key.startswith("release/"):
-            for term in decode(value, ReleaseRecord).list_index_terms():
+        if key.startswith(("release/", "permit/")):
+            is_release = key.startswith("release/")
+            item = decode(value, ReleaseRecord) if is_release else decode(value, PermitRecord)
+            for term in item.list_index_terms():
                 yield Record(**get_audit_index_fields(term, record.time + shift_seconds))
