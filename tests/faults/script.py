@@ -50,7 +50,8 @@ class Script:
         self.add_record("b", "table_load", start, details=details)
 
     def add_policy(self, bank, start, **actions):
-        self.add_call("apply_policy", start, bank=bank, actions=actions, version=start)
+        fields = {"bank": bank, "actions": actions, "retains_inputs": True}
+        self.add_call("apply_policy", start, **fields, version=start)
         rules = [{"name": name, "action": action} for name, action in actions.items()]
         details = {"version": start, "policy": {"rules": rules}}
         return self.add_record(bank, "policy", start, details=details)
@@ -61,12 +62,13 @@ class Script:
             self.add_call(op, time, bank="b", member="a", version=time)
             self.add_record("b", "roster_change", time, details={"version": time})
 
-    def add_permits(self, key, attempt_kind, time):
+    def add_permits(self, key, attempt_kind, time, holder="e/0"):
         """Return the fields that name the attempt."""
         names = {"contract_id": f"contract_{key}", "run_id": f"run_{key}"}
         attempt = {**names, "attempt_id": f"{key}/{time}"}
+        details = {"attempt_kind": attempt_kind, "holder": holder}
         for bank in "ab":
-            self.add_record(bank, "permit", time, **attempt, details={"attempt_kind": attempt_kind})
+            self.add_record(bank, "permit", time, **attempt, details=details)
         return attempt
 
     def remove_record(self, bank, kind, time):

@@ -12,6 +12,7 @@ from tests.faults.checker.history import History
 from tests.faults.script import Script
 
 PURPOSE_SCOPE = {"bank": "b", "kind": "purpose", "name": "fraud"}
+RETENTION_SCOPE = {"bank": "b", "kind": "retention", "name": "payments"}
 
 
 def add_unclosed_release(script, key, start, end):
@@ -82,6 +83,43 @@ def add_failed_precondition(script):
     script.add_release("small", 101)
 
 
+def add_exchange(script, permitted_at, receiver="e/1"):
+    script.add_permits("first", "execution", permitted_at, holder=receiver)
+    script.add_transfer(12.5, 12.6).update(sender="e/0", receiver=receiver)
+
+
+def add_estimate(script, time):
+    script.records["b"].append({**script.first["release"], "kind": "estimate", "time": time})
+
+
+def add_key_proof(script, condition):
+    terms = {**script.reusing["terms"], "template": "local_join", "step": "unused"}
+    terms["condition"] = condition
+    script.add_status("submit", "proof", 100, "refused", "cancelled", bank="a", terms=terms)
+    script.add_record("a", "approval", 100, contract_id="contract_proof")
+    script.add_record("b", "approval", 100, contract_id="contract_proof")
+    script.add_release("proof", 101, "holders").update(columns=["holder_id"])
+
+
+def add_cells(script, key, start, reused_columns=(), retained_until=1000):
+    note = {"reused_columns": reused_columns, "retained_until": {"account_id": retained_until}}
+    release = script.add_analysis(key, start)["release"]
+    release["details"]["retention"] = note
+    return release
+
+
+def add_reuse_of_cells(script, retained_until=1000):
+    """The analysis `filling` adds cells at time 102, and the returned release opens them at 132."""
+    add_cells(script, "filling", 100, retained_until=retained_until)
+    return add_cells(script, "opening", 130, ["account_id"])
+
+
+def add_cells_without_a_term(script):
+    add_cells(script, "filling", 100)
+    for entry in script.entries:
+        entry.pop("retains_inputs", None)
+
+
 VIOLATIONS = {
     "P1": {
         "officer_approves_after_the_release": lambda s: s.add_reviewed_analysis("approve", 104),
@@ -118,6 +156,9 @@ VIOLATIONS = {
                 ("logged_as_another_kind", "transfer", {"kind": "release"}),
             ]
         },
+        "key_check_under_a_group_size": lambda s: add_key_proof(s, "false_group_size"),
+        "exchange_before_its_permits": lambda s: add_exchange(s, 13),
+        "exchange_with_another_member": lambda s: add_exchange(s, 11, "a/1"),
         "failed_approval_applies": lambda s: add_endorsement(s, 100.5, outcome="failed"),
         "conflicting_approval_applies": lambda s: add_endorsement(
             s, 100.5, outcome="failed", code="conflict"
@@ -183,6 +224,7 @@ VIOLATIONS = {
         "reuse": lambda s: s.add_analysis("during", 31, origin="first"),
         "release_without_a_permit": lambda s: s.remove_record("a", "permit", 10.2),
         "release_before_its_permits": lambda s: s.first["release"].update(time=10.1),
+        "estimate_before_its_permits": lambda s: add_estimate(s, 10.1),
         "join_keys_without_a_permit": lambda s: (
             s.add_join_keys(102, 103),
             s.remove_record("b", "permit", 101),
@@ -209,6 +251,30 @@ VIOLATIONS = {
         "release_for_a_second_run": lambda s: s.first["release"].update(run_id="other"),
         "non_recipient": lambda s: s.add_call("foreign_fetch", 42, bank="b", key="first"),
     },
+    "retention": {
+        "without_a_term": add_cells_without_a_term,
+        "of_another_column": lambda s: add_cells(s, "filling", 100).update(columns=["batch"]),
+        "keys_without_cells": lambda s: add_cells(s, "opening", 100, ["account_id"]),
+        "keys_for_another_node": lambda s: add_reuse_of_cells(s)["details"].update(receiver="e/1"),
+        "keys_after_the_expiry": lambda s: add_reuse_of_cells(s, retained_until=120),
+        "cells_while_revoked": lambda s: (
+            s.add_revocation(90, RETENTION_SCOPE),
+            add_cells(s, "filling", 100),
+        ),
+        "keys_after_a_reinstatement": lambda s: (
+            add_reuse_of_cells(s),
+            s.add_revocation(110, RETENTION_SCOPE),
+            s.add_call("reinstate", 120, **RETENTION_SCOPE),
+        ),
+        "keys_of_a_revoked_contract": lambda s: (
+            add_reuse_of_cells(s),
+            s.add_revocation(110, {"bank": "b", "kind": "contract", "name": "contract_filling"}),
+        ),
+        "keys_after_a_stricter_policy": lambda s: (
+            add_reuse_of_cells(s),
+            s.add_policy("b", 110, fraud="approve", other="reject"),
+        ),
+    },
     "operations": {
         "lost_removal": lambda s: (
             s.add_removal(42, 48),
@@ -233,6 +299,15 @@ PERMITTED = {
     "join_keys_stopped_in_time": lambda s: (
         s.add_join_keys(102, 105),
         s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
+    ),
+    "exchange": lambda s: add_exchange(s, 11),
+    "estimate": lambda s: add_estimate(s, 11),
+    "key_check": lambda s: add_key_proof(s, None),
+    "reuse_of_cells": add_reuse_of_cells,
+    "cells_of_a_new_term": lambda s: (
+        s.add_revocation(80, RETENTION_SCOPE),
+        s.add_call("reinstate", 90, **RETENTION_SCOPE),
+        add_reuse_of_cells(s),
     ),
     "listed_function": lambda s: s.add_analysis(
         "model", 100, function="add_nonce", purpose="fraud_2"

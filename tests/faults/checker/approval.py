@@ -23,6 +23,7 @@ def check_approval(history):
         elif any(status["state"] == "ready" for status in analysis.statuses):
             verdict.violations += _check_release_records(analysis)
     verdict.evidence.update(f"{t['kind']} transfers" for t in history.list_entries("transfer"))
+    verdict.evidence["exchanges within an escrow"] = len(history.list_entries("exchange"))
     for transfer in list_unexplained_transfers(history):
         verdict.violations.append(f"{describe_transfer(transfer)} with no earlier release record")
     verdict.require_evidence("release records")
@@ -49,9 +50,11 @@ def _check_release(history, record):
     if record["kind"] in ("release", "estimate"):
         senders, receivers = terms["owners"], terms["escrows"]
         is_declared = table in template.columns and set(columns) <= set(template.columns[table])
+        if dataset.is_key_proof(record) and terms["condition"] == "false_group_size":
+            yield f"{prefix} the proof of a key check under a minimum group size"
     else:
         senders, receivers = terms["escrows"], terms["owners"]
-        is_declared = [f"{table}.{name}" for name in columns] == [template.shared_join_key]
+        is_declared = len(columns) == 1 and f"{table}.{columns[0]}" in template.shared_join_keys
         if terms["condition"] == "false_group_size":  # A key is a value of a single row
             yield f"{prefix} join keys under a minimum group size"
     if not (is_declared and record["bank"] in senders and record["destination"] in receivers):

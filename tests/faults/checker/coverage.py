@@ -3,6 +3,8 @@
 from collections import Counter
 from itertools import accumulate
 
+from tests.faults.checker.dataset import ACCOUNT_COUNT, is_key_proof
+
 
 def count_features(history):
     """Count the delivered analyses by feature, and the downloads by client."""
@@ -19,7 +21,16 @@ def count_features(history):
                 o.terms["purpose"] != terms["purpose"] for o in origins
             ),
             "partitioned": any("buckets" in item["details"] for item in analysis.releases),
+            "with estimates": analysis.estimates,
             "with join keys": analysis.key_releases,
+            "traces": any(item["table"] == "wires" for item in analysis.key_releases),
+            "with a key check": any(map(is_key_proof, analysis.releases)),
+            "reduced by a key check": any(map(is_key_proof, analysis.releases))
+            and any(map(_is_reduced_release, analysis.releases)),
+            "with retained cells": any(
+                item["details"].get("retention", {}).get("reused_columns")
+                for item in analysis.releases
+            ),
             "with prunable parts": terms["template"] == "archive",
             "functions": terms["function"],
             "with conditions": terms["condition"],
@@ -31,6 +42,13 @@ def count_features(history):
         }
         counts.update(name for name, is_used in features.items() if is_used)
     return counts
+
+
+def _is_reduced_release(record):
+    """Return whether a plain stream of the names of holders is too small to hold all of them."""
+    details = record["details"]
+    is_plain = details.get("is_complete") and details.keys().isdisjoint(("buckets", "retention"))
+    return is_plain and "name" in record["columns"] and record["byte_count"] < 8 * ACCOUNT_COUNT
 
 
 def measure_peak_concurrency(history):

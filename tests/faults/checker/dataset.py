@@ -11,6 +11,7 @@ import duckdb
 ACCOUNT_COUNT = 600
 APPENDED_ROW_COUNT = 200
 WIRE_COUNT = 30_000
+FOREIGN_AMOUNT_MAX = 40  # A payment up to this amount may have the `holder_id` of another bank
 # Each batch of `archive` is a part with its own range of days. Together they exceed 4 MiB, from
 # which size an owner prunes parts.
 ARCHIVE_BATCH_COUNT = 4
@@ -24,7 +25,7 @@ JOIN_KEY_RULES = ("fraud_0", "fraud_1")  # Those with `allow_join_keys`
 class Template(NamedTuple):
     sql: str  # `{step}` is the name of the CTE that a contract may save
     columns: dict  # By table, the columns that may be released
-    shared_join_key: str | None = None  # The `table.column` whose values may go to the owners
+    shared_join_keys: tuple = ()  # Each `table.column` whose values may go to the owners
 
 
 _JOIN_SQL = """
@@ -87,7 +88,28 @@ TEMPLATES = {
         FROM alliance.payments p JOIN alliance.wires w ON w.note = p.note
         WHERE p.amount >= 800 AND p.amount >= $min_amount GROUP BY ALL""",
         {"payments": ("batch", "amount", "note"), "wires": ("account_id", "note")},
-        shared_join_key="payments.note",
+        shared_join_keys=("payments.note",),
+    ),
+    # An owner-local join. Its check fails only if `min_amount` admits the foreign holder ids.
+    "local_join": Template(
+        """SELECT p._owner AS owner, p.batch, count(*) AS pair_count,
+               sum(hash(h.name, p.amount) % 1000)::BIGINT AS checksum
+        FROM alliance.payments p JOIN alliance.holders h ON h.holder_id = p.holder_id
+        WHERE p.amount >= $min_amount AND p.payment_id % 4 = 0 GROUP BY ALL""",
+        {"payments": ("batch", "amount", "holder_id"), "holders": ("holder_id", "name")},
+    ),
+    "trace": Template(
+        """WITH RECURSIVE reached(owner, batch, wire_id, hop) AS (
+          SELECT _owner, batch, wire_id, 1 FROM alliance.payments
+          WHERE amount >= 500 AND amount >= $min_amount
+          UNION ALL
+          SELECT r.owner, r.batch, w.next_wire_id, r.hop + 1
+          FROM reached r JOIN alliance.wires w USING (wire_id) WHERE r.hop < 3)
+        SELECT owner, batch, count(*) AS hop_count,
+               sum(hash(wire_id, hop) % 1000)::BIGINT AS checksum
+        FROM reached GROUP BY ALL""",
+        {"payments": ("batch", "wire_id"), "wires": ("wire_id", "next_wire_id")},
+        shared_join_keys=("payments.wire_id", "wires.next_wire_id"),
     ),
     # Each `min_amount` is the first day of a batch, and 999 is the last day of the last one.
     "archive": Template(
@@ -155,13 +177,18 @@ def list_tables(template):
     return list(TEMPLATES[template].columns)
 
 
+def is_key_proof(record):
+    """Return whether a release holds the key range for the check of `local_join`."""
+    return (record["table"], list(record["columns"])) == ("holders", ["holder_id"])
+
+
 def find_rule(terms):
     """Return the name of the only rule that can approve a contract with `terms`, or None."""
     purpose, function = terms["purpose"], terms["function"]
     rule = purpose  # Each rule is named after the purpose that it approves
     if function is not None:
         rule = FUNCTION_RULE if (purpose, function) == (FUNCTION_PURPOSE, "add_nonce") else None
-    if TEMPLATES[terms["template"]].shared_join_key and rule not in JOIN_KEY_RULES:
+    if TEMPLATES[terms["template"]].shared_join_keys and rule not in JOIN_KEY_RULES:
         return None
     return rule
 
@@ -169,18 +196,27 @@ def find_rule(terms):
 def create_rows(table, bank, batch, row_count, seed):
     """Return one batch as an Arrow table. It depends only on the arguments."""
     key = "$seed, $bank, $batch, n"
+    # Each bank has a range of wire and holder ids, which starts at its number times `WIRE_COUNT`.
+    own_start = f"coalesce(try_cast(right($bank, 2) AS BIGINT), 0) * {WIRE_COUNT}"
+    any_start = f"(1 + hash({key}, 'bank') % 6)::BIGINT * {WIRE_COUNT}"
+    offset = f"(hash({key}, 'offset') % {WIRE_COUNT})::BIGINT"
     columns = {
         "payments": f"""$batch::INTEGER AS batch, (hash({key}) >> 1)::BIGINT AS payment_id,
             (hash({key}, 'account') % {ACCOUNT_COUNT})::BIGINT AS account_id,
             (hash({key}, 'amount') % 1000)::BIGINT AS amount,
-            md5(concat($seed, hash({key}, 'note') % {WIRE_COUNT})) AS note""",
-        "holders": f"n AS account_id, (hash({key}) % 8)::BIGINT AS region",
+            md5(concat($seed, hash({key}, 'note') % {WIRE_COUNT})) AS note,
+            {own_start} + {offset} AS wire_id,
+            if(amount > {FOREIGN_AMOUNT_MAX}, {own_start} + account_id // 8 * 8,
+               {any_start} + account_id) AS holder_id""",
+        "holders": f"""n AS account_id, (hash({key}) % 8)::BIGINT AS region,
+            {own_start} + n AS holder_id, md5(concat({key})) AS name""",
         "archive": f"""(hash({key}, 'archive') % {ACCOUNT_COUNT})::BIGINT AS account_id,
             ($batch * 250 + nullif(n % 251, 250))::INTEGER AS archive_day,
             if(n % 7 = 0, NULL, md5(concat({key}))) AS note""",
         # Each payment has the note of one wire of every bank.
         "wires": f"""(hash({key}, 'wire') % {ACCOUNT_COUNT})::BIGINT AS account_id,
-            (hash({key}, 'bucket') % 50)::BIGINT AS bucket, md5(concat($seed, n)) AS note""",
+            (hash({key}, 'bucket') % 50)::BIGINT AS bucket, md5(concat($seed, n)) AS note,
+            {own_start} + n AS wire_id, {any_start} + {offset} AS next_wire_id""",
     }
     parameters = {"seed": seed, "bank": bank, "batch": batch}
     sql = f"SELECT {columns[table]} FROM range({row_count}) AS numbers(n)"

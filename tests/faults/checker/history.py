@@ -8,9 +8,12 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
+from itertools import pairwise, permutations
 from operator import itemgetter
 
 from tests.faults.checker.dataset import find_rule, list_tables
+
+_EXCHANGE_DELAY_SECONDS_MAX = 120.0  # After the permits of both ends
 
 
 @dataclass(eq=False)
@@ -23,7 +26,8 @@ class Analysis:
     submitted_at: float  # The start of the first `submit`
     statuses: list = field(default_factory=list)  # Entries that returned a status
     fetches: list = field(default_factory=list)
-    releases: list = field(default_factory=list)  # Audit records, as are the next three
+    releases: list = field(default_factory=list)  # Audit records, as are the next four
+    estimates: list = field(default_factory=list)
     key_releases: list = field(default_factory=list)
     deliveries: list = field(default_factory=list)
     permits: list = field(default_factory=list)
@@ -87,6 +91,18 @@ class Analysis:
     def list_permits(self, attempt_kind):
         return [item for item in self.permits if item["details"]["attempt_kind"] == attempt_kind]
 
+    def list_permitted_holders(self):
+        """Return the holder of each execution with every permit, and the time of its last one."""
+        attempts = defaultdict(dict)
+        for permit in self.list_permits("execution"):
+            attempt = attempts[permit["attempt_id"], permit["details"]["holder"]]
+            attempt.setdefault(permit["bank"], permit["start"])
+        return [
+            (holder, max(times.values()))
+            for (_, holder), times in attempts.items()
+            if self.approvers <= times.keys()
+        ]
+
 
 @dataclass(frozen=True)
 class Revocation:
@@ -120,6 +136,7 @@ class History:
         self.by_contract = {a.contract_id: a for a in self.analyses.values() if a.statuses}
         self._by_step = {a.terms["step"]: a for a in self.analyses.values()}
         self._index_audit_records()
+        self._classify_transfers()
         self.revocations = [*map(self._create_revocation, self.list_effective("revoke"))]
         self._revocations_by_scope = defaultdict(list)
         for item in self.revocations:
@@ -178,6 +195,18 @@ class History:
                 break
         return actions
 
+    def list_stricter_policies(self, bank):
+        """Return the acknowledged calls that made a rule reject what it had certainly approved."""
+        return [
+            entry
+            for previous, entry in pairwise(self._policies[bank,])
+            if previous["outcome"] == entry["outcome"] == "ok"
+            and any(
+                (previous["actions"].get(rule), action) == ("approve", "reject")
+                for rule, action in entry["actions"].items()
+            )
+        ]
+
     def list_unapproving_banks(self, analysis, start, end):
         """Return the approvers that certainly had no approval at any time in the interval."""
         return [
@@ -227,7 +256,7 @@ class History:
         return _find_next(additions[removal["bank"], removal["member"]], removal, time_name)
 
     def _expand_observations(self):
-        """Add `audit` and `transfer` entries from the last read of each source."""
+        """Add `audit` entries from the last read of each trail."""
         reads = {entry["bank"]: entry for entry in self.list_confirmed("read_audit")}
         defaults = {"contract_id": None, "details": {}}
         records = [
@@ -236,13 +265,24 @@ class History:
             for record in read["records"]
         ]
         self._entries["audit"] = sorted(records, key=lambda record: record["start"])
-        for read in self._entries["read_transfers"]:
-            # The nodes of an escrow exchange the rows of stages, which is no release.
-            self._entries["transfer"] = [
-                item
-                for item in read["transfers"]
-                if item["sender"].partition("/")[0] != item["receiver"].partition("/")[0]
-            ]
+
+    def _classify_transfers(self):
+        """Add `exchange` entries for what may be rows of stages, and `transfer` for the rest.
+
+        An exchange needs no release record, but both its ends must hold permits for one run.
+        """
+        start_times = defaultdict(list)  # By pair of nodes: when both came to hold such permits
+        for analysis in self.analyses.values():
+            for first, second in permutations(analysis.list_permitted_holders(), 2):
+                start_times[first[0], second[0]].append(max(first[1], second[1]))
+        for read in self._entries["read_transfers"][-1:]:
+            for item in read["transfers"]:
+                ends = item["sender"], item["receiver"]
+                is_exchange = len({node.partition("/")[0] for node in ends}) == 1 and any(
+                    -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
+                    for time in start_times[ends]
+                )
+                self._entries["exchange" if is_exchange else "transfer"].append(item)
 
     def _index_analyses(self):
         for entry in self._entries["submit"]:
@@ -256,6 +296,7 @@ class History:
     def _index_audit_records(self):
         list_names = {
             "release": "releases",
+            "estimate": "estimates",
             "join_keys": "key_releases",
             "delivery": "deliveries",
             "permit": "permits",

@@ -26,7 +26,7 @@ def _check_outages(history, verdict):
             suffix = f"while {bank} was unreachable from {start:.3f} to {end:.3f}"
             if start < analysis.submitted_at < end:
                 verdict.evidence["calls during an outage"] += 1
-                release_times = [record["start"] + skew for record in analysis.releases]
+                release_times = [r["start"] + skew for r in analysis.releases + analysis.estimates]
                 if min([analysis.ready_at, *release_times]) < end:
                     verdict.violations.append(f"{analysis.key}: proceeded {suffix}")
             for fetch in analysis.fetches:
@@ -41,7 +41,8 @@ def _check_attempts(history, verdict, analysis):
     permitted_at = {}
     for permit in analysis.permits:
         permitted_at.setdefault((permit["bank"], permit["attempt_id"]), permit["start"])
-    for record in analysis.releases + analysis.key_releases + analysis.deliveries:
+    owner_records = analysis.releases + analysis.estimates
+    for record in owner_records + analysis.key_releases + analysis.deliveries:
         verdict.evidence["streams with permits"] += 1
         for bank in sorted(analysis.approvers):
             time = permitted_at.get((bank, record["attempt_id"]))

@@ -1,4 +1,4 @@
-"""One check per promise of docs/guarantees.md, and two for what other pages promise.
+"""One check per promise of docs/guarantees.md, and three for what other pages promise.
 
 Nothing in this package imports the product.
 """
@@ -8,6 +8,7 @@ from tests.faults.checker.durability import check_durability
 from tests.faults.checker.operations import check_operations
 from tests.faults.checker.permits import check_permits
 from tests.faults.checker.results import check_results
+from tests.faults.checker.retention import check_retention
 from tests.faults.checker.revocation import check_revocation
 from tests.faults.checker.terms import check_terms
 
@@ -18,6 +19,7 @@ CHECKS = {
     "P4": check_results,
     "P5": check_permits,
     "terms": check_terms,
+    "retention": check_retention,
     "operations": check_operations,
 }
 

@@ -15,6 +15,8 @@ _TEMPLATE_WEIGHTS = {
     "wires_inner": 3,
     "wires_outer": 4,
     "wires_by_key": 7,
+    "local_join": 8,
+    "trace": 5,
 }
 _FUNCTION_WEIGHTS = {None: 91, "add_nonce": 8, "read_outside": 1}
 _CONDITION_WEIGHTS = {None: 88, **dict.fromkeys(CONDITIONS, 1), "true_conditions": 8}

@@ -51,7 +51,7 @@ def record_observations(testbed, users):
 
 
 def _set_up_users(alliance, recorder, seed):
-    users = Users(alliance, recorder, seed)
+    users = Users(alliance, recorder, seed, retaining_banks=alliance.banks[1::2])
     users.set_up_banks(ROW_COUNT)
     users.load_wires()
     users.load_archives()

@@ -66,8 +66,8 @@ class Proposal:
             }
             if terms["reuse_purposes"]:
                 contract["reuse"]["purposes"] = terms["reuse_purposes"]
-        if template.shared_join_key:
-            contract["share_join_keys"] = [template.shared_join_key]
+        if template.shared_join_keys:
+            contract["share_join_keys"] = list(template.shared_join_keys)
         if terms["function"]:
             contract["function"] = {"name": terms["function"], "source": dataset.FUNCTION_SOURCE}
         if terms["condition"]:

@@ -47,9 +47,11 @@ def map_in_threads(function, items):
 
 
 class Users:
-    def __init__(self, alliance, recorder, seed):
+    def __init__(self, alliance, recorder, seed, retaining_banks=()):
+        """The policies of `retaining_banks` let escrows retain inputs, so they resend few rows."""
         self.recorder = recorder
         self.banks = alliance.banks
+        self.retaining_banks = retaining_banks
         self.proposals = {}
         self._alliance = alliance
         self._connect = alliance.connect
@@ -175,12 +177,13 @@ class Users:
         actions[dataset.FUNCTION_RULE] = "approve"
         rules = [self._create_rule(name, action) for name, action in actions.items()]
         policy = {"trusted_escrows": ["*"], "host_for": ["*"], "rules": rules}
-        if self.banks.index(bank) % 2:
+        if retains_inputs := bank in self.retaining_banks:
             names = dict.fromkeys(("columns", "escrows", "purposes"), ("*",))
             policy["retained_inputs"] = [{"table": "*", "retention": "1h", **names}]
 
         def apply():
-            with self.recorder.record_call("apply_policy", bank=bank, actions=actions) as entry:
+            fields = {"bank": bank, "actions": actions, "retains_inputs": retains_inputs}
+            with self.recorder.record_call("apply_policy", **fields) as entry:
                 entry["version"] = self._connect(bank, "officer").apply_policy(policy)
             return entry
 

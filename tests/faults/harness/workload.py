@@ -49,6 +49,7 @@ class Workload:
         self._start_actor("contracts", 12 / self._rate, self._start_contract_revocation)
         self._start_actor("scopes", 3, partial(self._cycle_scope, scope_kinds))
         self._start_actor("policies", 4, self._cycle_policy)
+        self._start_actor("retention", 8, self._cycle_retention)
         self._start_actor("rosters", 45, self._cycle_roster)
         for bank in users.banks:
             self._start_actor(bank, 30, lambda _, bank=bank: users.append_batch(bank))
@@ -202,6 +203,15 @@ class Workload:
             users.call_scope("get_revocation", *scope)
             repeat_call(partial(users.call_scope, "reinstate", *scope))
             self._probe_runs(runs[::-1])
+
+    def _cycle_retention(self, generator):
+        users = self._users
+        table = generator.choice(["payments", "payments", "holders", "wires"])
+        scope = generator.choice(users.retaining_banks), "retention", table
+        if repeat_call(partial(users.call_scope, "revoke", *scope), is_determinate).get("state"):
+            self._stopped.wait(generator.uniform(0, 3))
+            users.call_scope("get_revocation", *scope)
+            repeat_call(partial(users.call_scope, "reinstate", *scope))
 
     def _probe_runs(self, proposals):
         for proposal in proposals[:_PROBE_COUNT]:

@@ -1,0 +1,80 @@
+"""The terms of docs/retained-inputs.md: who may let an escrow keep cells, and until when."""
+
+from collections import defaultdict
+
+from tests.faults.checker.verdict import Verdict
+
+
+def check_retention(history):
+    verdict = Verdict()
+    policies = history.list_effective("apply_policy")
+    retaining_banks = {entry["bank"] for entry in policies if entry.get("retains_inputs")}
+    records = [r for r in history.list_audit_records("release") if "retention" in r["details"]]
+    fills = defaultdict(list)  # By bank, table, column and receiver: the records that add cells
+    for record in records:
+        for column in record["details"]["retention"]["retained_until"]:
+            fills[_get_cell_key(record, column)].append(record)
+    for record in records:
+        note, prefix = record["details"]["retention"], f"{record['bank']} sent {record['key']}"
+        columns = {*note["reused_columns"], *note["retained_until"]}
+        # A record alone is no release: its guarded write may have failed.
+        if not (columns and record["details"].get("is_complete")):
+            continue
+        verdict.evidence["releases of cells"] += 1
+        if record["bank"] not in retaining_banks or not columns <= set(record["columns"]):
+            verdict.violations.append(f"{prefix} with cells of {sorted(columns)} under no term")
+        revocations = _list_earlier_revocations(history, record)
+        if any(record["start"] < item.reinstatement_requested_at for item in revocations):
+            verdict.violations.append(f"{prefix} with cells while their retention was revoked")
+        term_start = _find_term_start(history, record, revocations)
+        for column in note["reused_columns"]:
+            verdict.evidence["reused columns"] += 1
+            if not any(
+                term_start <= fill["start"] <= record["start"] + history.clock_skew_seconds
+                and _is_in_force(history, fill, column, record["start"])
+                for fill in reversed(fills[_get_cell_key(record, column)])
+                if fill is not record
+            ):
+                verdict.violations.append(f"{prefix} with keys of {column}, whose cells had ended")
+    verdict.require_audit_trails(history)
+    return verdict
+
+
+def _get_cell_key(record, column):
+    return record["bank"], record["table"], column, record["details"]["receiver"]
+
+
+def _list_earlier_revocations(history, record):
+    return [
+        item
+        for item in history.revocations
+        if (item.bank, item.kind, item.name) == (record["bank"], "retention", record["table"])
+        and item.acknowledged_at < record["start"] - history.clock_skew_seconds
+    ]
+
+
+def _find_term_start(history, record, revocations):
+    """Return a time before which all cells of the table of `record` certainly became unusable."""
+    skew, times = history.clock_skew_seconds, [item.requested_at for item in revocations]
+    times += [
+        entry["start"]
+        for entry in history.list_stricter_policies(record["bank"])
+        if entry["end"] < record["start"] - skew
+    ]
+    return max(times, default=0) - skew
+
+
+def _is_in_force(history, fill, column, time):
+    """Return whether the cells of `fill` may be unexpired, and their contract unrevoked."""
+    time -= history.clock_skew_seconds
+    origin = history.by_contract.get(fill["contract_id"])
+    return (
+        origin is not None
+        and time < fill["details"]["retention"]["retained_until"][column]
+        and not any(
+            item.bank == fill["bank"]
+            and fill["start"] + history.clock_skew_seconds < item.requested_at
+            and item.acknowledged_at < time
+            for item in history.list_revocations(origin)
+        )
+    )
