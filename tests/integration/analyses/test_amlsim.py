@@ -1,5 +1,9 @@
-"""Analyses of the sample `20K_fanin200cycle200` of github.com/IBM/AMLSim, split over five banks."""
+"""Analyses of the sample `20K_fanin200cycle200` of github.com/IBM/AMLSim, split over five banks.
 
+Set `CONSENTRY_AMLSIM_DIRECTORY` to the directory of its `nodes.csv` and `transactions.csv`.
+"""
+
+import os
 from pathlib import Path
 
 import duckdb
@@ -7,10 +11,10 @@ import pytest
 
 from consentry.devtools.pooled import PooledDatabase, find_difference
 
-SAMPLE_DIRECTORY = Path(__file__).parents[4] / "shared" / "data" / "amlsim"
+SAMPLE_DIRECTORY = os.environ.get("CONSENTRY_AMLSIM_DIRECTORY")
 BANK_COUNT = 5
 
-pytestmark = pytest.mark.skipif(not SAMPLE_DIRECTORY.is_dir(), reason="the AMLSim sample is absent")
+pytestmark = pytest.mark.skipif(not SAMPLE_DIRECTORY, reason="CONSENTRY_AMLSIM_DIRECTORY is unset")
 
 FAN_IN = """
     SELECT a.nodeid, a.isFraud, count(DISTINCT t.sourceNodeId) AS payer_count,
@@ -52,7 +56,7 @@ def alliance(create_module_alliance, tmp_path_factory):
             bank_directory = data_directory / f"bank_{bank_index + 1:02d}"
             bank_directory.mkdir()
             for table, (file_name, key) in sources.items():
-                rows = connection.read_csv(str(SAMPLE_DIRECTORY / f"{file_name}.csv"))
+                rows = connection.read_csv(str(Path(SAMPLE_DIRECTORY, f"{file_name}.csv")))
                 rows = rows.filter(f"{key} % {BANK_COUNT} = {bank_index}")
                 rows.write_parquet(str(bank_directory / f"{table}.parquet"))
     return create_module_alliance(bank_count=BANK_COUNT, data_directory=data_directory)

@@ -24,7 +24,8 @@ def silent_lookups(monkeypatch):
 
     def resolve_name(host, port, family=0, type=0, proto=0, flags=0):
         if flags & socket.AI_NUMERICHOST or not host.endswith(".test"):
-            return get_addresses(host, port, family, type, proto, flags)
+            # The flag keeps every other name from the machine's resolver.
+            return get_addresses(host, port, family, type, proto, flags | socket.AI_NUMERICHOST)
         if host == "dual.test":
             return [get_addresses(name, port, type=type)[0] for name in ("::1", "127.0.0.1")]
         lookups.append(host)
