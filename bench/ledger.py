@@ -27,7 +27,7 @@ from consentry.transport.addresses import split_address
 from consentry.transport.network import TlsTransport
 from consentry.transport.tls import TlsIdentity
 
-NODE_COUNT = 5
+REPLICA_COUNT = 5
 CONTRACT = os.urandom(8000)
 SCOPE_PREFIXES = [f"scope/counterparty/bank_{index:02d}/" for index in range(30)]
 
@@ -40,7 +40,7 @@ async def open_ledger(
     environment = Environment(node, os.urandom(16).hex(), roster, time.time, random.Random())
     transport = TlsTransport(node, roster, TlsIdentity(member.name, pem, pem, [member]))
     transport.listen(*split_address(member.nodes[index].peer_address))
-    database = open_database(directory / f"{index}.db", NODE_COUNT)
+    database = open_database(directory / f"{index}.db", REPLICA_COUNT)
     ledger = ReplicatedLedger(environment, transport, database)
     ledger.start()
     await ledger.wait_until_active()
@@ -158,7 +158,7 @@ def main(history: int, seconds: float) -> None:
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         directory = Path(name)
         endpoints = []
-        for index in range(NODE_COUNT):
+        for index in range(REPLICA_COUNT):
             reservation = stack.enter_context(socket.socket())
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind(("127.0.0.1", 0))
@@ -166,10 +166,10 @@ def main(history: int, seconds: float) -> None:
             endpoints.append(Endpoint("127.0.0.1", reservation.getsockname()[1], *unused_ports))
         identity = create_member("bank", endpoints)
         replicas = []
-        for index in range(NODE_COUNT):
+        for index in range(REPLICA_COUNT):
             write_node_certificate(directory / f"{index}.pem", identity, index)
-            initialize_database(directory / f"{index}.db", NODE_COUNT)
-        for index in range(1, NODE_COUNT):
+            initialize_database(directory / f"{index}.db", REPLICA_COUNT)
+        for index in range(1, REPLICA_COUNT):
             arguments = (directory, identity.info, index)
             replica = multiprocessing.Process(target=run_replica, args=arguments)
             replica.start()

@@ -10,7 +10,7 @@ import grpc
 from aetcd import rpc
 
 from bench.alternatives.groups import GUARD, PERMIT, provision_member
-from bench.ledger import NODE_COUNT
+from bench.ledger import REPLICA_COUNT
 from consentry.model.errors import UnavailableError
 from consentry.transport.hedging import hedge
 
@@ -65,7 +65,9 @@ class EtcdGroup:
             except grpc.aio.AioRpcError as error:
                 raise UnavailableError(error.details()) from error
 
-        indexes = [(self._preferred_index + offset) % NODE_COUNT for offset in range(NODE_COUNT)]
+        indexes = [
+            (self._preferred_index + offset) % REPLICA_COUNT for offset in range(REPLICA_COUNT)
+        ]
         self._preferred_index, response = await hedge(self, indexes * _RETRY_CYCLE_COUNT, call_node)
         return response
 

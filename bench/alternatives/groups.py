@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Protocol
 
-from bench.ledger import NODE_COUNT, SCOPE_PREFIXES
+from bench.ledger import REPLICA_COUNT, SCOPE_PREFIXES
 from consentry.node.provisioning import (
     Endpoint,
     MemberIdentity,
@@ -45,10 +45,10 @@ def provision_member(directory: Path, name: str, stack: AsyncExitStack) -> Membe
 
     endpoints = [
         Endpoint("127.0.0.1", reserve_port(), reserve_port(), reserve_port())
-        for _ in range(NODE_COUNT)
+        for _ in range(REPLICA_COUNT)
     ]
     identity = create_member(name, endpoints)
     directory.mkdir(parents=True)
-    for index in range(NODE_COUNT):
+    for index in range(REPLICA_COUNT):
         write_node_certificate(directory / f"{index}.pem", identity, index)
     return identity

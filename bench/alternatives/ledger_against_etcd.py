@@ -26,7 +26,7 @@ from bench.alternatives.etcd_group import open_etcd_group
 from bench.alternatives.groups import GUARD, Group
 from bench.alternatives.ledger_group import open_ledger_group
 from bench.alternatives.usage import get_cpu_seconds, get_load_average
-from bench.ledger import NODE_COUNT
+from bench.ledger import REPLICA_COUNT
 from bench.report import Report, format_report, get_percentile
 
 SYSTEMS = {
@@ -43,7 +43,7 @@ RECOVERY_SECONDS = 1.5  # Samples in this time after a resume belong to the paus
 MEASUREMENT_SECONDS = 3.0
 CONCURRENCY = 64
 # The number of a group's nodes that have each role.
-ROLE_COUNTS = {"primary": 1, "secondary": NODE_COUNT - 1}
+ROLE_COUNTS = {"primary": 1, "secondary": REPLICA_COUNT - 1}
 
 
 @dataclass
@@ -116,8 +116,8 @@ class Client:
         return await asyncio.gather(*tasks)
 
     async def run_pause(self, role: str, seconds: float, generator: random.Random) -> list[float]:
-        offset = 0 if role == "primary" else generator.randrange(1, NODE_COUNT)
-        pid = self.group.pids[(await self.group.find_primary() + offset) % NODE_COUNT]
+        offset = 0 if role == "primary" else generator.randrange(1, REPLICA_COUNT)
+        pid = self.group.pids[(await self.group.find_primary() + offset) % REPLICA_COUNT]
         os.kill(pid, signal.SIGSTOP)
         asyncio.get_running_loop().call_later(seconds, os.kill, pid, signal.SIGCONT)
         return await self.run_open_loop(seconds + RECOVERY_SECONDS)
@@ -175,7 +175,7 @@ async def measure_system(
         start_cpu_seconds = get_cpu_seconds()
         await asyncio.sleep(MEASUREMENT_SECONDS)
         idle_cores = (get_cpu_seconds() - start_cpu_seconds) / MEASUREMENT_SECONDS
-        report["idle_core_percent_per_node"] = 100 * idle_cores / group_count / NODE_COUNT
+        report["idle_core_percent_per_node"] = 100 * idle_cores / group_count / REPLICA_COUNT
         generators = [random.Random(f"{seed}/{index}") for index in range(group_count)]
         await asyncio.gather(*map(run_faults, clients, generators))
     return {**report, **samples.summarize(), "load_average": get_load_average()}

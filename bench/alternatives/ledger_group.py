@@ -12,7 +12,7 @@ from pathlib import Path
 import uvloop
 
 from bench.alternatives.groups import GUARD, PERMIT, provision_member
-from bench.ledger import NODE_COUNT
+from bench.ledger import REPLICA_COUNT
 from consentry.ledger.database import initialize_database, open_database
 from consentry.ledger.interface import GuardError, Record
 from consentry.ledger.replicated import ReplicatedLedger
@@ -55,9 +55,9 @@ async def open_ledger_group(directory: Path) -> AsyncIterator[LedgerGroup]:
             provision_member(directory / name, name, stack).info for name in ("bank", "escrow")
         ]
         context = multiprocessing.get_context("spawn")
-        barrier = context.Barrier(NODE_COUNT + 1)
+        barrier = context.Barrier(REPLICA_COUNT + 1)
         pids = []
-        for index in range(NODE_COUNT):
+        for index in range(REPLICA_COUNT):
             process = context.Process(target=run_node, args=(directory, members, index, barrier))
             process.start()
             stack.callback(process.join)
@@ -79,12 +79,12 @@ def run_node(directory: Path, members: list[MemberInfo], index: int, barrier) ->
 
     async def serve() -> None:
         node, path = NodeId("bank", index), directory / f"{index}.db"
-        initialize_database(path, NODE_COUNT)
+        initialize_database(path, REPLICA_COUNT)
         transport = create_transport(directory, members, node)
         transport.listen(*split_address(members[0].nodes[index].peer_address))
         boot_id = os.urandom(16).hex()
         environment = Environment(node, boot_id, Roster(members), time.time, random.Random())
-        ledger = ReplicatedLedger(environment, transport, open_database(path, NODE_COUNT))
+        ledger = ReplicatedLedger(environment, transport, open_database(path, REPLICA_COUNT))
 
         async def append_permit(_: Peer, request: AppendPermit) -> bool:
             record = Record(request.key, PERMIT, time.time(), "permit", "audit", request.key)
