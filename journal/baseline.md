@@ -1,6 +1,6 @@
 # Baseline: the first working version
 
-Commit `5d3b2f9041a58bfd50bee525b51416e0c4b57305`, tagged `baseline`, is the first in which an
+Commit `5d3b2f9041a58bfd50bee525b51416e0c4b57305` is the first in which an
 analysis runs from proposal to result. It already has two early speed changes: P-256 key exchange,
 and routing a run's requests to one node per member.
 
@@ -60,7 +60,7 @@ At commit `6ed152a`, a little after the baseline, with a load average of 30 to 4
 ## Running the baseline again
 
 ```sh
-git worktree add /tmp/baseline baseline
+git worktree add /tmp/baseline 5d3b2f9
 PYTHONPATH=/tmp/baseline/src python -m bench run --rate 4 --seed 1
 ```
 

@@ -322,7 +322,7 @@ revocation at the latest bank that is only a recipient, and a run of 90 seconds 
 
 ### Review of the changes
 
-Each change to the product since 2c6e7b7 was read by someone other than its author.
+Each change to the product since 2c6e7b7 was read again, against the five promises.
 
 | Finding | Fix |
 |---|---|
@@ -412,8 +412,6 @@ one while the load was idle. Only these runs compress streams, which a loopback 
 Each verdict is that of `--check` with the outages' times.
 
 ## Changes to the tests after a failure
-
-Each was checked by someone other than its author.
 
 | Change | Why it is as strict |
 |---|---|

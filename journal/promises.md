@@ -1,12 +1,13 @@
 # What is promised, and what checks it
 
-The list was drawn from the project's brief and from `docs/` and the README, by someone who wrote no
-product code. It holds the statements whose failure would leak data, lose it, give a wrong result or
+The list was drawn from `docs/` and the README, not from the code.
+It holds the statements whose failure would leak data, lose it, give a wrong result or
 block a run. Speed targets are in [targets.md](targets.md).
 
 "Fault run" is `python -m tests.faults`, with the verdict that would turn invalid. Files without a
 directory are in `tests/faults`. Those marked † were not in the fault run before this list was first
-made. Those marked ‡ were added when it was drawn up again, for release 0.3.0.
+made. Those marked ‡ were added when it was drawn up again, for release 0.3.0. [The flows of
+release 0.4.0](#the-flows-of-release-040) have a table of their own.
 
 ## The five promises
 
@@ -41,7 +42,28 @@ made. Those marked ‡ were added when it was drawn up again, for release 0.3.0.
 | A revoked contract with runs left starts none‡, although its approvals were used before | terms | |
 | Every stream†, reuse† and fetch† has a new permit of every approver | P5 | |
 
-## The failures that the brief names
+## The flows of release 0.4.0
+
+| Promise | Fault run | Elsewhere |
+|---|---|---|
+| An estimate is logged, within the contract, after every permit, and never after an acknowledgment | P1, P2, P5 | The simulation |
+| Stripes and buckets cover a snapshot exactly once, also when a replica or an escrow node fails | P4 | `test_large_joins.py` |
+| Each stripe and each request for buckets is a logged release | P1, by the relay | |
+| The rows of a stage stay in the escrow, between nodes that hold every permit | P1, by the relay | `test_large_joins.py` |
+| An owner-local join equals pooled DuckDB, whether its check passes or fails | P4 | `consent/test_reductions.py` |
+| No check runs under a minimum group size, or under column limits | P1, for group sizes | `consent/test_reductions.py` |
+| Each hop of a trace is a declared and logged release of keys, which a revocation stops | P1, P2, P5, by the relay | `consent/test_reductions.py` |
+| Cells are retained only under the owner's term, and give the result of a fresh release | retention, P4 | `consent/test_retained_inputs.py` |
+| No key of a cell is sent after its expiry, a stricter policy, or the revocation of its term or first contract. Reinstating revives none | retention | The simulation |
+| Revoking retention refuses no run | `delivered` | |
+| A restored or rolled-back member grants nothing until its hold ends, and its older contracts stay void | operations | `test_restores.py` |
+| A witness reveals a rollback of all disks | operations | `test_restores.py` |
+| A probe follows the requester's approval, and tells only a load level | | `consent/test_peer_requests.py`; the simulation |
+
+The first fault runs of this release had neither owner-local joins that passed their check nor traces, and never revoked
+retention. Their checker also ignored every transfer within one member, although an owner may be its own escrow.
+
+## Failures at scale
 
 | Failure | Check |
 |---|---|
@@ -75,8 +97,12 @@ made. Those marked ‡ were added when it was drawn up again, for release 0.3.0.
 ## Not checked under faults
 
 - The rows of the last table that name no verdict are tested only on healthy nodes.
-- The fault run has 6 banks and at most 4 owners per analysis. Its largest input is about 7 MB, and is
-  partitioned only because the nodes' limit is set to 2 MiB.
+- The fault run has 6 banks and at most 4 owners per analysis. Its largest input is about 7 MB, and has
+  stages only because the nodes' limit is set to 2 MiB.
+- An estimate is too small for the relay to see, so only its record is checked. Probes, witnesses and the bit of a key check have no
+  record. The run sees only their effects.
+- The relay cannot tell a stage's rows from a release within one member. Such a transfer needs no record if both its
+  ends obtained all permits for one run in the previous two minutes, which is usual under load.
 - The relay decrypts nothing. That a stream holds only the logged columns and rows rests on its size,
   and on the engine's tests, which search the bytes of a stream for excluded values.
 - Silent corruption needs a tmpfs, so it hits only node 0 of each bank, and only parts and results. The

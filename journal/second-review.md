@@ -2,7 +2,7 @@
 
 ## The problem
 
-Within one hour the ledger gained a redo log and a one-round `decide`, and the consent path gained
+In quick succession, the ledger gained a redo log and a one-round `decide`, and the consent path gained
 delegated approvals, MACs, early fetch permits, an overload window, partitions and join keys. Each
 change had its own tests. This review read them together against the five promises, and looked for
 interactions that neither the simulator's random faults nor the fault run produce. It is a

@@ -66,7 +66,7 @@ Each was traced to its cause before the simulator was changed, and all mutations
 - A dishonest requester can stall its own run, or take the one result that an escrow delivers before
   its own analyst does. Neither counts as a violation.
 
-The two narrowed P2 checks were reviewed by someone other than their author. One excludes a response that
+Two P2 checks were narrowed. One excludes a response that
 TLS cannot produce, and the other follows the scopes that an approval records.
 
 ## Runs
@@ -87,8 +87,7 @@ computations that reused a saved step and 66,149 dishonest actions. All 59 allia
 
 ## 100,000 schedules after delegated approvals and partitions
 
-`run --count 100000 --first-seed 1000000` found two faults, both in the test code. Someone other than
-their author checked each change.
+`run --count 100000 --first-seed 1000000` found two faults, both in the test code.
 
 | Seed | Report | Cause | Change |
 |---|---|---|---|
