@@ -1,5 +1,6 @@
 """Compares a week, a month and a year of history: `python -m bench.archive`."""
 
+import json
 import shutil
 import sqlite3
 import statistics
@@ -7,6 +8,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
@@ -59,12 +61,18 @@ def _time_call(function: Callable[[], object]) -> float:
     return time.monotonic() - started_at
 
 
-def _start_node(alliance: LocalAlliance) -> None:
+def _time_start(alliance: LocalAlliance) -> tuple[float, float]:
+    """Return the seconds from a node's launch until it votes, and until it is ready."""
+    started_at = time.time()
     with suppress(TimeoutError):  # Copying a ledger can take longer than the launcher waits.
         alliance.start_nodes([(MEMBER, 2)])
     wait_for_nodes(
         alliance.directory, [alliance.get_node(MEMBER, 2)], ["serving"], _TIMEOUT_SECONDS
     )
+    ready_at = time.time()
+    lines = (get_node_directory(alliance, 2) / LOG_FILE_NAME).read_text().splitlines()
+    event = json.loads(next(line for line in reversed(lines) if '"message":"serving"' in line))
+    return datetime.fromisoformat(event["time"]).timestamp() - started_at, ready_at - started_at
 
 
 def _iter_figures(alliance: LocalAlliance) -> Iterator[tuple[str, list[float]]]:
@@ -73,14 +81,15 @@ def _iter_figures(alliance: LocalAlliance) -> Iterator[tuple[str, list[float]]]:
     yield "Approval, ms", [1000 * _time_call(partial(officer.approve, i)) for i in pending_ids]
     yield "Analysis, ms", [1000 * _time_call(placeholders.get_run) for _ in pending_ids]
     for name, stop_node in (
-        ("Restart, s", partial(alliance.kill_node, MEMBER, 2)),
-        ("Empty disk until it votes, s", partial(erase_ledger, alliance, 2)),
+        ("Restart", partial(alliance.kill_node, MEMBER, 2)),
+        ("Empty disk", partial(erase_ledger, alliance, 2)),
     ):
         samples = []
         for _ in range(_REPEAT_COUNT):
             stop_node()
-            samples.append(_time_call(partial(_start_node, alliance)))
-        yield name, samples
+            samples.append(_time_start(alliance))
+        yield f"{name} until it votes, s", [seconds for seconds, _ in samples]
+        yield f"{name} until it is ready, s", [seconds for _, seconds in samples]
     alliance.stop()
     directory = get_node_directory(alliance, 0)
     with closing(sqlite3.connect(directory / LEDGER_FILE_NAME)) as connection:

@@ -43,6 +43,7 @@ class StubLedger:
     def __init__(self, records):
         self.records = records
         self.is_active = True
+        self.archive = SimpleNamespace(is_restoring=False)
         self.has_quorum = True
         self.read_count = 0
 
