@@ -71,3 +71,12 @@ own keys from one part only, and a check under either kind of limit.
 A second query generator writes joins over accounts that mostly belong to one bank, in the three forms of id. 1,998
 of its queries all equalled pooled DuckDB, with 232 passed checks by ranges, 335 by key column, 42 failed checks and 166
 joins without a check.
+
+## Small tables
+
+A check on keys of different names usually fails, and [added 52 ms](scan-cpu.md#small-tables) to a tiny analysis of 115 ms. It is now skipped
+if the target's table has at most 256 KiB at every owner. Checks on keys of the same name always run, since they protect a small bank's accounts too.
+
+The escrow knows no size before its first request, so each owner adds one bit to its reply with the permit. The bit is outside the signed permit, which
+the other owners receive. It is false under a column limit or a group size, and depends on no filter or value. Owners can tell from the absence of a
+proof request that all of these tables are small. Remembering failed checks at the escrow was rejected: it carries a bit from one contract to another.

@@ -87,6 +87,7 @@ class PermitGrant(Struct, frozen=True):
     permit: Signed
     tags: dict[str, bytes] = {}  # A MAC of `permit` for each owner; execution only
     approval: ApprovalReply | None = None  # Only in the reply to `ProposeAttempt`
+    has_large_target: bool = False  # For the escrow alone: a speculative key check may pay
 
 
 class FinishedAttempt(Struct, frozen=True):

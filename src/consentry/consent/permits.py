@@ -12,6 +12,7 @@ from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, get_pe
 from consentry.consent.policies import Policies
 from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.resources import Resources
+from consentry.consent.target_sizes import has_large_target
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Contract
@@ -163,7 +164,9 @@ class Permits:
         if attempt.kind == "delivery":
             return PermitGrant(signed)
         tags = resources.signer.create_tags(signed, Permit, contract.owners)
-        return PermitGrant(signed, tags)
+        assert plan is not None
+        is_large = await has_large_target(resources, plan.plan, permit, pin.snapshots)
+        return PermitGrant(signed, tags, has_large_target=is_large)
 
     def start_write(
         self,

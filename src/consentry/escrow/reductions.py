@@ -26,7 +26,10 @@ async def stage_plan(
     if list_key_flows(execution, plan):
         await _stage_with_keys(staging, plan, observer, memory_bytes)
         return
-    if joins := list_checked_joins(execution.entry.contract, plan, execution.held.permits):
+    joins = list_checked_joins(execution.entry.contract, plan, execution.held.permits)
+    if not any(grant.has_large_target for grant in execution.held.grants.values()):
+        joins = [join for join in joins if join.check and not join.check.is_speculative]
+    if joins:
         await _stage_with_checks(staging, plan, joins, memory_bytes)
     else:
         await staging.stage_small_inputs(plan.fragments)

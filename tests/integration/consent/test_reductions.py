@@ -100,6 +100,23 @@ def test_owners_omit_unreferenced_rows_unless_the_check_fails(alliance, form):
     assert 100 * matched_bytes < whole_bytes
 
 
+@pytest.mark.parametrize("table", ["accounts_integer", "few_accounts"])
+def test_check_on_keys_of_different_names_needs_a_large_target(alliance, table):
+    if is_small := table == "few_accounts":
+        accounts = pyarrow.table({"account": [get_payee(1)], "name": [get_name(get_payee(1))]})
+        for owner in OWNERS:
+            alliance.connect(owner, "admin").load_table(table, accounts)
+    sql = (
+        f"SELECT DISTINCT a.name FROM alliance.payments_integer p "
+        f"JOIN alliance.{table} a ON a.account = p.payee WHERE p.id = 1"
+    )
+    rows, _, releases = run_contract(alliance, create_contract(sql=sql, parameters={}))
+
+    assert rows == [(get_name(get_payee(1)),)]
+    has_proof = any(item.table == table and "name" not in item.columns for item in releases)
+    assert has_proof != is_small
+
+
 def test_join_on_the_owner_needs_no_proof(alliance):
     name_bytes, has_proof = run_lookup(
         alliance, "uuid", [*IDS, FOREIGN_ID], "AND a._owner = p._owner"

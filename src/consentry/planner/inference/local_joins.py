@@ -59,15 +59,17 @@ def _has_ranges(key: Key) -> bool:
     return key.expression.type in INTEGER_TYPES
 
 
-def _merits_check(match: Match) -> bool:
-    """A failed check costs a round trip, and the key column if that is the proof.
+def _is_own_key(match: Match) -> bool:
+    """The SQL's only hint that a key names the owner's own rows is its name in the target."""
+    return match.target.columns[0].name.lower() in (match.source.columns[0].name.lower(), "id")
 
-    The SQL's only hint that a key names the owner's own rows is that it has the same name there.
-    """
+
+def _merits_check(match: Match) -> bool:
+    """A failed check costs a round trip, and the key column if that is the proof."""
     source, target, _ = match
     if any(len(key.columns) > 1 or key.expression.kind == "function" for key in (source, target)):
         return False
-    is_own_key = target.columns[0].name.lower() in (source.columns[0].name.lower(), "id")
+    is_own_key = _is_own_key(match)
     if _has_ranges(target):
         return is_own_key or target.fragment.row_filter is None
     return is_own_key and len(target.fragment.columns) > 1
@@ -100,7 +102,7 @@ def _create_check(match: Match, target: Fragment) -> KeyCheck:
         f"ON {condition} AND reference.owner <> proof.owner) "
         "ANTI JOIN reference USING (owner, key) LIMIT 1"
     )
-    return KeyCheck(proof, check_sql, _has_ranges(key))
+    return KeyCheck(proof, check_sql, _has_ranges(key), is_speculative=not _is_own_key(match))
 
 
 def _format_owner(fragment: Fragment) -> str:
