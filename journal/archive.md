@@ -50,21 +50,33 @@ every file. A term is now the first 8 digits of a digest, which is also the shor
 ## Measurements
 
 `python -m bench.archive`: a member of 3 nodes with 100 contracts a day, copied from 14 real analyses. The
-machine was a shared 32-core AMD EPYC at load 35 to 60, and the sizes ran one after the other. Figures are
+machine was a shared 32-core AMD EPYC at load 25 to 60, and the sizes ran one after the other. Figures are
 the median and range of 15 approvals, 15 analyses and 3 starts.
 
 | | 7 days | 30 days | 365 days |
 |---|--:|--:|--:|
 | Contracts | 700 | 3,000 | 36,500 |
-| Approval, ms | 41 (21 to 74) | 34 (12 to 81) | 28 (14 to 43) |
-| Analysis, ms | 183 (138 to 785) | 154 (122 to 774) | 139 (96 to 349) |
-| Restart, s | 1.15 (1.07 to 1.30) | 1.29 (1.21 to 1.54) | 1.34 (1.25 to 1.50) |
-| Empty disk until it votes, s | 2.4 (2.2 to 2.5) | 5.5 (5.4 to 5.7) | 8.8 (8.3 to 10.1) |
-| SQLite pages in use, MB | 16 | 64 | 67 |
-| Archive, MB | 0 | 0 | 36 |
+| Approval, ms | 55 (32 to 69) | 29 (17 to 41) | 29 (22 to 53) |
+| Analysis, ms | 151 (118 to 401) | 107 (98 to 280) | 163 (115 to 319) |
+| Restart until it votes, s | 1.14 (1.10 to 1.19) | 1.16 (1.04 to 1.22) | 1.39 (1.29 to 1.44) |
+| Empty disk until it votes, s | 2.0 (2.0 to 2.2) | 5.3 (4.9 to 5.4) | 5.8 (5.4 to 6.4) |
+| Empty disk until it is ready, s | 2.0 (2.0 to 2.2) | 5.4 (4.9 to 5.5) | 9.5 (8.6 to 10.3) |
+| SQLite pages in use, MB | 16 | 65 | 68 |
+| Archive, MB | 0 | 0 | 37 |
 
-The first pass moved 657,940 rows in 108 s. **A replacement takes longer with a year than with a week**: it
-copies the 30 days that stay in SQLite, and looks each record up in the archive.
+Two earlier runs, in other orders, timed starts only until readiness. Their medians:
+
+| | 7 days | 30 days | 365 days |
+|---|--:|--:|--:|
+| Approval, ms | 41, 39 | 34, 23 | 28, 59 |
+| Analysis, ms | 183, 169 | 154, 110 | 139, 151 |
+| Restart until it is ready, s | 1.15, 1.32 | 1.29, 1.29 | 1.34, 1.42 |
+| Empty disk until it is ready, s | 2.4, 2.3 | 5.5, 5.5 | 8.8, 10.1 |
+
+Approvals and analyses differ only by noise. A restart took 0.1 to 0.25 s longer with a year than with a week in
+every run. **A replacement votes as soon with a year as with a month, but not as with a week**: it copies the 30
+days that stay in SQLite. It is ready once it has the archive's files too. The first pass moved about 658,000 rows
+in 108 to 120 s.
 
 The year was archived at once, into one segment. A real year has about 48. With 48 indexes of 130,000 terms,
 the lookup of an absent term took 0.12 ms, and an analysis has about ten new terms. A data file of 1,500
