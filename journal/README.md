@@ -7,7 +7,7 @@ failed. An entry describes the code of its time, and a later entry may replace i
 | Area | Entries |
 |---|---|
 | Consent protocol | [permits-and-revocation](permits-and-revocation.md), [closing-permits](closing-permits.md), [delegated-approval](delegated-approval.md), [permit-macs](permit-macs.md), [late-decisions](late-decisions.md), [paused-approver](paused-approver.md), [holds](holds.md), [approved-flows](approved-flows.md), [runs](runs.md), [pending-runs](pending-runs.md), [short-circuiting](short-circuiting.md) |
-| Ledger | [ledger](ledger.md), [ledger-against-etcd](ledger-against-etcd.md), [fast-quorum](fast-quorum.md), [redo-log](redo-log.md), [linger](linger.md), [ledger-cpu](ledger-cpu.md), [key-index](key-index.md), [clocks-and-syncs](clocks-and-syncs.md), [audit](audit.md) |
+| Ledger | [ledger](ledger.md), [ledger-against-etcd](ledger-against-etcd.md), [fast-quorum](fast-quorum.md), [redo-log](redo-log.md), [linger](linger.md), [ledger-cpu](ledger-cpu.md), [key-index](key-index.md), [clocks-and-syncs](clocks-and-syncs.md), [audit](audit.md), [archive](archive.md) |
 | Policy | [policy](policy.md), [column-limits](column-limits.md), [guards](guards.md) |
 | Planner | [planner](planner.md), [plan-format](plan-format.md), [planner-versions](planner-versions.md), [catalog-freshness](catalog-freshness.md), [exact-values](exact-values.md), [partition-plans](partition-plans.md), [stage-planner](stage-planner.md) |
 | Releasing less | [static-inference](static-inference.md), [local-joins](local-joins.md), [join-key-reduction](join-key-reduction.md), [join-key-releases](join-key-releases.md), [reuse](reuse.md), [reuse-speed](reuse-speed.md), [retained-inputs](retained-inputs.md) |
