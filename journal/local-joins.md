@@ -78,5 +78,6 @@ A check on keys of different names usually fails, and [added 52 ms](scan-cpu.md#
 if the target's table has at most 256 KiB at every owner. Checks on keys of the same name always run, since they protect a small bank's accounts too.
 
 The escrow knows no size before its first request, so each owner adds one bit to its reply with the permit. The bit is outside the signed permit, which
-the other owners receive. It is false under a column limit or a group size, and depends on no filter or value. Owners can tell from the absence of a
+the other owners receive. It is false under a column limit or a group size, and depends on no filter or value. The first version sent it
+also for a check that the contract did not declare. It is now part of that declaration. Owners can tell from the absence of a
 proof request that all of these tables are small. Remembering failed checks at the escrow was rejected: it carries a bit from one contract to another.

@@ -58,6 +58,7 @@ release 0.4.0](#the-flows-of-release-040) have a table of their own.
 | Revoking retention refuses no run | `delivered` | |
 | A restored or rolled-back member grants nothing until its hold ends, and its older contracts stay void | operations | `test_restores.py` |
 | A witness reveals a rollback of all disks | operations | `test_restores.py` |
+| An archived record keeps its effect, and stays in the audit trail | | `operations/test_archive.py`; the ledger's simulation |
 | A probe follows the requester's approval, and tells only a load level | | `consent/test_peer_requests.py`; the simulation |
 
 The first fault runs of this release had neither owner-local joins that passed their check nor traces, and never revoked
@@ -101,6 +102,7 @@ retention. Their checker also ignored every transfer within one member, although
   stages only because the nodes' limit is set to 2 MiB.
 - An estimate is too small for the relay to see, so only its record is checked. Probes, witnesses and the bit of a key check have no
   record. The run sees only their effects.
+- No record of a fault run is old enough to be archived.
 - The relay cannot tell a stage's rows from a release within one member. Such a transfer needs no record if both its
   ends obtained all permits for one run in the previous two minutes, which is usual under load.
 - The relay decrypts nothing. That a stream holds only the logged columns and rows rests on its size,

@@ -165,7 +165,7 @@ class Permits:
             return PermitGrant(signed)
         tags = resources.signer.create_tags(signed, Permit, contract.owners)
         assert plan is not None
-        is_large = await has_large_target(resources, plan.plan, permit, pin.snapshots)
+        is_large = await has_large_target(resources, contract, plan.plan, permit, pin.snapshots)
         return PermitGrant(signed, tags, has_large_target=is_large)
 
     def start_write(
