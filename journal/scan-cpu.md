@@ -67,3 +67,5 @@ A scanner therefore turns a table of up to 4 MiB into a DuckDB table at its seco
 | The same without the [key check](local-joins.md) | 111 to 117 | 467 to 489 | 157 to 159 |
 
 The scans were the wrong guess for most of the difference. The check fails for this join, after a proof from each owner, a job and a second round of requests.
+It is [now skipped](local-joins.md#small-tables) on such tables. Three more alternated runs then took 111, 111 and 129 ms, against 101, 100 and 103 for 0.3.0.
+Scanners and senders still use 160 ms of CPU time instead of 66, and the nodes 483 to 535 instead of 407 to 419.
