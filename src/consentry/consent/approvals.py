@@ -96,7 +96,6 @@ class Approvals:
 
     async def _handle_attempt(self, peer: Peer, request: ProposeAttempt) -> PermitGrant:
         attempt, signed = request.attempt, request.contract
-        self._permits.start_returns(peer, request)
         self._check_delegation(request)
         writes: list[PermitWrite] = []
 

@@ -182,7 +182,7 @@ class Attempts:
         create_request: Callable[..., RequestPermit] = RequestPermit,
     ) -> PermitGrant:
         member = approver.member
-        request = create_request(held.attempt, tuple(self._unreturned.pop(approver, ())))
+        request = create_request(held.attempt)
         grant = await self._call_approver(approver, request, _PERMIT_TIMEOUT_SECONDS)
         if held.attempt.kind == "execution":  # The owners rely on this check for their evidence.
             permit = self._resources.signer.verify(grant.permit, Permit)
@@ -236,7 +236,7 @@ class Attempts:
             self._resources.tasks.start(self._send_returns())
 
     async def _send_returns(self) -> None:
-        """Send the returns that no permit request has carried meanwhile."""
+        """Send each issuer the returns of the next `_RETURN_DELAY_SECONDS` in one call."""
         await asyncio.sleep(_RETURN_DELAY_SECONDS)
         self._is_return_scheduled = False
         while self._unreturned:

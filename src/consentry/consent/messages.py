@@ -99,7 +99,6 @@ class RequestPermit(Request[PermitGrant], frozen=True):
     """Holder to approver."""
 
     attempt: Attempt
-    returns: tuple[FinishedAttempt, ...] = ()  # Saves a `ReturnPermits`
 
 
 class ProposeAttempt(RequestPermit, frozen=True, kw_only=True):

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.decisions import Decisions, get_origin_key
-from consentry.consent.messages import FinishedAttempt, PermitGrant, RequestPermit, ReturnPermits
+from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
 from consentry.consent.policies import Policies
 from consentry.consent.preconditions import enforce_preconditions
@@ -65,24 +65,13 @@ class Permits:
         self._index = index
 
     def start(self) -> None:
-        self._resources.transport.register(RequestPermit, self._handle_request)
-        self._resources.transport.register(
-            ReturnPermits, lambda peer, request: self._accept_returns(peer, request.attempts)
-        )
+        self._resources.transport.register(RequestPermit, self.grant_permit)
+        self._resources.transport.register(ReturnPermits, self._accept_returns)
 
-    async def _handle_request(self, peer: Peer, request: RequestPermit) -> PermitGrant:
-        self.start_returns(peer, request)
-        return await self.grant_permit(peer, request)
-
-    def start_returns(self, peer: Peer, request: RequestPermit) -> None:
-        """Close the permits that travel with `request`, whatever its own outcome."""
-        if request.returns:
-            self._resources.tasks.start(self._accept_returns(peer, request.returns))
-
-    async def _accept_returns(self, peer: Peer, returns: Sequence[FinishedAttempt]) -> None:
+    async def _accept_returns(self, peer: Peer, request: ReturnPermits) -> None:
         resources = self._resources
         closures = []
-        for finished in returns:
+        for finished in request.attempts:
             key = get_permit_key(finished.attempt_id, finished.variant)
             record = await resources.find_record(key)
             if record is None:

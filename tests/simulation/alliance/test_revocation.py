@@ -116,7 +116,7 @@ def test_sweep_closes_the_ended_permits_of_a_holder_together(monkeypatch):
     run_simulation(run_scenario())
 
 
-def test_permit_returned_with_a_failing_proposal_is_closed():
+def test_permit_is_closed_although_the_next_proposal_fails():
     async def run_scenario():
         async with start_workload(0) as workload:
             workload.world.slow_work_probability = 0.0
