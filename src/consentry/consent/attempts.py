@@ -70,10 +70,6 @@ class HeldAttempt:
             for owner in owners
         }
 
-    def get_tags(self, owner: str) -> dict[str, bytes]:
-        """Return `ReleaseRequest.tags` for `owner`."""
-        return {issuer: grant.tags.get(owner, b"") for issuer, grant in self.grants.items()}
-
 
 def notify_driver(resources: Resources, held: HeldAttempt, hint: Request[None]) -> None:
     if held.driver is not None:
@@ -184,7 +180,7 @@ class Attempts:
         member = approver.member
         request = create_request(held.attempt)
         grant = await self._call_approver(approver, request, _PERMIT_TIMEOUT_SECONDS)
-        if held.attempt.kind == "execution":  # The owners rely on this check for their evidence.
+        if held.attempt.kind == "execution":  # The escrow acts on the permit's conditions.
             permit = self._resources.signer.verify(grant.permit, Permit)
         else:  # The connection authenticates the issuer, and the escrow verifies the signature.
             permit = decode_document(grant.permit, Permit)

@@ -2,7 +2,7 @@
 
 from typing import Annotated, ClassVar
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct
 
 from consentry.consent.streams import StreamRequest
 from consentry.engine.interface import JoinKeys
@@ -85,7 +85,6 @@ class NotifyChange(Request[None], frozen=True):
 
 class PermitGrant(Struct, frozen=True):
     permit: Signed
-    tags: dict[str, bytes] = {}  # A MAC of `permit` for each owner; execution only
     approval: ApprovalReply | None = None  # Only in the reply to `ProposeAttempt`
     has_large_target: bool = False  # For the escrow alone: a speculative key check may pay
 
@@ -174,8 +173,6 @@ class ReleaseRequest(StreamRequest, frozen=True):
     inputs: Annotated[tuple[InputRequest, ...], Meta(min_length=1, max_length=_INPUT_COUNT_MAX)]
     # If set, the owner may answer with estimates. It does so for more rows than this Arrow size.
     unannounced_bytes_max: int | None = None
-    # By issuer: its `PermitGrant.tags` entry for this owner
-    tags: dict[str, bytes] = field(default_factory=dict)
     buckets: BucketRequest | None = None  # Of the only input. The stream has one input per bucket
 
     def __post_init__(self) -> None:

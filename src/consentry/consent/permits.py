@@ -14,7 +14,7 @@ from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.resources import Resources
 from consentry.consent.target_sizes import has_large_target
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
-from consentry.model.consent import Attempt, Permit
+from consentry.model.consent import Attempt
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import NotFoundError, RefusedError, UnavailableError
@@ -150,12 +150,10 @@ class Permits:
             if policy.successor_key in refusals:
                 policy = await self._policies.get_policy()
         signed = resources.signer.sign(permit)
-        if attempt.kind == "delivery":
+        if plan is None:  # A delivery
             return PermitGrant(signed)
-        tags = resources.signer.create_tags(signed, Permit, contract.owners)
-        assert plan is not None
         is_large = await has_large_target(resources, contract, plan.plan, permit, pin.snapshots)
-        return PermitGrant(signed, tags, has_large_target=is_large)
+        return PermitGrant(signed, has_large_target=is_large)
 
     def start_write(
         self,

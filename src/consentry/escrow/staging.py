@@ -240,10 +240,7 @@ class Staging:
         unannounced_bytes_max: int | None,
     ) -> StagedStream:
         execution, transport = self.execution, self._resources.transport
-        tags = execution.held.get_tags(owner)
-        payload = encode(
-            ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max, tags)
-        )
+        payload = encode(ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max))
         key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
 
         async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:

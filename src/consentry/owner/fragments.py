@@ -44,9 +44,7 @@ class FragmentSender:
             permit_set = decode(request.permit_set, PermitSet)
             attempt = permit_set.attempt
             contract = (await self._contracts.get_contract(attempt.contract_id)).contract
-            permits = authenticate_permits(
-                resources.signer, permit_set, contract.approvers, request.tags
-            )
+            permits = authenticate_permits(resources.signer, permit_set, contract.approvers)
         except DECODE_ERRORS as error:
             raise InvalidRequestError(f"malformed release request: {error}") from None
         plan = await self._contracts.plans.get_plan(attempt.contract_id, contract)

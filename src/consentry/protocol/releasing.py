@@ -124,20 +124,12 @@ def verify_release(release: Release) -> list[str]:
 
 
 def authenticate_permits(
-    signer: Signer,
-    permit_set: PermitSet,
-    approvers: Sequence[str],
-    tags: Mapping[str, bytes] | None = None,
+    signer: Signer, permit_set: PermitSet, approvers: Sequence[str]
 ) -> dict[str, Permit]:
-    """P1: return the permits of `approvers`, or raise `PermissionDeniedError` for a forged one.
-
-    `tags` replace signature checks that the holder has made: see journal/permit-macs.md.
-    """
+    """P1: return the permits of `approvers`, or raise `PermissionDeniedError` for a forged one."""
     signed_permits = {signed.member: signed for signed in permit_set.permits}
-    # No other member has verified the holder's own signature.
-    tags = {**(tags or {}), permit_set.attempt.holder.member: b""}
     return {
-        member: signer.verify(signed_permits[member], Permit, tags.get(member))
+        member: signer.verify(signed_permits[member], Permit)
         for member in approvers
         if member in signed_permits
     }

@@ -32,9 +32,6 @@ class _HashKey:
     def __bytes__(self):
         return self._key
 
-    def share_key(self, other_key):
-        return b"/".join(sorted([self._key, other_key]))
-
     def sign(self, message):
         self.signature = hashlib.blake2b(message, key=self._key).digest()
         return self
@@ -46,9 +43,7 @@ class _HashKey:
 
 @contextlib.contextmanager
 def use_hash_signatures():
-    with mock.patch.multiple(
-        signing, SigningKey=_HashKey, VerifyKey=_HashKey, _derive_shared_key=_HashKey.share_key
-    ):
+    with mock.patch.multiple(signing, SigningKey=_HashKey, VerifyKey=_HashKey):
         yield
 
 

@@ -147,11 +147,7 @@ class DishonestRequester:
     async def _pull(self, machine, permit_set):
         contract = self._world.checker.contracts[permit_set.attempt.contract_id]
         node = self._random.choice(machine.transport.rank_nodes(contract.owners[-1]))
-        tags = {
-            signed.member: machine.signer.create_tags(signed, Permit, [node.member])[node.member]
-            for signed in permit_set.permits
-        }
-        request = ReleaseRequest(encode(permit_set), (InputRequest("_fragment_0"),), tags=tags)
+        request = ReleaseRequest(encode(permit_set), (InputRequest("_fragment_0"),))
         await machine.engine.create_workspace().pull(node, encode(request))
 
     async def read_result(self, machine, request, callee):

@@ -228,9 +228,6 @@ MUTATIONS = {
     ),
     **group_mutations(
         scenarios.attack_as_requester,
-        tag_not_verified=[
-            Edit("model.signing:Signer.verify", "hmac.compare_digest(tag, expected)", "True")
-        ],
         incomplete_permit_set=[Edit(_VERIFY, "if approver not in permits", "if False")],
         permit_of_another_attempt=[Edit(_VERIFY, "permit.attempt_id != attempt_id", "False")],
         signature_not_verified=[Edit("model.signing:verify_signature", "key.verify(", "slice(")],

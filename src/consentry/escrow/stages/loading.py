@@ -61,12 +61,11 @@ class BucketLoader:
     async def _pull_buckets(
         self, source: Source, buckets: tuple[int, ...]
     ) -> dict[int, StagedPart]:
-        scheme, execution, transport = self._scheme, self._execution, self._resources.transport
+        scheme, transport = self._scheme, self._resources.transport
         layout = scheme.get_layout(source.fragment_name)
         request = ReleaseRequest(
             self._permit_set,
             (InputRequest(source.fragment_name, source.stripe),),
-            tags=execution.held.get_tags(source.owner),
             buckets=BucketRequest(layout, scheme.bucket_count, buckets, scheme.plan.engine_version),
         )
         # In the same order on every node, so that one other replica scans for a failed one.
