@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
-from consentry.model.cache import LruCache
 from consentry.model.contract import Contract
 from consentry.model.drafts import validate_contract
 from consentry.model.encoding import decode
@@ -16,6 +15,7 @@ from consentry.model.errors import (
 )
 from consentry.model.records import CONTRACT_TOPIC
 from consentry.model.signing import Signed
+from consentry.runtime.cache import LruCache
 
 CONTRACT_BYTES_MAX = 2 * 1024 * 1024
 _CACHE_SIZE = 512

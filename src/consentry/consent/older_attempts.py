@@ -22,6 +22,7 @@ from consentry.model.holds import HoldRecord
 from consentry.model.identity import NodeId
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable
+from consentry.runtime.task_index import TaskIndex
 from consentry.transport.interface import Lane, Peer, Request
 
 _PEER_HOLD_GROUP = "peer_hold"
@@ -42,7 +43,7 @@ class OlderAttempts:
         self._resources = resources
         self._attempts = attempts
         self._releases = releases
-        self._closings: dict[tuple[int, str], asyncio.Task[None]] = {}  # By epoch and member
+        self._closings = TaskIndex[None](resources.tasks)  # By epoch and member
         self._unconfirmed_nodes: set[tuple[int, NodeId]] = set()
 
     def start(self) -> None:
@@ -90,9 +91,7 @@ class OlderAttempts:
 
     def _start_closing(self, hold: HoldRecord, member: str) -> asyncio.Task[None]:
         key = hold.epoch, member
-        if key not in self._closings or self._closings[key].done():
-            self._closings[key] = self._resources.tasks.start(self._close_at_member(hold, member))
-        return self._closings[key]
+        return self._closings.ensure_task(key, lambda: self._close_at_member(hold, member))
 
     async def _close_at_member(self, hold: HoldRecord, member: str) -> None:
         resources, random = self._resources, self._resources.environment.random

@@ -5,13 +5,13 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from consentry.consent.resources import Resources
-from consentry.model.cache import LruCache
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.plan import ColumnUsage, ContainedPlan, Plan
 from consentry.model.version import VERSION
 from consentry.protocol.containment import find_excess, find_new_uses
+from consentry.runtime.cache import LruCache
 
 _CACHE_SIZE = 512
 _RECORD_BYTES_MAX = 1 << 20  # Each node derives a larger plan itself

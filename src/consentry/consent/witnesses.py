@@ -26,6 +26,7 @@ from consentry.model.records import (
 )
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, retry_while_unavailable
+from consentry.runtime.task_index import TaskIndex
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Lane, Peer, Request
 
@@ -79,7 +80,7 @@ class Witnesses:
         self._is_routine_scheduled = False
         self._first_check: asyncio.Task[None] | None = None
         self._unasked: dict[str, list[str]] = {}  # Member -> keys of its open records
-        self._rechecks: dict[str, asyncio.Task[bool]] = {}
+        self._rechecks = TaskIndex[bool](resources.tasks)  # By member
 
     def start(self) -> None:
         ledger, transport = self._resources.ledger, self._resources.transport
@@ -249,9 +250,7 @@ class Witnesses:
 
         if member not in self._unasked:
             return True
-        if member not in self._rechecks or self._rechecks[member].done():
-            self._rechecks[member] = resources.tasks.start(ask_and_record())
-        return await asyncio.shield(self._rechecks[member])
+        return await asyncio.shield(self._rechecks.ensure_task(member, ask_and_record))
 
     async def _ask_member(self, member: str) -> bool:
         """Return whether `member` answered, and start a hold if its witness shows a rollback."""

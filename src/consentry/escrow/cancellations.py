@@ -5,9 +5,9 @@ from contextlib import asynccontextmanager
 
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import CancelRun
-from consentry.model.cache import LruCache
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.interruption import allow_interruption
+from consentry.runtime.cache import LruCache
 from consentry.transport.interface import Peer
 
 _CACHE_SIZE = 4096

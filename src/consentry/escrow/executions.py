@@ -27,12 +27,12 @@ from consentry.escrow.messages import (
     PreviewReuse,
     ReportWait,
 )
-from consentry.escrow.task_index import TaskIndex
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.tasks import wait_for_first
 from consentry.policy.document import matches_member
+from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.timings import Stopwatch
 from consentry.transport.hedging import hedge, wait_until_unreachable
 from consentry.transport.interface import Peer
@@ -80,9 +80,8 @@ class Executions:
         entry = self._contracts.verify_contract(request.contract, sender)
         # A forwarded request never waits for a job that may itself be waiting for the caller.
         key = entry.contract_id, request.run_id, request.is_forwarded
-        job = self._requests.get_task(key)
-        if job is None:  # Otherwise this is a second driver, or a retry
-            job = self._requests.start_task(key, self._route_job(entry, request))
+        # A second driver or a retry joins the running job.
+        job = self._requests.ensure_task(key, lambda: self._route_job(entry, request))
         return await asyncio.shield(job)
 
     async def _handle_wait(self, peer: Peer, request: AwaitJob) -> ExecutionReply | None:
@@ -171,8 +170,8 @@ class Executions:
             return ExecutionReply(result)
         if (job := self._local_jobs.get_task(key)) is not None:
             return await asyncio.shield(job)
-        return await self._local_jobs.start_task(
-            key, self._compute_reply(entry, request, reuse, history)
+        return await self._local_jobs.ensure_task(
+            key, lambda: self._compute_reply(entry, request, reuse, history)
         )
 
     async def _compute_reply(

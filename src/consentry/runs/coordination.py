@@ -17,7 +17,6 @@ from consentry.consent.resources import Resources
 from consentry.escrow.messages import ReportWait
 from consentry.ledger.interface import Record
 from consentry.model.api import WAIT_SECONDS_MAX
-from consentry.model.cache import LruCache
 from consentry.model.contract import is_recipient
 from consentry.model.encoding import decode
 from consentry.model.errors import (
@@ -43,6 +42,7 @@ from consentry.runs.polling import ApprovalPoller
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
+from consentry.runtime.cache import LruCache
 from consentry.runtime.overload import get_confirmation_seconds
 from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request

@@ -7,7 +7,6 @@ from typing import Any
 from msgspec.structs import replace
 
 from consentry.ledger.interface import Ledger, Record
-from consentry.model.cache import LruCache
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError
@@ -17,6 +16,7 @@ from consentry.model.records import (
     get_audit_index_fields,
     get_sequence_key,
 )
+from consentry.runtime.cache import LruCache
 from consentry.tables.records import (
     CATALOG_PREFIX,
     CATALOG_TOPIC,

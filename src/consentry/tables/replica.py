@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections import deque
-from collections.abc import AsyncIterable, Callable, Coroutine
+from collections.abc import AsyncIterable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Any, ClassVar, TypeVar
@@ -14,6 +14,8 @@ from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
 from consentry.model.storage import Blob
+from consentry.model.tasks import TaskSet
+from consentry.runtime.task_index import TaskIndex
 from consentry.tables.blob_files import BlobDirectory, VerifiedCopy, append_bytes
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Lane, Peer, Request, Transport
@@ -69,14 +71,17 @@ class BlobReplica:
         self._environment = environment
         self._transport = transport
         self._verified: dict[str, tuple[Blob, VerifiedCopy, float]] = {}
-        self._tasks: dict[tuple[str, str], asyncio.Task[Any]] = {}
+        self._tasks = TaskSet()
+        # Both by blob id
+        self._verifications = TaskIndex[None](self._tasks)
+        self._repairs = TaskIndex[None](self._tasks)
         self._verification_slots = asyncio.Semaphore(_LARGE_OPERATIONS_MAX)
         self._download_slots = asyncio.Semaphore(_LARGE_OPERATIONS_MAX)
         transport.register(StoreBlob, self._handle_store)
         transport.register(ReadBlobChunk, self._handle_read_chunk)
 
     async def stop(self) -> None:
-        await _cancel_all(*self._tasks.values())
+        await self._tasks.stop()
 
     def is_verified(self, blob: Blob, lifetime_seconds: float) -> bool:
         """Whether the file was verified within `lifetime_seconds` and is unchanged since."""
@@ -104,7 +109,8 @@ class BlobReplica:
     async def verify(self, blob: Blob) -> None:
         """Raise `UnavailableError` unless this node has a synced copy with the right checksum."""
         if not self.is_verified(blob, VERIFICATION_LIFETIME_SECONDS):
-            await asyncio.shield(self._start_once("verify", blob, partial(self._hash_file, blob)))
+            hash_file = partial(self._hash_file, blob)
+            await asyncio.shield(self._verifications.ensure_task(blob.blob_id, hash_file))
 
     async def acquire(self, blob: Blob, source: NodeId | None = None) -> None:
         """Verify the local copy, or replace it with a peer's. `source` is tried first.
@@ -113,7 +119,7 @@ class BlobReplica:
         """
         if not self.is_verified(blob, VERIFICATION_LIFETIME_SECONDS):
             repair = partial(self._repair, blob, source)
-            await asyncio.shield(self._start_once("repair", blob, repair))
+            await asyncio.shield(self._repairs.ensure_task(blob.blob_id, repair))
 
     async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
         """Write `chunks` to the file of a new blob."""
@@ -148,22 +154,6 @@ class BlobReplica:
         return await self.run_io(
             self.files.read_range, request.blob.blob_id, request.offset, CHUNK_BYTES
         )
-
-    def _start_once(
-        self, operation: str, blob: Blob, function: Callable[[], Coroutine[Any, Any, None]]
-    ) -> asyncio.Task[None]:
-        """Return the running task of `operation` for `blob`, or start one."""
-        key = (operation, blob.blob_id)
-
-        def finish_task(task: asyncio.Task[None]) -> None:
-            del self._tasks[key]
-            if not task.cancelled():
-                task.exception()  # Every waiter may have been cancelled.
-
-        if key not in self._tasks:
-            self._tasks[key] = asyncio.create_task(function())
-            self._tasks[key].add_done_callback(finish_task)
-        return self._tasks[key]
 
     async def _hash_file(self, blob: Blob) -> None:
         async with _limit_if_large(blob, self._verification_slots):

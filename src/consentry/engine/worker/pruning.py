@@ -16,12 +16,12 @@ import msgspec
 from consentry.engine import database
 from consentry.engine.interface import Scan
 from consentry.engine.part_file_system import format_relation, mount_parts
-from consentry.model.cache import LruCache
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 from consentry.planner.database import Json, SqlError, parse_statements
 from consentry.planner.syntax import contains_class, format_expression, iter_nodes
+from consentry.runtime.cache import LruCache
 
 _BOUNDS_COUNT_MAX = 1 << 17
 _PARTS_PER_STATEMENT = 32

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ from consentry.model.stages import Stage, StageInput, format_fragment_hash
 from consentry.model.tasks import TaskSet, gather_or_cancel
 from consentry.protocol.merging import verify_inputs
 from consentry.runtime.priority import Priority
+from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.timings import Stopwatch
 
 _FETCHING_TASK_COUNT = 3  # So that one task computes while the inputs of the next arrive
@@ -51,7 +52,7 @@ class Session:
         self._tasks = TaskSet()
         self._loader = BucketLoader(resources, execution, scheme, self._tasks)
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
-        self._computations: dict[Hashable, asyncio.Task[TaskOutput]] = {}
+        self._computations = TaskIndex[TaskOutput](self._tasks)
         self.store = PieceStore(resources, location, execution.workspace, self._tasks)
 
     async def close(self) -> None:
@@ -67,10 +68,9 @@ class Session:
         }
         # The successor of a coordinating node asks for tasks that are still running.
         key = task.name, task.buckets, frozenset(execution_ids.items())
-        if (computation := self._computations.get(key)) is None:
-            computation = self._tasks.start(self._compute_output(task, execution_ids))
-            self._computations[key] = computation
-            computation.add_done_callback(lambda _: self._computations.pop(key))
+        computation = self._computations.ensure_task(
+            key, lambda: self._compute_output(task, execution_ids)
+        )
         await asyncio.wait([computation])
         if computation.cancelled():
             raise UnavailableError(f"the attempt at {self.location.node} has ended")
