@@ -18,8 +18,6 @@ _IDLE_CHANGE_COUNT_MAX = 256
 # After this much longer without a write, the log moves into SQLite and all caches are freed.
 RELEASE_MEMORY_SECONDS = 20.0
 _RETRY_SECONDS = 0.5
-# Within this time of a sync, the next one waits for the other writes of its loop iteration.
-_BUSY_SECONDS = 0.002
 # Writes are refused beyond this many unsynced changes, which bounds memory on a stalled disk.
 UNSYNCED_CHANGE_COUNT_MAX = 50_000
 # Syncs wait for a slow checkpoint once the log is this many times its usual size.
@@ -49,7 +47,6 @@ class GroupCommit:
         self._changes: list[Change] = []  # Not yet in a frame
         self._callbacks: list[SyncCallback] = []  # Wait for `_changes`
         self._syncing_callbacks: list[SyncCallback] | None = None  # None unless a sync is running
-        self._sync_time = 0.0
         self._is_sync_requested = False
         self._is_checkpoint_running = False
         self._checkpoint_waiter: asyncio.Future[None] | None = None
@@ -115,12 +112,6 @@ class GroupCommit:
         """Sync in the next loop iteration, or after the running sync, if a callback waits."""
         if self._callbacks:
             self._schedule_commit()
-
-    def sync_if_idle(self) -> bool:
-        """Sync now unless more writes are likely to follow. Return whether all are durable."""
-        if self._loop.time() - self._sync_time >= _BUSY_SECONDS:
-            self._commit()
-        return not (self._changes or self._is_broken) and self._syncing_callbacks is None
 
     def resolve_when_synced(self, result: Any = None) -> "asyncio.Future[Any]":
         """Request a sync, and return a future that yields `result` after it."""
@@ -194,7 +185,6 @@ class GroupCommit:
         cause: Exception | None,
     ) -> None:
         callbacks, self._syncing_callbacks = self._syncing_callbacks or [], None
-        self._sync_time = self._loop.time()
         if cause is None:
             self._log.offset += frame_bytes
             self._log.frame_id = next_frame_id

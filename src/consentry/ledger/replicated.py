@@ -281,9 +281,8 @@ class ReplicatedLedger:
             self._store.store_records(batch.copies)
         results = [self._replica.execute(operation) for operation in batch.operations]
         reply = BatchReply(self._store.boot_hash, [outcome for outcome, _ in results])
-        commits = self._store.commits
-        if any(needs_sync for _, needs_sync in results) and not commits.sync_if_idle():
-            return commits.resolve_when_synced(reply)
+        if any(needs_sync for _, needs_sync in results):
+            return self._store.commits.resolve_when_synced(reply)
         return reply
 
     async def _run_query(self, query: Query) -> tuple[dict[str, Record], set[str]]:
