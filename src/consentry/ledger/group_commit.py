@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import sqlite3
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -56,8 +56,8 @@ class GroupCommit:
         self._read_error: str | None = None  # Until a later sync succeeds
         self._log_error: str | None = None
         self._checkpoint_error: str | None = None
-        # Each gets the keys of a checkpoint's records, before they leave `pending_rows`.
-        self.checkpoint_listeners: list[Callable[[Iterable[str]], None]] = []
+        # Each is called before a checkpoint's rows leave `pending_rows`.
+        self.checkpoint_listeners: list[Callable[[], None]] = []
         self.last_sequence = 0  # The end of the record log
         self.synced_sequence = 0  # Records up to this sequence are durable
         self._start_checkpoint()  # One that the previous boot did not finish
@@ -210,9 +210,8 @@ class GroupCommit:
         self._is_checkpoint_running = False
         if cause is None:
             self._checkpoint_error = None
-            assert self._log.checkpoint is not None
             for listener in self.checkpoint_listeners:
-                listener(self._log.checkpoint.changed_rows[Table.RECORDS])
+                listener()
             self._log.finish_checkpoint()
         else:
             self._checkpoint_error = self._report_failure(cause)

@@ -12,7 +12,6 @@ from msgspec import Struct
 
 from consentry.ledger.archive.format import MANIFEST_TOPIC
 from consentry.ledger.archive.reader import ArchiveReader
-from consentry.ledger.digest_filter import DigestFilter
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.interface import Record
 from consentry.ledger.locators import compute_locator, compute_locator_range
@@ -78,8 +77,6 @@ class RecordIndex:
         sequences = [row[0] for row in self._pending_rows.values()]
         sequences.append(self._read("SELECT max(sequence) FROM records")[0][0] or 0)
         commits.last_sequence = commits.synced_sequence = max(sequences)
-        self._digests = DigestFilter(commits)
-        commits.checkpoint_listeners.append(self._digests.add_keys)
         commits.checkpoint_listeners.append(self._forget_pruned_entries)
         query = ListTopic({}, MANIFEST_TOPIC, None, "", None, _MANIFEST_COUNT_MAX, False)
         for entry in self.find_topic_rows(query):
@@ -91,7 +88,7 @@ class RecordIndex:
         self._manifest_sequence = self._commits.last_sequence
         self.clear_caches()
 
-    def _forget_pruned_entries(self, keys: Iterable[str]) -> None:
+    def _forget_pruned_entries(self) -> None:
         if self._commits.pending_rows[Table.PRUNED_RECORDS]:
             self.clear_caches()
 
@@ -134,10 +131,8 @@ class RecordIndex:
             if key not in entries:
                 if (row := self._pending_rows.get(key)) is not None:
                     entries[key] = Entry(*row[:5])
-                elif self._digests.may_contain(key):
-                    unknown.append(key)
                 else:
-                    entries[key] = self._find_archived_entry(key) if has_archive else None
+                    unknown.append(key)
         for start in range(0, len(unknown), _LOOKUP_SIZE_MAX):
             chunk = unknown[start : start + _LOOKUP_SIZE_MAX]
             rows = self._read(_get_lookup_statement(len(chunk)), list(map(compute_locator, chunk)))
@@ -161,8 +156,7 @@ class RecordIndex:
         return [entry for entry in entries if entry is not None]
 
     def _find_last(self, prefix: str) -> Entry | None:
-        may_be_stored = self._digests.may_contain(prefix)
-        rows = may_be_stored and self._read(_LAST_ENTRY_STATEMENT, compute_locator_range(prefix))
+        rows = self._read(_LAST_ENTRY_STATEMENT, compute_locator_range(prefix))
         entry = Entry(*rows[0]) if rows else None
         keys = self._recent_keys
         start = bisect_left(keys, entry.key if entry else prefix)

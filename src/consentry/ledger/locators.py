@@ -8,7 +8,6 @@ import re
 
 TAG_BITS = 32
 
-_DIGEST_BYTES = 32
 _search_digest = re.compile(r"/([0-9a-f]{64})(?![^/])").search
 _SEPARATOR = b"\xfe"  # Neither this byte nor the next occurs in UTF-8.
 _LAST_BYTE = b"\xff"
@@ -36,9 +35,3 @@ def find_tag(key: str) -> int | None:
     """Return the leading `TAG_BITS` of the first digest of `key`, if it has one."""
     match = _search_digest(key)
     return None if match is None else int(match[1][: TAG_BITS // 4], 16)
-
-
-def compute_tag_range(first_tag: int, last_tag: int) -> tuple[bytes, bytes]:
-    """Return the half-open range of the locators whose tags are in the given closed range."""
-    start, last = (_SEPARATOR + tag.to_bytes(TAG_BITS // 8) for tag in (first_tag, last_tag))
-    return start, last + _LAST_BYTE * _DIGEST_BYTES

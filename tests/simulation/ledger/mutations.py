@@ -60,12 +60,6 @@ _EDITS = {
     "second_log_file_not_replayed": [
         Edit("ledger.redo_log:RedoLog.__init__", "if self.offset and", "if False and")
     ],
-    "digest_filter_misses_checkpoint": [
-        Edit(f"{_COMMITS}._finish_checkpoint", "in self.checkpoint_listeners", "in ()")
-    ],
-    "digest_filter_not_loaded": [
-        Edit("ledger.digest_filter:DigestFilter._load_block", "for (tag,) in rows", "for tag in ()")
-    ],
     "no_write_back": [Edit(f"{_LEDGER}._write_back", "record.key in disputed_keys", "False")],
     "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised", "False")],
     "second_fast_vote": [Edit(_ACCEPT, "is_second_vote or", "")],

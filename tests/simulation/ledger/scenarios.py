@@ -273,20 +273,6 @@ async def interrupt_writes_of_single_node(seed):
     await scenario.finish()
 
 
-async def checkpoint_revocation_of_new_digest(seed):
-    """A digest that SQLite lacked at the first permit has a revocation there at the later ones."""
-    scenario = await Scenario.start(seed, 1)
-    history, digest = scenario.history, "f" * 64
-    assert await scenario.start_operation(0, history.grant_permit, digest, 0)
-    assert await scenario.start_operation(0, history.revoke, digest)
-    await asyncio.sleep(60)  # The idle replica checkpoints its log and frees its caches.
-    assert await scenario.start_operation(0, history.grant_permit, digest, 1)
-    scenario.machines[0].crash(is_power_loss=True)
-    await scenario.world.boot_all()
-    assert await scenario.start_operation(0, history.grant_permit, digest, 2)
-    await scenario.finish()
-
-
 async def revoke_behind_failed_sync(seed):
     """The restarted node replays the failed frame from the page cache. Then power is lost."""
     scenario = await Scenario.start(seed, 1)
@@ -323,6 +309,4 @@ SCENARIOS = {
     "log_overwritten_before_checkpoint": interrupt_writes_of_single_node,
     "replayed_log_not_rewritten": revoke_behind_failed_sync,
     "second_log_file_not_replayed": interrupt_writes_of_single_node,
-    "digest_filter_misses_checkpoint": checkpoint_revocation_of_new_digest,
-    "digest_filter_not_loaded": checkpoint_revocation_of_new_digest,
 }
