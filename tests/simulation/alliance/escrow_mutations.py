@@ -26,7 +26,7 @@ def group_mutations(scenario, **edits_by_name):
 
 MUTATIONS = {
     **group_mutations(
-        scenarios.revoke_during_execution,
+        scenarios.revoke_through_holder,
         holder_answers_before_streams_are_reset=[
             Edit(
                 "escrow.attempts:AttemptRunner.run_attempt",
@@ -34,6 +34,9 @@ MUTATIONS = {
                 "resources.tasks.start(workspace.stop())",
             )
         ],
+    ),
+    **group_mutations(
+        scenarios.revoke_during_execution,
         fence_reads_local_releases=[
             Edit(
                 f"{_RELEASES}.fence_attempts",

@@ -83,6 +83,18 @@ async def revoke_during_execution(seed):
         workload.start(workload.run_analysis(workload.create_draft(TABLES), fetch_count=0))
 
 
+async def revoke_through_holder(seed):
+    """The holder's worker resets its streams long after the revocation has reached its node."""
+    async with start_workload(seed, OWNERS) as workload:
+
+        def revoke(machines):
+            workload.world.slow_work_probability = 1.0
+            workload.start(workload.officers[machines[0].node.member].revoke(SCOPE))
+
+        workload.add_trigger("send", 1, revoke)
+        workload.start(workload.run_analysis(workload.create_draft(TABLES), fetch_count=0))
+
+
 async def revoke_without_holder(seed):
     """The holder does not learn of the revocation in time, so only fences can close the permit."""
     async with start_workload(seed, OWNERS) as workload:
@@ -339,6 +351,7 @@ ALL_SCENARIOS = (
     force_recovery_without_revocation,
     review_hosted_contract,
     revoke_during_execution,
+    revoke_through_holder,
     revoke_without_holder,
     revoke_with_buffered_chunk,
     revoke_during_delivery,
