@@ -1,5 +1,7 @@
 # MACs in place of quadratic signature checks
 
+Release 0.4.0 [removed them](removed-mechanisms.md).
+
 ## Problem
 
 Each of 25 owners verified 25 permits: 625 checks and 83 ms of CPU per analysis
