@@ -49,6 +49,8 @@ from consentry.runtime.timings import enter_phase
 ResultT = TypeVar("ResultT")
 
 _LOAD_ERROR_LENGTH_MAX = 500
+_MEDIUM_IDLE_TIMEOUT_SECONDS = 10.0
+_MEDIUM_INPUT_FACTOR = 4  # Times the limit of a small job
 _PARALLEL_INPUT_BYTES_MIN = 1 << 20  # A job with less has one thread anyway
 _STRIPE_BYTES = 16 << 20
 _STRIPE_COUNT_MAX = 8
@@ -70,6 +72,9 @@ class JobRunner:
         size_max, timeout_seconds = config.job_count, config.idle_timeout_seconds
         self.pool = ExclusivePool(
             self._create_compute_worker, size_max, timeout_seconds, config.memory_bytes // 4
+        )
+        self.medium_pool = ExclusivePool(
+            self._create_compute_worker, size_max, _MEDIUM_IDLE_TIMEOUT_SECONDS
         )
         self.large_pool = ExclusivePool(
             self._create_large_worker, size_max, timeout_seconds, config.memory_bytes
@@ -156,7 +161,7 @@ class JobRunner:
         # DuckDB keeps to `job.memory_bytes` only in what it accounts for.
         memory_bytes = min(2 * job.memory_bytes, self._config.memory_bytes * 5 // 4)
         input_bytes = max(_count_input_bytes(job), job.run_bytes)
-        pool = self.large_pool if input_bytes > self._small_input_bytes else self.pool
+        pool = self._choose_pool(input_bytes)
         enter_phase("worker_queue")
         async with pool.acquire(job.memory_bytes, Priority(job.requester, input_bytes)) as worker:
             enter_phase("compute")
@@ -170,6 +175,13 @@ class JobRunner:
             )
             async with self._supervisor.supervise(activity):
                 yield worker
+
+    def _choose_pool(self, input_bytes: int) -> ExclusivePool:
+        if input_bytes <= self._small_input_bytes:
+            return self.pool
+        if input_bytes <= _MEDIUM_INPUT_FACTOR * self._small_input_bytes:
+            return self.medium_pool
+        return self.large_pool
 
     async def _collect_keys(self, inputs: list[InputPart], job: Job) -> JoinKeys | None:
         request = _create_request(job, inputs)

@@ -95,6 +95,7 @@ class WorkerEngine:
             "bulk_scans": self._scanners.bulk_slots,
             "link": self._server.link,
             "workers": self._runner.pool.slots,
+            "medium_workers": self._runner.medium_pool.slots,
             "large_workers": self._runner.large_pool.slots,
         }
 

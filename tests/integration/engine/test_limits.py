@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from consentry.engine.config import get_small_input_bytes
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.plan import PlanRequest
@@ -167,6 +168,13 @@ def test_large_jobs_have_their_own_workers_at_a_lower_priority(run_scenario, lis
             )
             await wait_until(lambda: any(item.nice() >= 15 for item in list_workers("compute")))
             assert (await run_analysis(escrow, [owner], "FROM alliance.t")).num_rows == 2000
+            medium_job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
+            medium_bytes = 2 * get_small_input_bytes(escrow.config.memory_bytes, 1)
+            inputs = [
+                replace(i, part=replace(i.part, byte_count=medium_bytes)) for i in medium_job.inputs
+            ]
+            output = await workspace.compute(replace(medium_job, inputs=tuple(inputs)))
+            assert output.row_count == 2000
             assert escrow.engine.get_queues()["large_workers"].waiter_count == 2
         await endless_jobs
 
