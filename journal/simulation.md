@@ -104,3 +104,34 @@ partitions, 64,484 releases of join keys, 48,827 revocations and 74,339 dishones
 dishonest node was both gateway and escrow, and ended a delivery that it still held. That reached an
 assertion. No permit was returned, but a message must get a refusal and not an internal error.
 With that refusal, the same 100,000 seeds ran without a failure at c1a9405, in 1,653 s on 16 cores.
+
+## Failures after policy changes
+
+A long run at 0eaaaf3 had three kinds of failure. None involved a delivery after a revocation.
+`test_policy_changes.py` has their regression tests.
+
+**P4, seed 531560, in the product: a fetch succeeded after it was refused as revoked.** The schedule has no
+revocation. A policy added a row limit, and the approval of a saved step's origin was renewed with it. A node
+that still knew the earlier policy compared that approval with the earlier approval of the reusing contract,
+which had no limit, and refused. Another node renewed both and granted the permit. A grant detects a stale
+policy through its guard, but a refusal appends nothing.
+
+| Change | Why it is as safe |
+|---|---|
+| An issuer reads the policy from a majority before it refuses a permit, and decides again if it was stale | The second decision runs every check and the guarded append. A grant needs no further read |
+| A delivery permit includes the output conditions of the issuer's approval of each origin | The escrow checks the result against each permit's conditions, so a result that violates an origin's is still refused. Those conditions only tighten, so the refusal is final. Execution permits are unchanged |
+
+The first change fixed the seed but not the kind. With current policies only, a limit could be added to the origin,
+removed from the policy, and added again: the fetch was refused as revoked, and then succeeded. Now a result
+within the limit is delivered each time, and a larger one is refused each time as `policy_violation`.
+
+**P4, seed 431925, in the product: a fetch succeeded after it was refused as `no_trusted_escrow`.** A fetch
+asked for permits for an announced result, before the run's commit. An owner had ceased to trust that escrow and
+refused. The run then committed the result of its second escrow, which the owner trusted. The gateway now reports a
+refusal only once that result is the run's outcome. The regression test is the seed, which a code change may invalidate.
+
+**P3, seeds 431224, 501217 and 530871, in the checker: a decided contract is `suspended`.** A rule approved the
+contract first, so the officer's call returned the rule's decision. A later policy removed the rule. The decision is
+still stored, which is what P3 promises, and `suspended` is true: the next permit is refused. The checker predated
+that state. It now accepts it only if the officers' own calls explain it: the rule decided and the last policy
+omits the purpose, or the owner has ceased to trust each escrow.

@@ -128,7 +128,14 @@ class Permits:
                 policy_version=policy.version,
                 stored_keys=stored_keys,
             )
-            permit, guarded = decide_permit(self.check_attempt(peer, attempt, contract), state)
+            try:
+                permit, guarded = decide_permit(self.check_attempt(peer, attempt, contract), state)
+            except RefusedError:
+                # P4: a refusal is final, and no guarded append checks that `policy` is current.
+                policy = await self._policies.get_policy()
+                if policy.version == state.policy_version:
+                    raise
+                continue
             assert pin is not None
             if plan is not None:
                 await enforce_preconditions(

@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.encoding import compute_digest
@@ -98,6 +100,12 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     conditions = contract.conditions.merge(state.decision.conditions)
     # 6. P1, P2: the same holds for each origin. An execution permit omits any other origin, and
     #    the escrow recomputes. A delivery is refused, because the result derives from the origin.
+    #    A delivery permit includes the origins' conditions, so the escrow checks the result
+    #    against them. P4: they only tighten, so that refusal is final.
+    if attempt.kind == "delivery":
+        for origin in state.origins.values():
+            if origin.decision is not None:
+                conditions = conditions.merge(replace(origin.decision.conditions, pre=()))
     origins = {
         origin_id: origin.decision
         for origin_id, origin in state.origins.items()

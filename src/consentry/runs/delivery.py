@@ -197,6 +197,9 @@ class Fetch:
             self._check_open()
             self._deliveries.remove(delivery)  # No byte was requested under it.
             self._end_delivery(delivery)
+            if isinstance(error, RefusedError):
+                # P4: a refusal is final, and the run may commit a result of another escrow.
+                await self._wait_for_commit()
             raise
         request = OpenDelivery(held.permit_set, self._chunk_index)
 

@@ -13,7 +13,7 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import User
 from tests.simulation.alliance.clients import ClientConnection, call_any_node
-from tests.simulation.alliance.consents import NEVER, create_policy
+from tests.simulation.alliance.consents import NEVER, RULE_NAME, create_policy
 
 ANALYST = User("analyst", frozenset({"analyst"}))
 OFFICER = User("officer", frozenset({"officer"}))
@@ -43,8 +43,25 @@ class Officer:
 
     async def get_state(self, contract_id):
         """Return None until the contract has been proposed to this member."""
+        info = await self._get_contract(contract_id)
+        return info and info.state
+
+    async def _get_contract(self, contract_id):
         with contextlib.suppress(NotFoundError):
-            return (await self._call(lambda n: n.reviews.get_contract(OFFICER, contract_id))).state
+            return await self._call(lambda node: node.reviews.get_contract(OFFICER, contract_id))
+
+    def _is_refused_by_policy(self, info):
+        """Return whether the officer's policies removed the approving rule or every escrow."""
+        contract = self._world.checker.contracts[info.contract_id]
+        policies = [terms for terms, _ in self._consents.policies]
+        if info.decided_by == (f"rule:{RULE_NAME}",) and (
+            contract.purpose not in policies[-1].purposes
+        ):
+            return True
+        return self._member in contract.owners and all(
+            any(escrow not in terms.trusted_escrows for terms in policies)
+            for escrow in contract.escrows
+        )
 
     async def approve(self, contract_id, max_result_rows=None):
         review, conditions = self._consents.reviews[contract_id], Conditions(max_result_rows)
@@ -93,10 +110,13 @@ class Officer:
         require = self._world.require
         for contract_id, review in list(self._consents.reviews.items()):
             if review.is_approved or review.is_rejected:
-                state = await self.get_state(contract_id)
+                info = await self._get_contract(contract_id)
+                state = info and info.state
                 expected = (
                     ["approved", "revoked", "expired"] if review.is_approved else ["rejected"]
                 )
+                if info and review.is_approved and self._is_refused_by_policy(info):
+                    expected.append("suspended")
                 require(state in expected, "P3", f"a decided contract is {state}")
         for (scope, number), generation in list(self._consents.generations.items()):
             if generation.acknowledged_step != NEVER:
