@@ -14,6 +14,7 @@ from tests.differential.datasets import OWNERS
 # Arrow reports an error of a streamed result as its own.
 QUERY_ERRORS = (duckdb.Error, pyarrow.ArrowException, OSError)
 _DATA_ERROR_PATTERN = re.compile(r"(Out of Range|Conversion|Invalid Input) Error")
+_LIMIT_PATTERN = re.compile(r"\b(LIMIT|EXISTS)\b", re.IGNORECASE)
 _INTERVAL_PATTERN = re.compile(r"(?:(-?\d+) months )?(?:(-?\d+) days )?(-?)(\d+)(:.*)")
 
 
@@ -44,11 +45,15 @@ class Reference:
             self._results = dict(list(self._results.items())[-3:]) | {key: self.run(statement)}
         return self._results[key]
 
-    def run(self, statement, *, order=0, thread_count=1, is_optimized=True):
+    def run(self, statement, *, order=0, thread_count=1, is_optimized=True, disabled_optimizers=()):
         """Each `order` is another physical order of the rows. Raises `QUERY_ERRORS`."""
         self.use_order(order)
+        if _LIMIT_PATTERN.search(statement.reference_sql):
+            # It can remove a limit over an outer join. EXISTS is planned with a limit.
+            disabled_optimizers = (*disabled_optimizers, "statistics_propagation")
         self.connection.execute(
-            f"SET threads = {thread_count}; SET enable_optimizer = {is_optimized}"
+            f"SET threads = {thread_count}; SET enable_optimizer = {is_optimized}; "
+            f"SET disabled_optimizers = '{','.join(disabled_optimizers)}'"
         )
         try:
             relation = self.connection.sql(
@@ -56,7 +61,7 @@ class Reference:
             )
             return relation.to_arrow_table()
         finally:
-            self.connection.execute("SET enable_optimizer = true")
+            self.connection.execute("SET enable_optimizer = true; SET disabled_optimizers = ''")
 
     def can_fail(self, statement):
         """Return whether DuckDB fails with another of its plans, which evaluates other rows."""
@@ -64,18 +69,12 @@ class Reference:
             self.run(statement, is_optimized=False)
         except QUERY_ERRORS:
             return True
-        for (name,) in self.connection.execute("FROM duckdb_optimizers()").fetchall():
-            self.connection.execute(f"SET disabled_optimizers = '{name}'")
-            try:
-                if self.has_data_error(statement):
-                    return True
-            finally:
-                self.connection.execute("SET disabled_optimizers = ''")
-        return False
+        names = self.connection.execute("FROM duckdb_optimizers()").fetchall()
+        return any(self.has_data_error(statement, [name]) for (name,) in names)
 
-    def has_data_error(self, statement):
+    def has_data_error(self, statement, disabled_optimizers=()):
         try:
-            self.run(statement)
+            self.run(statement, disabled_optimizers=disabled_optimizers)
         except QUERY_ERRORS as error:
             return bool(_DATA_ERROR_PATTERN.match(str(error)))
         return False

@@ -1,6 +1,8 @@
 """The DuckDB instance of a worker. It is created in the template, so a fork starts warm."""
 
-from collections.abc import Callable, Mapping, Sequence
+import re
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import cache, lru_cache
 from typing import Any, TypeVar
 
@@ -24,6 +26,7 @@ _OPTIONAL_REWRITES = (
     "partial_aggregate_pushdown,distinct_aggregate_rewrite,aggregate_reuse,self_join_aggregate,"
     "unnest_rewriter,late_materialization,compressed_materialization,statistics_propagation"
 )
+_LIMIT_PATTERN = re.compile(r"\b(LIMIT|FETCH|EXISTS)\b", re.IGNORECASE)  # EXISTS implies a limit
 
 _applied_settings: dict[str, object] = {}
 
@@ -118,6 +121,21 @@ def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.
     return retry_internal_error(
         lambda: cursor._submit(sql, parameters, "stream", BATCH_ROW_COUNT).arrow_reader()
     )
+
+
+@contextmanager
+def preserve_limits(sql: str) -> Iterator[None]:
+    """Keep DuckDB from removing a limit of `sql`, which must be submitted in this context.
+
+    DuckDB 2.0.1 bounds the row count of an outer join by 0 if statistics prove one side empty,
+    and then removes a limit above it. A correlated subquery is such a join too.
+    """
+    if _LIMIT_PATTERN.search(sql):
+        apply_settings(disabled_optimizers="statistics_propagation")
+    try:
+        yield
+    finally:
+        apply_settings(disabled_optimizers="")
 
 
 def retry_internal_error(execute: Callable[[], ResultT]) -> ResultT:

@@ -69,7 +69,10 @@ class Session:
     def create_table(self, name: str, sql: str) -> None:
         statement = f"CREATE TEMP TABLE {quote_identifier(name)} AS\n{sql}"
         values = database.select_parameters(sql, self._parameters)
-        database.retry_internal_error(lambda: self._cursor.execute(statement, values).fetchall())
+        with database.preserve_limits(sql):
+            database.retry_internal_error(
+                lambda: self._cursor.execute(statement, values).fetchall()
+            )
         self._table_names.add(name)
 
     def fetch_row(self, sql: str) -> tuple[Any, ...]:
@@ -84,7 +87,8 @@ class Session:
         sql = exact_export.format_exact_query(
             self._cursor, sql, self._parameters, columns, is_lossless=is_lossless
         )
-        return database.open_reader(self._cursor, sql, self._parameters)
+        with database.preserve_limits(sql):
+            return database.open_reader(self._cursor, sql, self._parameters)
 
     @contextlib.contextmanager
     def export_query(
