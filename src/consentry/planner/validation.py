@@ -140,6 +140,12 @@ def _find_problem(node: Json) -> str | None:
     ):
         # DuckDB 2.0.1 can return NULL for every row of a vector in which one list has a NULL.
         return "TRY cannot enclose a list distance or product; use the array_ function instead"
+    if node_type in ("WINDOW_LAG", "WINDOW_LEAD") and node["ignore_nulls"] and node["arg_orders"]:
+        # DuckDB 2.0.1 returns the value of another row, or NULL.
+        return (
+            "lag and lead cannot have both an ORDER BY argument and IGNORE NULLS; "
+            "put the sort keys in the OVER clause"
+        )
     if node_class == "STAR" and contains_class(node.get("expr"), "PARAMETER"):
         return "a parameter cannot select columns, because flows do not depend on parameter values"
     return None

@@ -13,7 +13,8 @@ QUERIES = [
     f"SELECT id FROM alliance.payments QUALIFY {WINDOW_FILTER} > 2000",
     "SELECT count(*) FILTER (kind = 'card') OVER w, list(id ORDER BY memo) FILTER (dst > 5) OVER w "
     "FROM alliance.payments WINDOW w AS (PARTITION BY src ORDER BY id ROWS 2 PRECEDING)",
-    "SELECT lag(id, src, dst ORDER BY memo IGNORE NULLS) OVER (ORDER BY id) FROM bank_01.payments",
+    "SELECT lag(id, src, dst ORDER BY memo) OVER (ORDER BY id) FROM bank_01.payments",
+    "SELECT lag(id, src, dst IGNORE NULLS) OVER (ORDER BY id) FROM bank_01.payments",
     "SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN coalesce(src, 0) PRECEDING AND coalesce(dst, 0) "
     "FOLLOWING EXCLUDE CURRENT ROW) FROM bank_01.payments",
     "SELECT id, amount + ('nan'::DOUBLE + 1e999) > 0 FROM bank_01.payments",
