@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from consentry.model.plan import Column, Fragment
 from consentry.planner.decomposition import ROW_COUNT, is_distinct_call, merge_counts, split_exactly
+from consentry.planner.expression_sql import has_sql_form
 from consentry.planner.expressions import (
     Expression,
     UnsupportedError,
@@ -150,6 +151,8 @@ class _Splitter:
         return "key" if expression in self._keys else "aggregate"
 
     def _store(self, expression: Expression, role: dict[Expression, None]) -> Expression:
+        if not has_sql_form(expression):
+            raise UnsupportedError(f"{expression.kind} {expression.name!r} has no SQL form")
         role[expression] = None
         index = self._stored.setdefault(expression, len(self._stored))
         return create_column(2 + index, expression.type)
