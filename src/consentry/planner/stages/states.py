@@ -31,7 +31,7 @@ _AGGREGATES = frozenset(
     arg_min arg_min_null arg_min_nulls_last argmax argmin avg corr count_if countif covar_pop
     covar_samp favg first fsum kahan_sum kurtosis kurtosis_pop last max max_by mean min min_by
     product regr_avgx regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy
-    regr_syy sem skewness stddev stddev_pop stddev_samp sumkahan var_pop var_samp
+    regr_syy sem skewness stddev stddev_pop stddev_samp sum sumkahan var_pop var_samp
     variance""".split()  # noqa: SIM905
 )
 # Of the integer `{}`, between 1 and 9
