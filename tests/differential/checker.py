@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import threading
 from dataclasses import dataclass, field
 from itertools import count
 from random import Random
@@ -19,6 +20,7 @@ from tests.differential.sources import RejectedQueryError
 SEEDS_PER_DATASET = 100
 _ORDER_COUNT = 8
 _VECTOR_SIZE = 2048
+_REFERENCE_TIMEOUT_SECONDS = 30  # Without the optimizer, a window aggregate can be quadratic
 _SQL_LENGTH_LIMITS = [600, 900, 900, 1400, 3000]  # A short query finds as much, for less time
 
 
@@ -224,10 +226,14 @@ class Checker:
         ):
             if "thread_count" in settings and not is_large and outcome.case.seed % 4:
                 continue  # Few operators divide one vector of rows between threads
+            timer = threading.Timer(_REFERENCE_TIMEOUT_SECONDS, self.reference.connection.interrupt)
+            timer.start()
             try:
                 actual = self.reference.run(statement, **settings)
             except QUERY_ERRORS:
-                continue  # It evaluated an expression that the other plan could skip
+                continue  # It timed out, or evaluated an expression that the other plan could skip
+            finally:
+                timer.cancel()
             self._compare(mode, statement, actual, expected)
             outcome.modes.append(mode)
 
