@@ -134,3 +134,23 @@ functions, `map` and `decimal_division` joined the functions that are not moved 
 | A table or column named like a table is not found | 37 | The planner had renamed the table, but not a row value of it, nor a qualifier that the right table of a SEMI JOIN shared. With an outer alias of that name, the query read the outer table. Both are refused with the remedy |
 | A column must appear in GROUP BY | 16 | In `SELECT round(x, $n) ... GROUP BY round(x, $n)`, each use had its own marker. The last attempt to bind now uses one per parameter |
 | A constant cannot be evaluated | 29 | Correct: it fails in DuckDB too once a row needs it |
+
+## The next 100,800 queries
+
+Eleven differed. Two showed defects of DuckDB 2.0.1 that gave wrong rows in the product too.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 20642740 | `statistics_propagation` removes a `LIMIT` above an outer join or a correlated subquery whose other side it proves empty. `EXISTS` is planned as `count(*) = 1` over `LIMIT 1`, so it became false. The reference was wrong, and right with that optimizer disabled | An escrow, and the reference, disable that optimizer for a statement with `LIMIT` or `EXISTS`. The cost was not measured; Arrow inputs have no statistics |
+| 20630786 | `lag(x ORDER BY k IGNORE NULLS)` over 0, NULL, 20, 30, NULL gives NULL, 0, 20, 30, NULL. The optimizer hides it only if it can drop the argument's order | Refused, with `lead` |
+| 20443366, 20462199, 20572292 | An owner's partial aggregate had no verified SQL form, which the planner noticed after it had chosen the split | The aggregate is not split |
+| 20564083, 20633045 | A task's partial sum exceeded `DECIMAL(38)`, although the total did not | Above 28 digits, tasks exchange the sum's 128-bit state, as DuckDB's threads do, and a DISTINCT sum is not split. An owner's partial sum can still overflow and fail the run: its type is part of the approved flow |
+| 20482949, 20601989 | No crash. Without the optimizer, the reference's window aggregate is too slow: `sum(DISTINCT x ORDER BY x) OVER ()` takes 0.3 s for 1,000 rows and 0.9 s for 2,000 | That mode is interrupted after 30 s and skipped. The product's result is still compared |
+| 20542924 | No crash. Pooled DuckDB alone takes over 25 s for `sum(DISTINCT x)` over a frame with `EXCLUDE GROUP`, and the check runs it in every mode | Open. `limits.job_timeout_seconds` bounds such a job |
+| 20622971 | In `WHERE a AND b` above a NEAREST join, `b` overflows on rows that `a` excludes. The stages evaluate `b` first. Pooled DuckDB fails on `b` alone | Open: the run fails, and SQL does not define the order. The checker still reports it |
+
+### Wrong guesses
+
+- The first query has a `row_number` with an `ORDER BY` argument, which was not the cause.
+- The product answered that query correctly, and about 30 variants of it, because Arrow inputs have no statistics.
+  A side with a constant column and its own `LIMIT` has them, and made the product wrong too.

@@ -10,6 +10,9 @@ from tests.differential.reference import select_parameters
 from tests.differential.workers import Worker
 
 PARAMETERS = {"text": "K1", "number": 2}
+EMPTY_LEFT_JOIN = """
+    alliance.facts_0 a LEFT JOIN (
+        FROM (SELECT 1 AS id FROM alliance.lookups_0 LIMIT 2) WHERE id > 100) b ON a.id = b.id"""
 QUERIES = {
     "collated_parameter": "SELECT id FROM alliance.facts_0 WHERE name = $text COLLATE NOCASE",
     "parameter_in_a_struct": "SELECT {'a': $number, 'b': name}.a + id FROM alliance.facts_0",
@@ -49,6 +52,18 @@ QUERIES = {
     "group_key_with_a_parameter_that_the_binder_evaluates": """
         SELECT round(amount, $number), count(*) FROM alliance.facts_0
         GROUP BY round(amount, $number)""",
+    "partial_aggregate_without_a_sql_form": """
+        SELECT sum(length(text))
+        FROM (SELECT collate_ug(NULL::VARCHAR)::VARCHAR AS text FROM bank_03.lookups_0)""",
+    "limit_over_a_left_join_with_an_empty_side": f"""
+        SELECT count(*) FROM (SELECT a.id FROM {EMPTY_LEFT_JOIN} LIMIT 1)""",
+    "exists_over_a_left_join_with_an_empty_side": f"""
+        SELECT EXISTS (FROM {EMPTY_LEFT_JOIN}) AS has_rows""",
+    "partial_sum_that_exceeds_38_digits": (
+        f"SELECT sum(CASE id WHEN 1 THEN '-{'9' * 38}'::DECIMAL(38) "
+        f"WHEN 2 THEN '{'9' * 38}'::DECIMAL(38) ELSE id END) AS total, avg(id) "
+        "FROM alliance.facts_0"
+    ),
 }
 REFUSED_QUERIES = {
     "several tables are named 'facts_0'": """
@@ -63,6 +78,8 @@ REFUSED_QUERIES = {
     "remove that aggregate": """
         SELECT list_transform([name], lambda x: x || 'a') FROM (
             SELECT name, count(DISTINCT MAP {id: 1}) FROM alliance.facts_0 GROUP BY name)""",
+    "lag and lead cannot": """
+        SELECT lag(amount ORDER BY id IGNORE NULLS) OVER (ORDER BY id) FROM alliance.facts_0""",
     "needs its range": "SELECT bitstring_agg(branch % 9)::VARCHAR FROM alliance.facts_0",
     "TRY cannot enclose": """
         SELECT id FROM alliance.facts_0 WHERE TRY(list_distance([score, 1], [1, score])) >= 0""",
