@@ -166,7 +166,7 @@ record, each 8 to 14 ms after a release record for `bank_04/4` of the same size.
 cause that report: the relay names the process that holds the socket, and a dead node holds none, so
 bytes that went to a wrong node would be attributed to a running one. The relay now compares the
 process's start time with that in `cluster.json`, and the same script reports nothing.
-`test_socket_owners.py` fails without the change, for a reused process id and for a thread id.
+The relay has since [stopped looking at processes](#a-saturated-relay).
 
 A further 30-minute run (seed 3, 5c2c53c) has no verdict: its driver process ended early, for an unknown
 reason.
@@ -410,6 +410,21 @@ one while the load was idle. Only these runs compress streams, which a loopback 
 | Verdict | **P4 invalid**, the others valid | Passed |
 
 Each verdict is that of `--check` with the outages' times.
+
+## A saturated relay
+
+A run of 600 s on 76b9958 (seed 67367) failed. P1, P2, P3 and P5 were valid, but only 881 of 947 approvable analyses
+delivered within 60 s, four revocations stayed unacknowledged for 180 s, and ten runs were unfinished at the end. One of those
+revocations was never reinstated, which made `operations` invalid too. The median `submit` took under 0.2 s until the test suite
+started on the same machine, and then rose to 26 s.
+
+For each new connection, the relay read the descriptors of up to 30 nodes in `/proc`, and forwarded nothing meanwhile, not even
+a ledger's calls. Stages open many more connections than earlier releases did, and a stalled stream opens another.
+With the same seed, the relay used 45 to 95% of its one core, and `readlink` was 76% of its time in system calls.
+It was not measured during the failed run itself.
+
+Each node now connects from a loopback address of its own. Beside the old relay, at a load average of 50 to 70, the new one
+used 10 to 21% of a core. The load, faults and limits are unchanged.
 
 ## Changes to the tests after a failure
 

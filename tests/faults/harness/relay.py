@@ -15,7 +15,6 @@ import time
 from dataclasses import dataclass
 
 from tests.faults.checker.transfers import REQUEST_BYTES_MAX
-from tests.faults.harness.socket_owners import SocketOwners
 
 ADVERTISED_HOST = "127.0.0.1"
 LISTEN_HOST = "127.0.0.2"
@@ -68,7 +67,7 @@ class _End:
 
 class Relay:
     def __init__(self, cluster_path):
-        self._owners = SocketOwners(cluster_path)
+        self._sources = {}  # Nodes by the host that `node_hooks` gives their connections
         self._poller = select.epoll()
         self._listeners = {}
         self._ends = {}
@@ -76,11 +75,13 @@ class Relay:
         self._cut_offsets = {}  # By rule
         self._transfers = []
         for node in json.loads(cluster_path.read_bytes())["nodes"]:
+            name = f"{node['member']}/{node['index']}"
+            bank_number = int(node["member"].removeprefix("bank_"))
+            self._sources[f"127.1.{bank_number}.{node['index']}"] = name
             for channel in ("peer", "data"):
                 port = int(node[f"{channel}_address"].rpartition(":")[2])
                 listener = socket.create_server((ADVERTISED_HOST, port), backlog=1024)
                 listener.setblocking(False)
-                name = f"{node['member']}/{node['index']}"
                 self._listeners[listener.fileno()] = listener, name, channel, port
                 self._poller.register(listener, select.EPOLLIN)
 
@@ -116,11 +117,10 @@ class Relay:
 
     def _accept_connection(self, listener, node, channel, port):
         try:
-            accepted, _ = listener.accept()
-            source = self._owners.find_owner(accepted)
+            accepted, (host, _) = listener.accept()
         except OSError:
             return
-        if source is None:
+        if (source := self._sources.get(host)) is None:
             accepted.close()
             return
         client = _End(accepted, source, channel, is_server=False)
