@@ -47,3 +47,10 @@ copy had passed the roster check before that, and recorded the run. Another answ
 The refusal carries the client's random `request_id`. A copy that finds its own id raises that error. Any
 other request derives the next run id from the idempotency key, so a corrected contract can reuse the key.
 A refusal now costs one Paxos round.
+
+## A refusal after the approval took effect
+
+A fault run (seed 67367) made P1 invalid. An officer's approval was decided, the run delivered, and the contract was revoked, all
+within the six seconds that two paused nodes delayed the officer's call. The call then read that revocation, and
+reported `revoked`. Every release had its approval, but the officer was told otherwise. A request whose own decision was chosen
+now succeeds, and returns the contract in the state `revoked`. A new request is still refused.

@@ -86,6 +86,22 @@ def test_approval_refused_in_a_revoked_scope_does_not_follow_the_reinstatement(t
     assert_undecided(testbed, users, proposal)
 
 
+def test_copy_of_an_approval_that_took_effect_is_not_refused_after_a_revocation(testbed, users):
+    proposal = submit_analysis(users, purpose=REVIEW_PURPOSE)
+    approve_contract(users, proposal, [REQUESTER])
+    wait_for_review(testbed, proposal)
+    profile = load_profile(testbed.alliance.get_profile_path(OWNER, "officer"))
+    contract_id = proposal.run.contract_id
+    with users.recorder.record_call("approve", bank=OWNER, key=proposal.key, condition=None):
+        post_approval(profile, 0, contract_id, "key")
+    revoke_scope(users, OWNER, "contract", contract_id)
+    post_approval(profile, 1, contract_id, "key")
+    with pytest.raises(HTTPError, match="403"):
+        post_approval(profile, 1, contract_id, "other_key")
+    assert testbed.alliance.connect(OWNER, "officer").get_contract(contract_id).state == "revoked"
+    assert users.wait_for_run(proposal)["reason"] == "revoked"
+
+
 def test_submission_refused_after_a_roster_change_starts_no_run(testbed, users, executor):
     """Node 0 accepts its copy and votes for the run. It reaches its peers after the refusal."""
     proposal = users.create_proposal(REQUESTER, OWNERS, [ESCROW])

@@ -165,9 +165,11 @@ class Reviews:
                 raise ConflictError(
                     f"contract {contract_id} is already rejected: {decision.message}"
                 )
-            check_unrevoked(
-                member, decision, list(await resources.ledger.read(get_guard_keys(decision)))
-            )
+            # If this request made the decision, rows may have been released before a revocation.
+            if check_result.is_recorded or user.name not in decision.officers:
+                check_unrevoked(
+                    member, decision, list(await resources.ledger.read(get_guard_keys(decision)))
+                )
             if decision.conditions.merge(conditions) != decision.conditions:
                 raise ConflictError(
                     f"contract {contract_id} is already approved without these conditions; "
