@@ -307,6 +307,8 @@ def prepare_hosts(directory: Path, hosts_file: Any, nodes_per_bank: int, **optio
 @_threads
 def load_host(directory: Path, host_name: str, cache_directory: Path, thread_count: int) -> None:
     """Start this host's nodes, and generate and load its banks. Run it on all hosts at once."""
+    if (store := Path(f"{directory}.store")).exists():
+        raise click.UsageError(f"`start` would restore {store} instead of this load; delete it")
     host.load_tables(directory, host_name, cache_directory, thread_count)
 
 
