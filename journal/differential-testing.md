@@ -154,3 +154,13 @@ Eleven differed. Two showed defects of DuckDB 2.0.1 that gave wrong rows in the 
 - The first query has a `row_number` with an `ORDER BY` argument, which was not the cause.
 - The product answered that query correctly, and about 30 variants of it, because Arrow inputs have no statistics.
   A side with a constant column and its own `LIMIT` has them, and made the product wrong too.
+
+## The third run
+
+100,800 new queries on 2768a71: 98,986 compared, 1,748 refused, 62 undefined and 4 differing. None returned a wrong row. All four are open.
+
+| Seed | Difference |
+|---|---|
+| 30410654 | The run fails with "Period must be greater than 0", and the reference does not |
+| 30443260, 30562320 | The run fails with an overflow in a `HUGEINT` or `DECIMAL(38)` addition, and the reference does not |
+| 30643976 | Other bytes were released after the unapproved cells changed. Only the sign bit of three approved NaN values differs. The guess is that the checker's rewrite of the Parquet file changes it |

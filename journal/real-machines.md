@@ -59,7 +59,7 @@ small medians of 4.0 to 4.6 s. Eight of their nine slowest small analyses had `b
 ### Release 0.3.0
 
 The same commands ran at 93be7fa, with passes of 36 s in the order: one without faults, three with, the waves, two without. One
-machine was cut off for 9 s in every 11. [Performance](../docs/performance.md#real-machines) has the figures. T1's ratios between
+machine was cut off for 9 s in every 11. [The figures of 0.3.0](figures-0.3.0.md#real-machines) include these. T1's ratios between
 the median passes are 0.86, 1.00 and 0.44, so the faults are lost in the spread.
 
 **The wait at the escrow remains,** although [long jobs now spread](escrow-slots.md#long-jobs-on-one-node). In five of six passes

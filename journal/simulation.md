@@ -135,3 +135,7 @@ contract first, so the officer's call returned the rule's decision. A later poli
 still stored, which is what P3 promises, and `suspended` is true: the next permit is refused. The checker predated
 that state. It now accepts it only if the officers' own calls explain it: the rule decided and the last policy
 omits the purpose, or the owner has ceased to trust each escrow.
+
+## The run after those fixes
+
+100,800 new schedules on 2768a71, with 4,924 long outages, had no failure. `python -m tests.simulation mutate` detected all 123 mutations of the alliance level.

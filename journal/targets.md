@@ -1,6 +1,6 @@
 # The missed targets
 
-[Performance](../docs/performance.md) has the figures, and [roofline.md](roofline.md) the floors. Where a
+[figures-0.3.0.md](figures-0.3.0.md) has the figures, and [roofline.md](roofline.md) the floors. Where a
 cause is a guess, the entry says so.
 
 ## Where the work started
