@@ -426,6 +426,10 @@ It was not measured during the failed run itself.
 Each node now connects from a loopback address of its own. Beside the old relay, at a load average of 50 to 70, the new one
 used 10 to 21% of a core. The load, faults and limits are unchanged.
 
+A run of 330 s with that relay delivered 910 of 910, and found [a refusal after an approval](late-decisions.md#a-refusal-after-the-approval-took-effect).
+With both fixes (f6488f5), the run of 600 s with seed 67367 passed, again beside the test suite: 3,775 analyses, 595 acknowledged
+revocations, 2,156 results compared, and 1,590 of 1,590 delivered (median 0.62 s, p99 12.9 s).
+
 ## Changes to the tests after a failure
 
 | Change | Why it is as strict |
