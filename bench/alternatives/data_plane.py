@@ -123,7 +123,7 @@ def create_job(escrow: Member, plan: Plan, inputs: Sequence[StagedInput]) -> Job
         function=None,
         conditions=Conditions(),
         inputs=tuple(inputs),
-        intermediates={},
+        saved_steps={},
         memory_bytes=escrow.config.memory_bytes,
     )
 

@@ -192,7 +192,7 @@ class InProcessTarget:
                 runs.append(
                     Run(
                         self._compute_result(
-                            _create_job(later, parameters, inputs, intermediates=stored)
+                            _create_job(later, parameters, inputs, saved_steps=stored)
                         )
                     )
                 )
@@ -244,7 +244,7 @@ class InProcessTarget:
 
 
 def _create_job(plan, parameters, inputs, **fields):
-    defaults = {"conditions": Conditions(), "intermediates": {}, "steps": {}}
+    defaults = {"conditions": Conditions(), "saved_steps": {}, "steps": {}}
     return ComputeRequest(
         plan=plan,
         parameters=parameters,

@@ -69,7 +69,7 @@ class StageRunner:
                 for selected in [None if item.distribution == "broadcast" else buckets]
                 for part in self._list_parts(item.source_name, item.name, selected)
             ],
-            intermediates={},
+            saved_steps={},
             steps={},
             memory_bytes=1 << 30,
             relations=tuple(self._get_relation(i.source_name, i.name) for i in stage.inputs),

@@ -107,7 +107,7 @@ def revocations() -> None:
 @click.command(cls=Command)
 @limit_option
 def holdings(limit: int) -> None:
-    """List the results, intermediates and retained inputs that escrows store of our data."""
+    """List the results, saved steps and retained inputs that escrows store of our data."""
     objects = connect().list_holdings(limit)
     headers = ("Contract", "Escrow", "Kind", "Label", "Tables", "Expires")
     rows = (

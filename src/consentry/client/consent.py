@@ -173,7 +173,7 @@ class ConsentMethods(ClientBase):
         return await self._session.request("GET", "/v1/revocations", list[RevocationStatus])
 
     async def list_holdings(self, limit: int | None = None) -> Listing[Holding]:
-        """Return the results and intermediates that escrows store of this member's data."""
+        """Return the results and saved steps that escrows store of this member's data."""
         return await self._session.read_listing("/v1/holdings", Holding, None, limit)
 
     async def get_policy(self) -> PolicyInfo:

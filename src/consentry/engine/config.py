@@ -52,5 +52,5 @@ class EngineConfig:
         return self.directory / "spill"
 
     @property
-    def intermediate_directory(self) -> Path:
+    def saved_step_directory(self) -> Path:
         return self.directory / "intermediates"

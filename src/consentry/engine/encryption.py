@@ -1,4 +1,4 @@
-"""The stored format of results and intermediates.
+"""The stored format of results and saved steps.
 
 An object is a header followed by AES-256-GCM records. Its key is derived from the member's storage
 key and the object's random id. A record's nonce is its file offset and whether it is the last, so a

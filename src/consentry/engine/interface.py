@@ -164,7 +164,7 @@ class Job(Struct, frozen=True, kw_only=True):
     function: Function | None
     conditions: Conditions  # `pre` is ignored: owners evaluate it
     inputs: tuple[StagedInput, ...]
-    intermediates: dict[str, Blob]  # `ReusedStep.name` -> stored intermediate
+    saved_steps: dict[str, Blob]  # `ReusedStep.name` -> saved step
     memory_bytes: int
     requester: str = ""  # "member/user". Requesters share the workers fairly
     relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
@@ -175,7 +175,7 @@ class Job(Struct, frozen=True, kw_only=True):
 class JobOutput(Struct, frozen=True):
     result: Blob  # Encrypted Arrow IPC stream, in the node's blob directory, not yet replicated
     row_count: int
-    steps: dict[str, Blob]  # `Step.name` -> encrypted intermediate, on this node only
+    steps: dict[str, Blob]  # `Step.name` -> encrypted step, on this node only
 
 
 class OutgoingStream(Protocol):
@@ -366,6 +366,6 @@ class Engine(Protocol):
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         """Decrypt one chunk (at most 1 MiB) of a local result. Return it and whether it is last."""
 
-    def has_intermediate(self, intermediate: Blob) -> bool: ...
+    def has_saved_step(self, saved_step: Blob) -> bool: ...
 
-    async def delete_intermediate(self, intermediate: Blob) -> None: ...
+    async def delete_saved_step(self, saved_step: Blob) -> None: ...

@@ -227,12 +227,12 @@ class JobRunner:
         with open_object_files(self._config) as files, contextlib.ExitStack() as temporary_files:
             request = replace(
                 _create_request(job, inputs),
-                intermediates={
-                    name: files.open_intermediate(blob.blob_id)
-                    for name, blob in job.intermediates.items()
+                saved_steps={
+                    name: files.open_saved_step(blob.blob_id)
+                    for name, blob in job.saved_steps.items()
                 },
                 steps={
-                    name: files.create_intermediate(blob_id, stripe_count)
+                    name: files.create_saved_step(blob_id, stripe_count)
                     for name, blob_id in step_ids.items()
                 },
             )
@@ -351,7 +351,7 @@ async def _call_untrusted(
 
 def _count_input_bytes(job: Job) -> int:
     staged_bytes = sum(staged.part.byte_count for staged in job.inputs)
-    return staged_bytes + sum(blob.byte_count for blob in job.intermediates.values())
+    return staged_bytes + sum(blob.byte_count for blob in job.saved_steps.values())
 
 
 def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
@@ -360,7 +360,7 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
         parameters=job.parameters,
         conditions=job.conditions,
         inputs=inputs,
-        intermediates={},
+        saved_steps={},
         steps={},
         memory_bytes=job.memory_bytes,
         relations=job.relations,

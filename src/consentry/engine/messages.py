@@ -107,7 +107,7 @@ class InputPart(Struct, frozen=True):
 
 
 class ObjectFile(Struct, frozen=True):
-    """An encrypted result or intermediate, with a key that opens no other object."""
+    """An encrypted result or saved step, with a key that opens no other object."""
 
     file: io.FileIO
     key: bytes
@@ -127,7 +127,7 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     parameters: tuple[Parameter, ...]
     conditions: Conditions
     inputs: list[InputPart]
-    intermediates: dict[str, list[ObjectFile]]  # Stripes, by `ReusedStep.name`
+    saved_steps: dict[str, list[ObjectFile]]  # Stripes, by `ReusedStep.name`
     steps: dict[str, list[ObjectFile]]  # Empty stripes, by `Step.name`
     memory_bytes: int
     relations: tuple[Relation, ...] = ()

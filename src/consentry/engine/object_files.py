@@ -1,4 +1,4 @@
-"""Opens the files of results and intermediates, each with a key of its own."""
+"""Opens the files of results and saved steps, each with a key of its own."""
 
 import contextlib
 import io
@@ -23,18 +23,18 @@ class ObjectFiles:
     def open_result(self, blob_id: str, mode: str) -> ObjectFile:
         return self._open_file(self._config.blob_directory / blob_id, blob_id, mode)
 
-    def open_intermediate(self, blob_id: str) -> list[ObjectFile]:
-        stripe_count = len(list((self._config.intermediate_directory / blob_id).iterdir()))
+    def open_saved_step(self, blob_id: str) -> list[ObjectFile]:
+        stripe_count = len(list((self._config.saved_step_directory / blob_id).iterdir()))
         return [self._open_stripe(blob_id, index, "r") for index in range(stripe_count)]
 
-    def create_intermediate(self, blob_id: str, stripe_count: int) -> list[ObjectFile]:
-        (self._config.intermediate_directory / blob_id).mkdir()
-        self._rollback.callback(delete_intermediate, self._config, blob_id)
+    def create_saved_step(self, blob_id: str, stripe_count: int) -> list[ObjectFile]:
+        (self._config.saved_step_directory / blob_id).mkdir()
+        self._rollback.callback(delete_saved_step, self._config, blob_id)
         return [self._open_stripe(blob_id, index, "x+") for index in range(stripe_count)]
 
     def _open_stripe(self, blob_id: str, index: int, mode: str) -> ObjectFile:
         name = f"{blob_id}/{index}"
-        return self._open_file(self._config.intermediate_directory / name, name, mode)
+        return self._open_file(self._config.saved_step_directory / name, name, mode)
 
     def _open_file(self, path: Path, key_name: str, mode: str) -> ObjectFile:
         file = self._files.enter_context(io.FileIO(path, mode))
@@ -51,9 +51,9 @@ def open_object_files(config: EngineConfig) -> Iterator[ObjectFiles]:
         rollback.pop_all()
 
 
-def delete_intermediate(config: EngineConfig, blob_id: str) -> None:
+def delete_saved_step(config: EngineConfig, blob_id: str) -> None:
     """Idempotent, also when it runs twice at once."""
-    directory = config.intermediate_directory / blob_id
+    directory = config.saved_step_directory / blob_id
     with contextlib.suppress(FileNotFoundError):
         for path in directory.iterdir():
             path.unlink(missing_ok=True)

@@ -14,7 +14,7 @@ from consentry.engine.interface import JoinKeys, OutgoingStream, Scan, Workspace
 from consentry.engine.jobs import JobRunner
 from consentry.engine.memo import Memo
 from consentry.engine.messages import StreamSettings
-from consentry.engine.object_files import delete_intermediate, open_object_files
+from consentry.engine.object_files import delete_saved_step, open_object_files
 from consentry.engine.outgoing import StreamServer
 from consentry.engine.planners import Planners
 from consentry.engine.pools import ExclusivePool
@@ -183,11 +183,11 @@ class WorkerEngine:
         except OSError as error:
             raise UnavailableError(f"cannot read the stored result: {error.strerror}") from error
 
-    def has_intermediate(self, intermediate: Blob) -> bool:
-        return (self._config.intermediate_directory / intermediate.blob_id).exists()
+    def has_saved_step(self, saved_step: Blob) -> bool:
+        return (self._config.saved_step_directory / saved_step.blob_id).exists()
 
-    async def delete_intermediate(self, intermediate: Blob) -> None:
-        await asyncio.to_thread(delete_intermediate, self._config, intermediate.blob_id)
+    async def delete_saved_step(self, saved_step: Blob) -> None:
+        await asyncio.to_thread(delete_saved_step, self._config, saved_step.blob_id)
 
     async def _plan(self, name: str, arguments: tuple[object, ...], result_type: Any) -> Any:
         function = f"consentry.planner.api:{name}"

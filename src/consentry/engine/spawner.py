@@ -50,7 +50,7 @@ class Spawner:
                     raise UnavailableError(f"another process holds {lock_file.name}") from None
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
         self._lock_file = lock_file
-        for directory in (self._config.spill_directory, self._config.intermediate_directory):
+        for directory in (self._config.spill_directory, self._config.saved_step_directory):
             if directory.exists():
                 shutil.rmtree(directory)
             directory.mkdir(mode=0o700)

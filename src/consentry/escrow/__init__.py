@@ -1,1 +1,1 @@
-"""Escrow role: attempts, results and intermediates."""
+"""Escrow role: attempts, results and saved steps."""

@@ -25,7 +25,7 @@ _LARGE_JOB_LOAD = 4  # In small jobs
 class EscrowLimits:
     memory_bytes: int
     job_count: int
-    intermediate_bytes: int
+    saved_step_bytes: int
     partition_bytes: int
     retained_bytes: int = RETAINED_BYTES
 

@@ -17,7 +17,6 @@ from consentry.consent.resources import Resources
 from consentry.escrow.attempts import AttemptStoppedError
 from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.history import RunHistory
-from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.jobs import Jobs
 from consentry.escrow.messages import (
     EXECUTION_TIMEOUT_SECONDS,
@@ -27,6 +26,7 @@ from consentry.escrow.messages import (
     PreviewReuse,
     ReportWait,
 )
+from consentry.escrow.saved_steps import Reuse, SavedSteps
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
@@ -52,14 +52,14 @@ class Executions:
         policies: Policies,
         cancellations: Cancellations,
         jobs: Jobs,
-        intermediates: Intermediates,
+        saved_steps: SavedSteps,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._policies = policies
         self._cancellations = cancellations
         self._jobs = jobs
-        self._intermediates = intermediates
+        self._saved_steps = saved_steps
         self._requests = TaskIndex[ExecutionReply](resources.tasks)
         # These wait for no other request of the run, so any node may wait for them.
         self._local_jobs = TaskIndex[ExecutionReply](resources.tasks)
@@ -90,7 +90,7 @@ class Executions:
 
     async def _handle_preview(self, peer: Peer, request: PreviewReuse) -> tuple[str, ...]:
         contract = self._contracts.verify_contract(request.contract, peer.member).contract
-        reuse = await self._intermediates.find_reuse(contract, request.snapshots, is_local=False)
+        reuse = await self._saved_steps.find_reuse(contract, request.snapshots, is_local=False)
         # The contract is not approved, and a match confirms a guess of an origin's parameters.
         is_usable = reuse is not None and all(
             contract.conditions.implies(origin.conditions)
@@ -100,13 +100,13 @@ class Executions:
         return reuse.labels if reuse and is_usable else ()
 
     async def _route_job(self, entry: SignedContract, request: ExecuteRun) -> ExecutionReply:
-        """Run the job here, or on the node that holds an intermediate for it."""
+        """Run the job here, or on the node that holds a saved step for it."""
         resources, contract = self._resources, entry.contract
         member = resources.member
         check_expiry(resources.environment, contract.expires_at)
-        if request.delegation is not None and self._intermediates.may_reuse(contract):
+        if request.delegation is not None and self._saved_steps.may_reuse(contract):
             return ExecutionReply()  # Matching needs the snapshots, which the driver then brings.
-        with self._intermediates.register_computation(entry, request.snapshots) as earlier:
+        with self._saved_steps.register_computation(entry, request.snapshots) as earlier:
             policy = (await self._policies.get_policy()).policy
             if member not in contract.escrows or not matches_member(
                 policy.host_for, contract.requester
@@ -116,10 +116,10 @@ class Executions:
                     member,
                     f"{member} does not host jobs of {contract.requester}. List another escrow.",
                 )
-            find_reuse = partial(self._intermediates.find_reuse, contract, request.snapshots)
+            find_reuse = partial(self._saved_steps.find_reuse, contract, request.snapshots)
             reuse = await find_reuse(is_local=request.is_forwarded)
             if reuse is None and earlier and not request.is_forwarded:
-                await self._intermediates.wait_for_shared_step(contract, request.snapshots, earlier)
+                await self._saved_steps.wait_for_shared_step(contract, request.snapshots, earlier)
                 reuse = await find_reuse(is_local=True)
             if reuse is None or reuse.node == resources.environment.node:
                 return await self._run_job(entry, request, reuse)
@@ -128,7 +128,7 @@ class Executions:
     async def _forward_job(
         self, entry: SignedContract, request: ExecuteRun, holder: NodeId
     ) -> ExecutionReply:
-        """Run the job on the `holder` of an intermediate, or else recompute it on this node."""
+        """Run the job on the `holder` of a saved step, or else recompute it on this node."""
         transport, local_node = self._resources.transport, self._resources.environment.node
 
         async def run_on_node(node: NodeId) -> ExecutionReply | DiskWriteError:

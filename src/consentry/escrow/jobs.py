@@ -12,12 +12,12 @@ from consentry.engine.interface import Job, JobOutput, Relation, StagedInput
 from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.history import RunHistory
-from consentry.escrow.intermediates import Intermediates, Reuse
 from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import StoredResult
 from consentry.escrow.reductions import stage_plan
 from consentry.escrow.retention import Retention
+from consentry.escrow.saved_steps import Reuse, SavedSteps
 from consentry.escrow.stages.coordination import compute_stages
 from consentry.escrow.stages.scheme import Scheme, create_scheme
 from consentry.escrow.stages.sessions import Sessions
@@ -46,7 +46,7 @@ class Jobs:
         runner: AttemptRunner,
         stager: Stager,
         sessions: Sessions,
-        intermediates: Intermediates,
+        saved_steps: SavedSteps,
         retention: Retention,
     ) -> None:
         self._resources = resources
@@ -55,7 +55,7 @@ class Jobs:
         self._runner = runner
         self._stager = stager
         self._sessions = sessions
-        self._intermediates = intermediates
+        self._saved_steps = saved_steps
         self._retention = retention
 
     async def compute_result(
@@ -164,7 +164,7 @@ class Jobs:
     ) -> ResultReference:
         """Run `plan` with the contract's function and conditions, and store the result."""
         resources, contract = self._resources, execution.entry.contract
-        saved = {name: item.blob for name, item in reuse.intermediates.items()} if reuse else {}
+        saved = {name: item.blob for name, item in reuse.saved_steps.items()} if reuse else {}
         memory_bytes = await reservation.reserve_memory(
             sum(item.part.byte_count for item in inputs)
             + sum(blob.byte_count for blob in saved.values())
@@ -175,7 +175,7 @@ class Jobs:
             function=contract.function,
             conditions=execution.conditions,
             inputs=tuple(inputs),
-            intermediates=saved,
+            saved_steps=saved,
             memory_bytes=memory_bytes,
             relations=tuple(relations),
             requester=format_requester(contract),
@@ -187,7 +187,7 @@ class Jobs:
             return await self._store_output(execution, reuse, job, output)
         except BaseException:
             for blob in output.steps.values():
-                resources.tasks.start(resources.engine.delete_intermediate(blob))
+                resources.tasks.start(resources.engine.delete_saved_step(blob))
             raise
 
     async def _store_output(
@@ -212,7 +212,7 @@ class Jobs:
         records = [
             *result.create_records(),
             self._contracts.create_record(entry),
-            *self._intermediates.create_records(entry, snapshots, reuse, plan, output.steps),
+            *self._saved_steps.create_records(entry, snapshots, reuse, plan, output.steps),
         ]
         reference = ResultReference(
             resources.member,
@@ -231,5 +231,5 @@ class Jobs:
             ]
         )
         if output.steps:
-            resources.tasks.start(self._retention.evict_intermediates())
+            resources.tasks.start(self._retention.evict_saved_steps())
         return reference

@@ -40,7 +40,7 @@ async def collect_keys(
         function=None,
         conditions=Conditions(),
         inputs=tuple(item for item in inputs if item.fragment_name in names),
-        intermediates={},
+        saved_steps={},
         memory_bytes=memory_bytes,
     )
     try:

@@ -9,9 +9,9 @@ from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission
 from consentry.escrow.executions import Executions
 from consentry.escrow.history import RunHistory
-from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.messages import GetNodeLoad, Level, NodeLoad, Offer, ProbeEscrow
 from consentry.escrow.retained_inputs import RetainedInputs
+from consentry.escrow.saved_steps import SavedSteps
 from consentry.model.errors import PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.runs import get_requester
@@ -33,14 +33,14 @@ class LoadReports:
         policies: Policies,
         admission: Admission,
         executions: Executions,
-        intermediates: Intermediates,
+        saved_steps: SavedSteps,
         retained: RetainedInputs,
     ) -> None:
         self._resources = resources
         self._policies = policies
         self._admission = admission
         self._executions = executions
-        self._intermediates = intermediates
+        self._saved_steps = saved_steps
         self._retained = retained
         # The time, the run id and the offered node
         self._offers: deque[tuple[float, str, NodeId]] = deque(maxlen=_OFFER_COUNT_MAX)
@@ -103,7 +103,7 @@ class LoadReports:
         """Return whether the run may share data with earlier or concurrent runs at this escrow."""
         return (
             probe.saves_steps
-            or self._intermediates.has_steps(requester, probe.approvers)
+            or self._saved_steps.has_steps(requester, probe.approvers)
             or self._retained.has_cells(probe.approvers)
         )
 

@@ -70,7 +70,7 @@ class ReportWait(Request[None], frozen=True):
 
 
 class ExecuteRun(Request[ExecutionReply], frozen=True):
-    """Requester to escrow, or from one escrow node to the one that holds an intermediate."""
+    """Requester to escrow, or from one escrow node to the one that holds a saved step."""
 
     contract: Signed
     run_id: str

@@ -16,7 +16,7 @@ from consentry.model.storage import Blob
 RESULT_GROUP = "result"
 RESULT_TOPIC = "result"
 RESULT_ORIGIN_TOPIC = "result_origin"
-INTERMEDIATE_GROUP = "intermediate"
+SAVED_STEP_GROUP = "intermediate"
 RETAINED_GROUP = "retained_input"
 PARTIAL_OUTPUT_GROUP = "partial_output"
 
@@ -25,12 +25,12 @@ def get_result_key(result_id: str) -> str:
     return f"{RESULT_GROUP}/{result_id}"
 
 
-def get_intermediate_key(blob_id: str) -> str:
-    return f"{INTERMEDIATE_GROUP}/{blob_id}"
+def get_saved_step_key(blob_id: str) -> str:
+    return f"{SAVED_STEP_GROUP}/{blob_id}"
 
 
 class Origin(Struct, frozen=True):
-    """A contract whose releases are behind an intermediate, directly or transitively."""
+    """A contract whose releases are behind a saved step, directly or transitively."""
 
     contract_id: str
     approvers: tuple[str, ...]
@@ -87,10 +87,10 @@ class StoredResult(StoredObject, frozen=True, kw_only=True):
         ]
 
 
-class Intermediate(StoredObject, frozen=True, kw_only=True):
+class SavedStep(StoredObject, frozen=True, kw_only=True):
     """A saved step. `origins` includes its own contract."""
 
-    group: ClassVar[str] = INTERMEDIATE_GROUP
+    group: ClassVar[str] = SAVED_STEP_GROUP
     node: NodeId
     boot_id: str
     owners: tuple[str, ...]

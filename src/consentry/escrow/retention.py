@@ -1,4 +1,4 @@
-"""Lists and deletes the results and intermediates that an escrow stores."""
+"""Lists and deletes the results and saved steps that an escrow stores."""
 
 from collections.abc import Iterable, Sequence
 from itertools import chain
@@ -6,21 +6,21 @@ from typing import Literal
 
 from consentry.consent.messages import DeleteDerivedData, DeleteSavedSteps, ListHoldings
 from consentry.consent.resources import Resources
-from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.objects import (
-    INTERMEDIATE_GROUP,
     PARTIAL_OUTPUT_GROUP,
     RESULT_GROUP,
     RESULT_ORIGIN_TOPIC,
     RESULT_TOPIC,
     RETAINED_GROUP,
-    Intermediate,
+    SAVED_STEP_GROUP,
     PartialOutput,
     RetainedCells,
+    SavedStep,
     StoredObject,
     StoredResult,
     get_result_key,
 )
+from consentry.escrow.saved_steps import SavedSteps
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
@@ -38,24 +38,24 @@ _HOLDING_KINDS: dict[str, Literal["result", "intermediate", "retained_input"]] =
 
 
 class Retention:
-    def __init__(self, resources: Resources, intermediates: Intermediates) -> None:
+    def __init__(self, resources: Resources, saved_steps: SavedSteps) -> None:
         self._resources = resources
-        self._intermediates = intermediates
+        self._saved_steps = saved_steps
 
     def start(self) -> None:
         resources = self._resources
         resources.transport.register(ListHoldings, self._handle_listing)
         resources.transport.register(DeleteDerivedData, self._handle_deletion)
         resources.transport.register(DeleteSavedSteps, self._handle_step_deletion)
-        resources.ledger.add_listener(f"{CLOSED_PREFIX}{INTERMEDIATE_GROUP}/", self._remove_file)
-        resources.tasks.start(self.evict_intermediates())
+        resources.ledger.add_listener(f"{CLOSED_PREFIX}{SAVED_STEP_GROUP}/", self._remove_file)
+        resources.tasks.start(self.evict_saved_steps())
         resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
 
-    async def evict_intermediates(self) -> None:
-        await self._delete_objects(self._intermediates.select_evictions())
+    async def evict_saved_steps(self) -> None:
+        await self._delete_objects(self._saved_steps.select_evictions())
 
     async def _delete_expired_objects(self) -> None:
-        await self.evict_intermediates()
+        await self.evict_saved_steps()
         now = self._resources.environment.get_time()
         outputs = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
         await self._delete_objects([decode(record.value, PartialOutput) for record in outputs])
@@ -68,15 +68,15 @@ class Retention:
         if closures:
             await self._resources.ledger.append(closures, is_urgent=False)
 
-    async def _list_intermediates(self) -> list[StoredObject]:
+    async def _list_saved_steps(self) -> list[StoredObject]:
         """Return the saved steps, the partial outputs and the retained cells."""
         groups = map(
             self._resources.ledger.list_open,
-            (INTERMEDIATE_GROUP, PARTIAL_OUTPUT_GROUP, RETAINED_GROUP),
+            (SAVED_STEP_GROUP, PARTIAL_OUTPUT_GROUP, RETAINED_GROUP),
         )
         steps, outputs, cells = await gather_or_cancel(groups)
         return [
-            *(decode(record.value, Intermediate) for record in steps),
+            *(decode(record.value, SavedStep) for record in steps),
             *(decode(record.value, PartialOutput) for record in outputs),
             *(decode(record.value, RetainedCells) for record in cells),
         ]
@@ -102,7 +102,7 @@ class Retention:
         await gather_or_cancel(
             resources.blobs.delete(item.blob)
             for item in objects
-            if not isinstance(item, Intermediate | RetainedCells)
+            if not isinstance(item, SavedStep | RetainedCells)
         )
         closures = [resources.create_closure(item.key) for item in objects]
         await resources.ledger.append([*closures, *receipts])
@@ -111,9 +111,9 @@ class Retention:
         resources = self._resources
         record = resources.ledger.get_local(closure.key.removeprefix(CLOSED_PREFIX))
         if record is not None:
-            blob = decode(record.value, Intermediate).blob
-            if resources.engine.has_intermediate(blob):
-                resources.tasks.start(resources.engine.delete_intermediate(blob))
+            blob = decode(record.value, SavedStep).blob
+            if resources.engine.has_saved_step(blob):
+                resources.tasks.start(resources.engine.delete_saved_step(blob))
 
     async def _handle_listing(self, peer: Peer, request: ListHoldings) -> tuple[Holding, ...]:
         resources, cursor = self._resources, request.cursor
@@ -134,7 +134,7 @@ class Retention:
             objects += await self._select_stored(filter(is_listed, results))
             if len(objects) >= request.limit or not page or page[-1].time <= now:
                 break
-        objects += filter(is_listed, await self._list_intermediates())
+        objects += filter(is_listed, await self._list_saved_steps())
         holdings = [
             Holding(
                 resources.member,
@@ -172,8 +172,8 @@ class Retention:
         snapshot_ids = set(request.snapshot_ids)
         steps = [
             item
-            for item in await self._list_intermediates()
-            if isinstance(item, Intermediate)
+            for item in await self._list_saved_steps()
+            if isinstance(item, SavedStep)
             and item.snapshots.get(peer.member, {}).get(request.table) in snapshot_ids
             and not {(None, request.table), (peer.member, request.table)}.isdisjoint(
                 item.step.tables
@@ -191,7 +191,7 @@ class Retention:
             self._list_records(topic, derived) for topic in (RESULT_TOPIC, RESULT_ORIGIN_TOPIC)
         )
         results = (decode(record.value, StoredResult) for record in chain.from_iterable(found))
-        for item in [*await self._select_stored(results), *await self._list_intermediates()]:
+        for item in [*await self._select_stored(results), *await self._list_saved_steps()]:
             for contract_id in item.list_contracts(approver):
                 if contract_id in derived:
                     derived[contract_id].append(item)

@@ -9,13 +9,13 @@ from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.attempts import AttemptRunner
 from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.executions import Executions
-from consentry.escrow.intermediates import Intermediates
 from consentry.escrow.jobs import Jobs
 from consentry.escrow.join_keys import KeySender
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
 from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.retention import Retention
+from consentry.escrow.saved_steps import SavedSteps
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.staging import Stager
 
@@ -34,13 +34,13 @@ def start_escrow(
     retained = RetainedInputs(resources, limits.retained_bytes)
     key_sender = KeySender(resources, releases)
     stager = Stager(resources, attempts, key_sender, retained, admission.partition_bytes)
-    intermediates = Intermediates(resources, contracts.plans, limits.intermediate_bytes)
-    retention = Retention(resources, intermediates)
+    saved_steps = SavedSteps(resources, contracts.plans, limits.saved_step_bytes)
+    retention = Retention(resources, saved_steps)
     sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner)
-    jobs = Jobs(resources, contracts, admission, runner, stager, sessions, intermediates, retention)
-    executions = Executions(resources, contracts, policies, cancellations, jobs, intermediates)
+    jobs = Jobs(resources, contracts, admission, runner, stager, sessions, saved_steps, retention)
+    executions = Executions(resources, contracts, policies, cancellations, jobs, saved_steps)
     executions.start()
-    LoadReports(resources, policies, admission, executions, intermediates, retained).start()
+    LoadReports(resources, policies, admission, executions, saved_steps, retained).start()
     cancellations.start()
     sessions.start()
     ResultSender(resources, attempts, releases).start()

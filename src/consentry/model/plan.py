@@ -125,11 +125,11 @@ class Step(Struct, frozen=True):
 
 
 class ReusedStep(Struct, frozen=True):
-    """A relation derived from a saved intermediate, restricted to the plan's own flows."""
+    """A relation derived from a saved step, restricted to the plan's own flows."""
 
     name: str
     candidate_index: int  # Index into `ReuseRequest.candidates`
-    sql: str  # SELECT over the relation `intermediate`; may use contract parameters
+    sql: str  # SELECT over the relation `saved_step`; may use contract parameters
 
 
 class Query(Struct, frozen=True, omit_defaults=True):

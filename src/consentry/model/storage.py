@@ -6,7 +6,7 @@ from consentry.model.plan import Column
 
 
 class Blob(Struct, frozen=True):
-    """An immutable file: a table part, an encrypted result or an encrypted intermediate."""
+    """An immutable file: a table part, an encrypted result or an encrypted saved step."""
 
     blob_id: str  # Random
     byte_count: int

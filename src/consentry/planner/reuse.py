@@ -203,11 +203,11 @@ class StepMatcher:
         filters: list[Expression],
     ) -> Stored:
         def get_column_sql(index: int) -> str:
-            return format_stored_column(columns[index], "intermediate")
+            return format_stored_column(columns[index], "saved_step")
 
         schema = tuple(Column(f"c{i}", columns[index].type) for i, index in enumerate(read))
         items = [f"{get_column_sql(index)} AS c{i}" for i, index in enumerate(read)]
-        sql = f"SELECT {', '.join(items) or 'true AS _row'} FROM intermediate"
+        sql = f"SELECT {', '.join(items) or 'true AS _row'} FROM saved_step"
         if filters:
             sql += f" WHERE {format_expression(combine_predicates('AND', filters), get_column_sql)}"
         for step in self.reused_steps:

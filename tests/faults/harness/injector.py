@@ -173,11 +173,11 @@ class Injector:
 
     @contextmanager
     def _corrupt_objects(self, nodes):
-        """The load fetches the newest results again, and may reuse any intermediate."""
+        """The load fetches the newest results again, and may reuse any saved step."""
         testbed = self._testbed
         for node in nodes:
             results = testbed.list_results(node)[-_CORRUPT_RESULT_COUNT:]
-            for path in results + testbed.list_intermediates(node):
+            for path in results + testbed.list_saved_steps(node):
                 with suppress(FileNotFoundError):
                     testbed.corrupt_file(path)
         yield

@@ -169,7 +169,7 @@ class Testbed:
         """Return the paths of the results and partial outputs on `node`, oldest first."""
         return self._list_files(node, "blobs/*", _OBJECT_HEADER)
 
-    def list_intermediates(self, node):
+    def list_saved_steps(self, node):
         return self._list_files(node, "engine/intermediates/*/*", _OBJECT_HEADER)
 
     def corrupt_file(self, path, position=1 / 3):

@@ -1,4 +1,4 @@
-"""Saved intermediates. Each test saves under its own purpose, so none reuses another's."""
+"""Saved steps. Each test saves under its own purpose, so none reuses another's."""
 
 import time
 
@@ -80,7 +80,7 @@ def test_contracts_with_default_escrows_find_a_saved_step(analyst, run_origin, r
     run_later(is_reuse_expected=True, escrows=None, owners=OWNERS[::-1])
 
 
-def test_explain_and_holdings_show_the_intermediate(alliance, analyst, run_origin, purpose):
+def test_explain_and_holdings_show_the_saved_step(alliance, analyst, run_origin, purpose):
     origin = run_origin()
     explanation = analyst.explain(create_contract(purpose=purpose, sql=LATER_SQL))
     assert explanation.reused_intermediates == ("transfers",)

@@ -155,7 +155,7 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
         plan=plan,
         parameters=parameters,
         inputs=tuple(inputs),
-        intermediates={},
+        saved_steps={},
         **defaults | options,
     )
 

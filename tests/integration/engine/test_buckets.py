@@ -38,7 +38,7 @@ def create_job(inputs, relations, sql="", memory_bytes=1 << 28):
         function=None,
         conditions=Conditions(),
         inputs=tuple(inputs),
-        intermediates={},
+        saved_steps={},
         memory_bytes=memory_bytes,
         relations=relations,
         run_bytes=1 << 30,

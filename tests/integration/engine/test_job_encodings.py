@@ -63,7 +63,7 @@ def test_striped_step_with_packed_columns_equals_pooled_duckdb(run_scenario):
         )
         actual = await run_analysis(escrow, [owner], sql, saved_steps=("saved",))
         assert actual.equals(run_pooled([owner], sql))
-        assert len(list(escrow.config.intermediate_directory.glob("*/*"))) == 2
+        assert len(list(escrow.config.saved_step_directory.glob("*/*"))) == 2
 
 
 @pytest.mark.parametrize(

@@ -306,21 +306,21 @@ def test_saved_step_is_encrypted_reusable_and_deletable(run_scenario):
             output = await workspace.compute(job)
             assert (await read_result(escrow, output.result)).equals(run_pooled([owner], sql))
             (blob,) = output.steps.values()
-            (stripe,) = (escrow.config.intermediate_directory / blob.blob_id).iterdir()
+            (stripe,) = (escrow.config.saved_step_directory / blob.blob_id).iterdir()
             assert b"secret" not in stripe.read_bytes()
-            reused = ReusedStep("_reused_0", 0, "SELECT id FROM intermediate WHERE id < $limit")
+            reused = ReusedStep("_reused_0", 0, "SELECT id FROM saved_step WHERE id < $limit")
             reuse_job = replace(
                 replace_query(job, "SELECT sum(id)::BIGINT FROM _reused_0"),
                 parameters=create_parameters({"limit": 10}),
                 inputs=(),
-                intermediates={reused.name: blob},
+                saved_steps={reused.name: blob},
             )
             plan = replace(reuse_job.plan, fragments=(), steps=(), reused_steps=(reused,))
             output = await workspace.compute(replace(reuse_job, plan=plan))
             assert (await read_result(escrow, output.result))[0][0].as_py() == 45
-            assert escrow.engine.has_intermediate(blob)
-            await escrow.engine.delete_intermediate(blob)
-            assert not escrow.engine.has_intermediate(blob)
+            assert escrow.engine.has_saved_step(blob)
+            await escrow.engine.delete_saved_step(blob)
+            assert not escrow.engine.has_saved_step(blob)
             with pytest.raises(UnavailableError):
                 await workspace.compute(replace(reuse_job, plan=plan))
 

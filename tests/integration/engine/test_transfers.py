@@ -52,7 +52,7 @@ async def read_values(escrow, workspace, scan, part):
         function=None,
         conditions=Conditions(),
         inputs=(StagedInput(fragment.name, "bank_01", part),),
-        intermediates={},
+        saved_steps={},
         memory_bytes=1 << 30,
     )
     return (await read_result(escrow, (await workspace.compute(job)).result))["n"].to_pylist()

@@ -160,7 +160,7 @@ def test_sandbox_is_refused_if_it_would_expose_the_node_key(tmp_path, template):
                 function=None,
                 conditions=Conditions(),
                 inputs=(),
-                intermediates={},
+                saved_steps={},
                 memory_bytes=1 << 30,
             )
             await engine.create_workspace().compute(job)

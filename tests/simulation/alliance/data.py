@@ -41,12 +41,12 @@ class Rows:
 
 @dataclass(frozen=True)
 class Derived:
-    """A result, an intermediate or a set of join keys."""
+    """A result, a saved step or a set of join keys."""
 
     contract_id: str
     run_id: str
     slices: tuple[Slice, ...]
-    origin_ids: tuple[str, ...]  # The contracts of the intermediates that it read, transitively
+    origin_ids: tuple[str, ...]  # The contracts of the saved steps that it read, transitively
     row_count: int
     created_at: float | None = None  # The loop time at which it was stored
     created_step: int = 0  # Join keys only

@@ -136,9 +136,9 @@ class FakeWorkspace:
         self._verify_open()
         world, engine = self._world, self._engine
         world.report_event("compute", self.machine)
-        if not all(map(engine.has_intermediate, job.intermediates.values())):
-            raise UnavailableError("an intermediate is gone")
-        sources = [world.derived[blob.blob_id] for blob in job.intermediates.values()]
+        if not all(map(engine.has_saved_step, job.saved_steps.values())):
+            raise UnavailableError("a saved step is gone")
+        sources = [world.derived[blob.blob_id] for blob in job.saved_steps.values()]
         inputs = self._list_rows(staged.part for staged in job.inputs)
         slices = self._list_slices(job)
         slices += [item for source in sources for item in source.slices]
@@ -156,7 +156,7 @@ class FakeWorkspace:
         if row_count > (job.conditions.max_result_rows or row_count):
             raise RefusedError(RefusalReason.POSTCONDITION_FAILED, self._member, "too many rows")
         steps = {step.name: self._store(derived) for step in job.plan.steps}
-        engine.intermediate_ids.update(blob.blob_id for blob in steps.values())
+        engine.saved_step_ids.update(blob.blob_id for blob in steps.values())
         return JobOutput(self._store(derived), row_count, steps)
 
     async def close(self):
@@ -201,7 +201,7 @@ class FakeEngine:
         self.cells = machine.cell_store
         self.handler = None
         self.streams = {}  # Outgoing
-        self.intermediate_ids = set()
+        self.saved_step_ids = set()
 
     async def find_tables(self, queries):
         return planner.find_tables(queries)
@@ -265,8 +265,8 @@ class FakeEngine:
         await self._machine.world.sleep_in_worker()
         return create_chunk(result.blob_id, chunk_index), chunk_index >= RESULT_CHUNK_COUNT - 1
 
-    def has_intermediate(self, intermediate):
-        return intermediate.blob_id in self.intermediate_ids
+    def has_saved_step(self, saved_step):
+        return saved_step.blob_id in self.saved_step_ids
 
-    async def delete_intermediate(self, intermediate):
-        self.intermediate_ids.discard(intermediate.blob_id)
+    async def delete_saved_step(self, saved_step):
+        self.saved_step_ids.discard(saved_step.blob_id)

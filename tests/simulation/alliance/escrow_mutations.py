@@ -10,7 +10,7 @@ _RELEASES = "consent.releases:ReleaseLog"
 _RESULTS = "escrow.results:ResultSender"
 _RELEASING = "protocol.releasing"
 _VERIFY = f"{_RELEASING}:verify_release"
-_USABLE = "escrow.intermediates:_Source.is_usable"
+_USABLE = "escrow.saved_steps:_Source.is_usable"
 _GRAPH = "escrow.stages.graph:TaskGraph"
 _MERGE = "protocol.merging:verify_inputs"
 _CHECKS = "escrow.reductions:_stage_with_checks"
@@ -126,7 +126,7 @@ MUTATIONS = {
         ],
         reuse_ignores_retention=[
             Edit(
-                "escrow.intermediates:Intermediates.find_reuse",
+                "escrow.saved_steps:SavedSteps.find_reuse",
                 "and item.expires_at > environment.get_time()",
                 "",
             )
@@ -144,7 +144,7 @@ MUTATIONS = {
         ],
         lineage_not_transitive=[
             Edit(
-                "escrow.intermediates:Intermediates.create_records",
+                "escrow.saved_steps:SavedSteps.create_records",
                 "reuse.origins if reuse else ()",
                 "()",
             )

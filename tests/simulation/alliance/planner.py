@@ -122,7 +122,7 @@ def create_reuse_plan(request):
     return replace(
         plan,
         fragments=tuple(item for item in plan.fragments if (None, item.table) not in covered),
-        reused_steps=(ReusedStep("_reused_0", index, "FROM intermediate"),),
+        reused_steps=(ReusedStep("_reused_0", index, "FROM saved_step"),),
         key_flows=(),
         local_joins=(),
     )

@@ -50,7 +50,7 @@ def test_requester_cannot_repeat_a_failed_computation():
 
 
 @pytest.mark.parametrize(("member", "expected"), [(OWNERS[0], ("joined",)), (OWNERS[1], ())])
-def test_only_a_party_to_the_origin_learns_of_an_intermediate(member, expected):
+def test_only_a_party_to_the_origin_learns_of_a_saved_step(member, expected):
     async def run_scenario():
         async with start_workload(0) as workload:
             world = workload.world

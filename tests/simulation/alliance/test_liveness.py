@@ -80,13 +80,13 @@ def test_run_finishes_when_only_its_driver_cannot_reach_a_member(seed, members):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_run_recomputes_when_the_node_with_the_intermediate_cannot_reach_an_owner(seed):
+def test_run_recomputes_when_the_node_with_the_saved_step_cannot_reach_an_owner(seed):
     async def run_scenario():
         async with start_workload(seed, [ESCROW]) as workload:
             world = workload.world
             await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",))), 0)
             await asyncio.sleep(5)
-            [holder] = [m for m in world.list_machines(ESCROW) if m.engine.intermediate_ids]
+            [holder] = [m for m in world.list_machines(ESCROW) if m.engine.saved_step_ids]
             cut_links(world, holder, OWNERS[:1])
             analysis = workload.run_analysis(workload.create_draft(), 0)
             analyst = await world.wait_for(analysis, TIMEOUT_SECONDS, "the run")
@@ -104,7 +104,7 @@ def test_run_finishes_when_two_escrow_nodes_forward_it_to_each_other(seed):
                 draft = workload.create_draft(reuse=ReuseDraft(("joined",)))
                 await workload.run_analysis(draft, 0)
                 await asyncio.sleep(5)
-                holders = [m for m in world.list_machines(ESCROW) if m.engine.intermediate_ids]
+                holders = [m for m in world.list_machines(ESCROW) if m.engine.saved_step_ids]
                 holders[-1].pause()
             for holder in holders:
                 holder.resume()
@@ -116,7 +116,7 @@ def test_run_finishes_when_two_escrow_nodes_forward_it_to_each_other(seed):
                 elif isinstance(request, ExecuteRun) and request.snapshots and not requests:
                     requests.append(request)
                     for holder in holders:
-                        holder.engine.intermediate_ids.clear()
+                        holder.engine.saved_step_ids.clear()
                         gateway.process.create_task(call_escrow(holder.node, request))
 
             async def call_escrow(node, request):

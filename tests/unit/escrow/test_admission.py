@@ -4,7 +4,7 @@ from contextlib import ExitStack
 from consentry.escrow.admission import Admission, EscrowLimits
 
 GIB = 1 << 30
-LIMITS = EscrowLimits(16 * GIB, job_count=1, intermediate_bytes=0, partition_bytes=8 * GIB)
+LIMITS = EscrowLimits(16 * GIB, job_count=1, saved_step_bytes=0, partition_bytes=8 * GIB)
 
 
 async def reserve(reservation, expected_bytes, staged_bytes):

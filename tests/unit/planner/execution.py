@@ -119,7 +119,7 @@ class Alliance:
         self.escrow.execute("DROP SCHEMA IF EXISTS attempt CASCADE; CREATE SCHEMA attempt")
         self.escrow.execute("SET search_path = 'attempt'")
 
-    def stage(self, plan, values=None, intermediates=()):
+    def stage(self, plan, values=None, saved_steps=()):
         """Create the escrow's relations, which hold nothing but the plan's flows."""
         values = _get_bound_values(values)
         self._clear_escrow()
@@ -133,17 +133,17 @@ class Alliance:
             sql = f"SELECT *, row_number() OVER () AS {STAGED_ROW_ID} FROM ({rows_sql})"
             create_table(self.escrow, fragment.name, sql, values)
         for step in plan.reused_steps:
-            self.escrow.register("intermediate", intermediates[step.candidate_index])
+            self.escrow.register("saved_step", saved_steps[step.candidate_index])
             create_table(self.escrow, step.name, step.sql, values)
-            self.escrow.unregister("intermediate")
+            self.escrow.unregister("saved_step")
         for step in plan.steps:
             create_table(self.escrow, step.name, step.sql, values)
 
     def read_relation(self, name):
         return self.escrow.sql(f"FROM {name}").to_arrow_table()
 
-    def measure_group_size(self, plan, values=None, intermediates=()):
-        self.stage(plan, values, intermediates)
+    def measure_group_size(self, plan, values=None, saved_steps=()):
+        self.stage(plan, values, saved_steps)
         return self.measure_staged_group_size(plan, values)
 
     def measure_staged_group_size(self, plan, values=None):
@@ -151,9 +151,9 @@ class Alliance:
         sql = query.group_size_sql or f"SELECT min({GROUP_SIZE}) FROM ({query.measured_sql})"
         return normalize_rows(fetch_table(self.escrow, sql, _get_bound_values(values))[1])[0][0]
 
-    def assert_matches_pooled(self, plan, sql, values=None, intermediates=(), is_ordered=False):
+    def assert_matches_pooled(self, plan, sql, values=None, saved_steps=(), is_ordered=False):
         """Return the number of result rows."""
-        self.stage(plan, values, intermediates)
+        self.stage(plan, values, saved_steps)
         return self.assert_staged_matches_pooled(plan, sql, values, is_ordered)
 
     def assert_staged_matches_pooled(self, plan, sql, values=None, is_ordered=False):

@@ -35,7 +35,7 @@ def test_saved_and_reused_step_returns_the_pooled_result(alliance, sql):
     sql = f"WITH step AS ({sql}) SELECT * FROM step"
     plan = alliance.plan(sql, values, save=["step"])
     alliance.assert_matches_pooled(plan, sql, values)
-    intermediate = alliance.read_relation(plan.steps[0].name)
+    saved_step = alliance.read_relation(plan.steps[0].name)
     if reuse_plan := alliance.plan_reuse(sql, values, [(plan.steps[0], values)]):
-        alliance.assert_matches_pooled(reuse_plan, sql, values, [intermediate])
+        alliance.assert_matches_pooled(reuse_plan, sql, values, [saved_step])
         assert reuse_plan.fragments == ()

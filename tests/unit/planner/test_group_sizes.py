@@ -123,12 +123,12 @@ def test_subject_is_released_only_to_measure_groups(clinics):
 
 
 @pytest.mark.parametrize(("subjects", "expected_size"), [(None, 3), ({"visits": "person"}, 2)])
-def test_reuse_plan_measures_groups_from_the_intermediate(clinics, subjects, expected_size):
+def test_reuse_plan_measures_groups_from_the_saved_step(clinics, subjects, expected_size):
     step = "SELECT code, cost FROM alliance.visits JOIN alliance.regions USING (region)"
     origin = clinics.plan(f"WITH s AS ({step}) FROM s", save=["s"], subjects=subjects)
     clinics.stage(origin)
-    intermediate = clinics.read_relation(origin.steps[0].name)
+    saved_step = clinics.read_relation(origin.steps[0].name)
     sql = f"SELECT code, sum(cost) FROM ({step}) GROUP BY code"
     plan = clinics.plan_reuse(sql, {}, [(origin.steps[0], {})], subjects=subjects)
     assert plan.fragments == ()
-    assert clinics.measure_group_size(plan, {}, [intermediate]) == expected_size
+    assert clinics.measure_group_size(plan, {}, [saved_step]) == expected_size

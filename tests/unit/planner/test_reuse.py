@@ -15,11 +15,11 @@ def save_step(alliance, sql, values=VALUES):
 
 
 def run_reuse_plan(alliance, step_sql, sql, values, **options):
-    candidate, intermediate = save_step(alliance, step_sql)
+    candidate, saved_step = save_step(alliance, step_sql)
     plan = alliance.plan_reuse(sql, values, [candidate], **options)
     assert plan is not None
     assert set(plan.fragments) <= set(alliance.plan(sql, values, **options).fragments)
-    assert alliance.assert_matches_pooled(plan, sql, values, [intermediate]) > 0
+    assert alliance.assert_matches_pooled(plan, sql, values, [saved_step]) > 0
     return plan
 
 
@@ -71,10 +71,10 @@ def test_saved_join_is_not_reused_if_anything_differs(alliance, sql, values):
 
 
 def test_constant_filter_applies_to_the_reused_step(alliance):
-    candidate, intermediate = save_step(alliance, STEP)
+    candidate, saved_step = save_step(alliance, STEP)
     sql = f"SELECT kind FROM (SELECT *, 1 AS version FROM ({STEP})) WHERE version = 2"
     plan = alliance.plan_reuse(sql, VALUES, [candidate])
-    assert alliance.assert_matches_pooled(plan, sql, VALUES, [intermediate]) == 0
+    assert alliance.assert_matches_pooled(plan, sql, VALUES, [saved_step]) == 0
 
 
 def test_filter_on_a_column_that_the_step_lacks_must_be_equal(alliance):
@@ -112,11 +112,11 @@ def test_step_derived_from_a_reused_step_is_reusable(alliance):
     derived = f"SELECT account, max(amount) AS peak FROM ({STEP}) GROUP BY account"
     sql = f"WITH d AS ({derived}) SELECT * FROM d"
     plan = run_reuse_plan(alliance, STEP, sql, VALUES, save=["d"])
-    intermediate = alliance.read_relation(plan.steps[0].name)
+    saved_step = alliance.read_relation(plan.steps[0].name)
     assert plan.steps[0].descriptor == alliance.plan(sql, VALUES, save=["d"]).steps[0].descriptor
     later_plan = alliance.plan_reuse(derived, VALUES, [(plan.steps[0], VALUES)])
     assert later_plan.fragments == ()
-    assert alliance.assert_matches_pooled(later_plan, derived, VALUES, [intermediate]) > 0
+    assert alliance.assert_matches_pooled(later_plan, derived, VALUES, [saved_step]) > 0
 
 
 def test_reused_step_names_the_matching_candidate(alliance):

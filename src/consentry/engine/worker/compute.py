@@ -15,9 +15,9 @@ from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys, Relation
 from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary, StepSummaries
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
-from consentry.engine.worker.intermediates import open_intermediate, write_intermediate
 from consentry.engine.worker.key_lists import create_join_keys, format_key_list_sql
 from consentry.engine.worker.relations import create_table_source
+from consentry.engine.worker.saved_steps import open_saved_step, write_saved_step
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
 from consentry.engine.worker.staged import create_relation_source
@@ -30,7 +30,7 @@ from consentry.model.sql import quote_identifier
 _SINGLE_THREAD_ROW_COUNT_MAX = 200_000
 _ROWS_PER_THREAD = 250_000
 _STEP_BYTES_PER_INPUT_ROW = 64
-_INTERMEDIATE_BYTES_PER_ROW = 16
+_SAVED_STEP_BYTES_PER_ROW = 16
 _MEMORY_BYTES_PER_THREAD = 64 << 20
 _KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
 
@@ -143,11 +143,11 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     with open_job_session(request) as session:
         prefetcher, row_count = session.prefetcher, _estimate_row_count(request)
         for reused_step in request.plan.reused_steps:
-            source = open_intermediate([request.intermediates[reused_step.name]], prefetcher)
+            source = open_saved_step([request.saved_steps[reused_step.name]], prefetcher)
             session.add_source(f"{reused_step.name}_saved", source)
             session.add_view(
                 reused_step.name,
-                f"WITH intermediate AS (FROM {quote_identifier(f'{reused_step.name}_saved')}) "
+                f"WITH saved_step AS (FROM {quote_identifier(f'{reused_step.name}_saved')}) "
                 f"SELECT * FROM (\n{reused_step.sql}\n)",
             )
         for relation in (*map(Relation.from_fragment, request.plan.fragments), *request.relations):
@@ -160,15 +160,15 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
             stripes = request.steps[step.name]
             reader = session.open_reader(step.sql, step.columns, is_lossless=True)
             expected_bytes = row_count * _STEP_BYTES_PER_INPUT_ROW
-            steps[step.name] = write_intermediate(reader, stripes, session.executor, expected_bytes)
-            session.add_source(step.name, open_intermediate([stripes], prefetcher), step.columns)
+            steps[step.name] = write_saved_step(reader, stripes, session.executor, expected_bytes)
+            session.add_source(step.name, open_saved_step([stripes], prefetcher), step.columns)
         yield session, steps
 
 
 def _estimate_row_count(request: ComputeRequest) -> int:
     row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
-    for intermediate in chain(*request.intermediates.values()):
-        row_count += os.fstat(intermediate.file.fileno()).st_size // _INTERMEDIATE_BYTES_PER_ROW
+    for saved_step in chain(*request.saved_steps.values()):
+        row_count += os.fstat(saved_step.file.fileno()).st_size // _SAVED_STEP_BYTES_PER_ROW
     return row_count
 
 

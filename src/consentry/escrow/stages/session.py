@@ -180,7 +180,7 @@ class Session:
                 function=None,
                 conditions=Conditions(min_group_size=scheme.min_group_size),  # Only bound
                 inputs=tuple(inputs),
-                intermediates={},
+                saved_steps={},
                 memory_bytes=0,
                 requester=requester,
                 relations=relations,

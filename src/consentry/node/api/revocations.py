@@ -70,7 +70,7 @@ async def _announce_change(call: Call, status: RevocationStatus) -> RevocationSt
 
 @router.route("GET", "/v1/holdings")
 async def list_holdings(call: Call, cursor: str | None = None, limit: Limit = 100) -> Page[Holding]:
-    """List the results and intermediates that escrows store of this member's data.
+    """List the results and saved steps that escrows store of this member's data.
 
     The latest expiry comes first. `unavailable_members` lists the escrows that did not answer.
     """

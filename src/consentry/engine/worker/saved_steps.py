@@ -63,7 +63,7 @@ class _StripeWriter:
         return self._writer.get_summary(sum(group.row_count for group in self._groups))
 
 
-def write_intermediate(
+def write_saved_step(
     reader: pyarrow.RecordBatchReader,
     stripes: Sequence[ObjectFile],
     executor: Executor,
@@ -82,7 +82,7 @@ def write_intermediate(
     return [writer.finish(reader.schema, len(writers)) for writer in writers]
 
 
-def open_intermediate(
+def open_saved_step(
     objects: Sequence[Sequence[ObjectFile]], executor: Executor | None
 ) -> BatchSource:
     """Return the concatenation of `objects`, each a sequence of stripes, with equal schemas."""

@@ -7,9 +7,9 @@ import pyarrow
 import pytest
 
 from consentry.engine.messages import ObjectFile
-from consentry.engine.worker import intermediates, relations
-from consentry.engine.worker.intermediates import open_intermediate, write_intermediate
+from consentry.engine.worker import relations, saved_steps
 from consentry.engine.worker.packing import DICTIONARY_TYPE, pack_column, unpack_column
+from consentry.engine.worker.saved_steps import open_saved_step, write_saved_step
 from consentry.engine.worker.session import open_session
 from consentry.model.errors import UnavailableError
 
@@ -63,7 +63,7 @@ def write_stripes(directory, table, stripe_count):
         for index in range(stripe_count)
     ]
     with ThreadPoolExecutor(2) as executor:
-        summaries = write_intermediate(table.to_reader(), stripes, executor, 0)
+        summaries = write_saved_step(table.to_reader(), stripes, executor, 0)
     assert sum(summary.row_count for summary in summaries) == table.num_rows
     return stripes
 
@@ -77,7 +77,7 @@ def test_stripes_preserve_the_rows_and_their_order(
     monkeypatch.setattr(relations, "_GROUP_BYTES_MIN", group_bytes)
     table = create_table(batch_count)
     stripes = write_stripes(tmp_path, table, stripe_count)
-    actual = pyarrow.table(open_intermediate([stripes], None))
+    actual = pyarrow.table(open_saved_step([stripes], None))
     assert actual.cast(table.schema).equals(table)
     for stripe in stripes:
         stripe.file.close()
@@ -87,7 +87,7 @@ def test_missing_stripe_is_detected(tmp_path):
     stripes = write_stripes(tmp_path, create_table(7), 3)
     for stripe_count in (0, 2):
         with pytest.raises(UnavailableError, match="incomplete"):
-            open_intermediate([stripes[:stripe_count]], None)
+            open_saved_step([stripes[:stripe_count]], None)
     for stripe in stripes:
         stripe.file.close()
 
@@ -119,12 +119,12 @@ def test_step_has_the_same_type_and_values_in_sql(
     tmp_path, monkeypatch, first_values, second_values, column_type
 ):
     """Each group has a sliced batch and a whole one, and the groups are packed differently."""
-    monkeypatch.setattr(intermediates, "group_by_size", lambda items, *_: zip(items, items))  # noqa: B905
+    monkeypatch.setattr(saved_steps, "group_by_size", lambda items, *_: zip(items, items))  # noqa: B905
     arrays = [pyarrow.array(values * 5, column_type) for values in (first_values, second_values)]
     table = pyarrow.table({"value": pyarrow.chunked_array(c for a in arrays for c in (a[4:], a))})
     stripes = write_stripes(tmp_path, table, 2)
     with open_session({}, 1, 1 << 30) as session:
-        session.add_source("actual", open_intermediate([stripes], None))
+        session.add_source("actual", open_saved_step([stripes], None))
         session.add_source("expected", relations.create_table_source(table))
         actual, expected = (
             session.open_reader(f"SELECT value, typeof(value) FROM {name}").read_all()

@@ -1,4 +1,4 @@
-"""Saved intermediates: which may serve a contract, their quota, and computing each once."""
+"""Saved steps: which may serve a contract, their quota, and computing each once."""
 
 import asyncio
 from collections.abc import Iterator, Sequence
@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from consentry.consent.contracts import SignedContract
 from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
-from consentry.escrow.objects import INTERMEDIATE_GROUP, Intermediate, Origin, get_intermediate_key
+from consentry.escrow.objects import SAVED_STEP_GROUP, Origin, SavedStep, get_saved_step_key
 from consentry.ledger.interface import Record
 from consentry.model.consent import Snapshots
 from consentry.model.contract import Contract
@@ -24,19 +24,19 @@ _CANDIDATE_COUNT_MAX = 16
 
 @dataclass(frozen=True, slots=True)
 class Reuse:
-    """A plan that reads intermediates. It may run only if the permits name all of `origins`."""
+    """A plan that reads saved steps. It may run only if the permits name all of `origins`."""
 
     plan: Plan
-    intermediates: dict[str, Intermediate]  # By `ReusedStep.name`
+    saved_steps: dict[str, SavedStep]  # By `ReusedStep.name`
     origins: tuple[Origin, ...]
 
     @property
     def node(self) -> NodeId:
-        return next(iter(self.intermediates.values())).node
+        return next(iter(self.saved_steps.values())).node
 
     @property
     def labels(self) -> tuple[str, ...]:
-        return tuple(dict.fromkeys(item.label for item in self.intermediates.values()))
+        return tuple(dict.fromkeys(item.label for item in self.saved_steps.values()))
 
 
 def _create_origin(entry: SignedContract) -> Origin:
@@ -75,20 +75,20 @@ class _Computation:
     finished: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-class Intermediates:
+class SavedSteps:
     def __init__(self, resources: Resources, plans: Plans, quota_bytes: int) -> None:
         self._resources = resources
         self._plans = plans
         self._quota_bytes = quota_bytes
-        self._decoded: dict[str, Intermediate] = {}
+        self._decoded: dict[str, SavedStep] = {}
         self._last_used: dict[str, float] = {}
         self._computations: list[_Computation] = []
 
-    def list_intermediates(self) -> list[Intermediate]:
-        """Return the member's intermediates that the local replica knows, newest first."""
-        records = self._resources.ledger.list_open_local(INTERMEDIATE_GROUP)
+    def list_saved_steps(self) -> list[SavedStep]:
+        """Return the member's saved steps that the local replica knows, newest first."""
+        records = self._resources.ledger.list_open_local(SAVED_STEP_GROUP)
         self._decoded = {
-            record.key: self._decoded.get(record.key) or decode(record.value, Intermediate)
+            record.key: self._decoded.get(record.key) or decode(record.value, SavedStep)
             for record in sorted(records, key=lambda record: record.time, reverse=True)
         }
         return list(self._decoded.values())
@@ -97,7 +97,7 @@ class Intermediates:
         """Return whether a saved or announced step could serve `contract` at some snapshots."""
         sources = [
             _Source(item.step.tables, item.owners, item.snapshots, item.origins)
-            for item in self.list_intermediates()
+            for item in self.list_saved_steps()
         ]
         sources += [  # Their steps may not be planned yet
             _Source((), item.entry.contract.owners, item.snapshots, (_create_origin(item.entry),))
@@ -110,7 +110,7 @@ class Intermediates:
 
         Ignores a step unless each of its origins names `requester`, who may so learn of it.
         """
-        lineages = [item.origins for item in self.list_intermediates()]
+        lineages = [item.origins for item in self.list_saved_steps()]
         lineages += [(_create_origin(item.entry),) for item in self._computations]
         return any(
             all(
@@ -124,13 +124,13 @@ class Intermediates:
     async def find_reuse(
         self, contract: Contract, snapshots: Snapshots, *, is_local: bool
     ) -> Reuse | None:
-        """Return a plan over the intermediates of one node, preferring this node."""
+        """Return a plan over the saved steps of one node, preferring this node."""
         environment = self._resources.environment
-        by_node: dict[NodeId, list[Intermediate]] = {environment.node: []}
-        for item in self.list_intermediates():
+        by_node: dict[NodeId, list[SavedStep]] = {environment.node: []}
+        for item in self.list_saved_steps():
             source = _Source(item.step.tables, item.owners, item.snapshots, item.origins)
             is_present = (
-                self._resources.engine.has_intermediate(item.blob)
+                self._resources.engine.has_saved_step(item.blob)
                 if item.node == environment.node
                 else not is_local
             )
@@ -206,7 +206,7 @@ class Intermediates:
         contract, environment = entry.contract, self._resources.environment
         if contract.reuse is None:
             return []
-        sources = list(reuse.intermediates.values()) if reuse else []
+        sources = list(reuse.saved_steps.values()) if reuse else []
         # A derived step neither outlives nor escapes the terms of its sources.
         expires_at = min(
             [environment.get_time() + contract.reuse.retention_seconds]
@@ -215,8 +215,8 @@ class Intermediates:
         origins = (*(reuse.origins if reuse else ()), _create_origin(entry))
         return [
             self._resources.create_record(
-                get_intermediate_key(blobs[step.name].blob_id),
-                Intermediate(
+                get_saved_step_key(blobs[step.name].blob_id),
+                SavedStep(
                     blob=blobs[step.name],
                     label=step.label,
                     contract_id=entry.contract_id,
@@ -230,15 +230,15 @@ class Intermediates:
                     step=step,
                     parameters=contract.parameters,
                 ),
-                group=INTERMEDIATE_GROUP,
+                group=SAVED_STEP_GROUP,
             )
             for step in plan.steps
         ]
 
-    def select_evictions(self) -> list[Intermediate]:
-        """Return this node's intermediates that are lost, expired or over the quota."""
+    def select_evictions(self) -> list[SavedStep]:
+        """Return this node's saved steps that are lost, expired or over the quota."""
         environment = self._resources.environment
-        own = [item for item in self.list_intermediates() if item.node == environment.node]
+        own = [item for item in self.list_saved_steps() if item.node == environment.node]
         now = environment.get_time()
         self._last_used = {
             item.blob.blob_id: self._last_used.get(item.blob.blob_id, now) for item in own
