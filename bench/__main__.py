@@ -3,8 +3,6 @@
 import json
 import os
 import random
-import resource
-import signal
 import subprocess
 from collections.abc import Callable, Coroutine
 from dataclasses import asdict, fields, replace
@@ -15,6 +13,7 @@ import click
 import uvloop
 
 from bench import alliance_size, consent, fixed_cost
+from bench.process import prepare_process
 from bench.report import Report, format_report
 from bench.testbed import CORE_COUNT, Settings
 from bench.workload import SIZE_CLASSES
@@ -56,10 +55,7 @@ def _create_repeats_option(default: int) -> Decorator:
 @click.group(context_settings={"show_default": True})
 def main() -> None:
     """Measure Consentry through its public client. Every result is checked."""
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    # Unwind on SIGTERM as on Ctrl-C, so that paused nodes resume and a temporary alliance stops.
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    prepare_process()
 
 
 def _add_measurement(

@@ -7,9 +7,7 @@ import asyncio
 import fcntl
 import json
 import os
-import resource
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -23,16 +21,18 @@ import click
 import uvloop
 import yaml
 
+from bench.process import prepare_process
 from bench.reference import host
 from bench.reference.check import check_pass
+from bench.reference.comparison import compare_passes
 from bench.reference.dataset import Dataset, IdForm
 from bench.reference.driver import PASS_KINDS, Load, run_pass
 from bench.reference.faults import FAULT_KINDS
 from bench.reference.records import list_pass_paths, read_pass, read_usage
-from bench.reference.report import summarize_pass
+from bench.reference.report import BANK_MBIT_S, summarize_pass, summarize_revocations
 from bench.reference.trino_replay import replay_pass
 from bench.reference.workload import select_templates
-from bench.report import format_report, log_progress
+from bench.report import Report, format_report, log_progress
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import LOCAL_HOST
 
@@ -105,6 +105,7 @@ def _create_load_options(analyses: str) -> Decorator:
         ),
         click.option("--seed", default=1, help="Of the analyses, and of `local`'s faults."),
         click.option("--wave", "wave_size", default=300),
+        click.option("--revocations", "revocation_count", default=5, help="Per `revocation` pass."),
         click.option("--rate", default=1.0, help="Steady arrivals per second."),
         click.option("--steady-seconds", default=100.0),
         click.option("--timeout-seconds", default=300.0, help="Of one analysis."),
@@ -172,10 +173,7 @@ def _pop_limits(options: dict[str, Any], dataset: Dataset) -> dict[str, int]:
 @click.group(context_settings={"show_default": True})
 def main() -> None:
     """Measure Consentry on the reference workload."""
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    # Unwind on SIGTERM as on Ctrl-C, so that the alliance stops.
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    prepare_process()
 
 
 @main.command("local")
@@ -259,8 +257,16 @@ def _start_observer(stack: ExitStack, directory: Path, output: Path, arguments: 
 def _run_and_log_pass(directory: Path, output: Path, kind: str, load: Load) -> None:
     log_progress(f"Running a pass: {kind}")
     path = uvloop.run(run_pass(directory, host.read_dataset(directory), output, kind, load))
-    report = summarize_pass(read_pass(path), None, [], is_detailed=False)
+    record = read_pass(path)
+    report = summarize_pass(record, None, [], is_detailed=False)
     log_progress(f"Not yet checked:\n{format_report(report.get('classes', {}), '  ')}")
+    if revocations := summarize_revocations([record]):
+        log_progress(format_report({"purpose_revocations": revocations}))
+    if kind == "warm_up" and record.outcomes and not any(item.result for item in record.outcomes):
+        raise click.ClickException(
+            f"the warm-up delivered none of its {len(record.outcomes)} analyses, so no further "
+            f"pass was run. The most frequent errors:\n{format_report(report['errors'], '  ')}"
+        )
 
 
 def _print_reports(
@@ -271,16 +277,30 @@ def _print_reports(
     is_json: bool,
     thread_count: int,
     usage_directory: Path | None = None,
+    baseline_directory: Path | None = None,
+    bank_mbit_s: float = BANK_MBIT_S,
 ) -> None:
+    def print_report(report: Report) -> None:
+        click.echo(json.dumps(report) if is_json else format_report(report))
+
     usage, is_valid = read_usage(usage_directory or output), True
-    for path in list_pass_paths(output):
-        record = read_pass(path)
+    records = {path: read_pass(path) for path in list_pass_paths(output)}
+    for path, record in records.items():
         if record.kind == "warm_up" and not record.violations:
             continue
         verdict = check_pass(record, cache_directory, thread_count, stride) if stride else None
-        report = {path.stem: summarize_pass(record, verdict, usage, is_detailed)}
-        click.echo(json.dumps(report) if is_json else format_report(report))
+        report = summarize_pass(record, verdict, usage, is_detailed, bank_mbit_s)
+        if baseline_directory and (baseline_path := baseline_directory / path.name).exists():
+            try:
+                report["over_baseline"] = compare_passes(record, read_pass(baseline_path), usage)
+            except ValueError as error:
+                raise click.UsageError(f"cannot compare with {baseline_path}: {error}") from None
+        elif baseline_directory:
+            report["over_baseline"] = f"{baseline_path} does not exist"
+        print_report({path.stem: report})
         is_valid &= not (record.violations or (verdict and verdict.differences))
+    if revocations := summarize_revocations(list(records.values())):
+        print_report({"purpose_revocations": revocations})
     if not is_valid:
         raise click.ClickException("a result was wrong or a guarantee was violated")
 
@@ -356,6 +376,13 @@ def drive_passes(directory: Path, output: Path, kinds: list[str], **options: Any
 @main.command("report")
 @click.argument("output", type=_path)
 @click.option("--usage", "usage_directory", type=_path, help="Holds the hosts' *.usage files.")
+@click.option(
+    "--baseline",
+    "baseline_directory",
+    type=_path,
+    help="The OUTPUT of the same passes without faults, to compare each analysis with.",
+)
+@click.option("--bank-mbit-s", default=BANK_MBIT_S, help="All links of the largest bank together.")
 @_cache
 @_report_options
 @_threads

@@ -44,6 +44,8 @@ class Clients(AsyncExitStack):
                 if outcome := outcomes.get(record.contract_id):
                     outcome.released_bytes += record.byte_count or 0
                     outcome.release_count += 1
+                    if bank == self.banks[0]:
+                        outcome.largest_bank_bytes += record.byte_count or 0
 
         await asyncio.gather(*map(add_bank, self.banks))
 

@@ -5,7 +5,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, count, islice
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +25,7 @@ PASS_KINDS = {
     "warm_up": "a fifth of a wave, without large analyses",
     "wave": "all analyses at once",
     "steady": "Poisson arrivals",
-    "revocation": "a wave of which the largest bank revokes two thirds",
+    "revocation": "a wave of which the largest bank revokes two thirds, which are then replaced",
     "each": "every selected analysis alone",
     "join": "the 25 largest banks' join alone, under each aggregate",
 }
@@ -39,6 +39,9 @@ POLICY = {
 
 SEQUENTIAL_KINDS = ("each", "join")
 _SETTLE_SECONDS = 2.0  # A release gets its byte count when it is closed, after the delivery.
+_WARM_UP_TIMEOUT_SECONDS = 120.0
+
+_Arrival = tuple[Outcome, str, dict[str, Any]]  # With the requester and the contract
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -46,6 +49,7 @@ class Load:
     templates: Sequence[Template]
     seed: int = 1
     wave_size: int = 300
+    revocation_count: int = 5
     rate: float = 1.0
     steady_seconds: float = 100.0
     timeout_seconds: float = 300.0
@@ -83,11 +87,13 @@ class _PassRunner:
         self._workload = Workload(record.dataset, load.templates, seed, record.appended_hours)
         self._background = Background(clients, record, seed)
         self._runs: dict[str, AsyncRun] = {}
-        self._revoked_purpose = f"fraud_revocation_{record.appended_hours}"
+        self._revoked_count = load.wave_size * 2 // 3
 
     async def run(self) -> None:
         clients, record = self._clients, self._record
         arrivals = [self._create_arrival(*arrival) for arrival in self._draw_arrivals()]
+        round_count = self._load.revocation_count if record.kind == "revocation" else 0
+        later_rounds = [self._create_round(index) for index in range(1, round_count)]
         await asyncio.gather(*map(self._prepare_bank, clients.banks))
         await self._background.append_hour()
         metrics = await clients.scrape_queue_metrics()
@@ -96,7 +102,7 @@ class _PassRunner:
             if record.kind not in SEQUENTIAL_KINDS:
                 tasks.append(group.create_task(self._background.revoke_forever()))
             record.started_at = time.time()
-            await self._run_arrivals(arrivals)
+            await self._run_arrivals(arrivals, later_rounds)
             record.ended_at = time.time()
             for task in tasks:
                 task.cancel()
@@ -119,10 +125,10 @@ class _PassRunner:
         workload, load = self._workload, self._load
         match self._record.kind:
             case "steady":
-                count = round(load.rate * load.steady_seconds)
-                gaps = [workload.random.expovariate(load.rate) for _ in range(count - 1)]
+                total = round(load.rate * load.steady_seconds)
+                gaps = [workload.random.expovariate(load.rate) for _ in range(total - 1)]
                 offsets = accumulate(gaps, initial=0.0)
-                return list(zip(offsets, workload.draw_analyses(count), strict=True))
+                return list(zip(offsets, workload.draw_analyses(total), strict=True))
             case "warm_up":
                 drawn = workload.draw_analyses(load.wave_size // 5)
                 analyses = [item for item in drawn if item.template.size_class != "large"]
@@ -135,18 +141,28 @@ class _PassRunner:
                 analyses = workload.draw_analyses(load.wave_size)
         return [(0.0, analysis) for analysis in analyses]
 
+    def _create_round(self, round_index: int) -> list[_Arrival]:
+        """Return new analyses that replace those of the previous revocation."""
+        drawn = (item for _ in count() for item in self._workload.draw_analyses(100))
+        covered = (item for item in drawn if self._clients.banks[0] in item.contract["owners"])
+        return [
+            self._create_arrival(0.0, analysis, round_index)
+            for analysis in islice(covered, self._revoked_count)
+        ]
+
     def _create_arrival(
-        self, offset_seconds: float, analysis: Analysis
-    ) -> tuple[Outcome, str, dict[str, Any]]:
+        self, offset_seconds: float, analysis: Analysis, round_index: int = 0
+    ) -> _Arrival:
         record = self._record
         contract = {**analysis.contract, **self._load.contract_fields}
         is_revoked = (
             record.kind == "revocation"
             and self._clients.banks[0] in contract["owners"]
-            and sum(item.is_revoked for item in record.outcomes) < self._load.wave_size * 2 // 3
+            and sum(item.is_revoked for item in record.outcomes)
+            < self._revoked_count * (round_index + 1)
         )
         if is_revoked:
-            contract["purpose"] = self._revoked_purpose
+            contract["purpose"] = f"fraud_revocation_{record.appended_hours}_{round_index}"
         outcome = Outcome(
             name=analysis.template.name,
             contract_yaml=yaml.safe_dump(contract),
@@ -156,7 +172,9 @@ class _PassRunner:
         record.outcomes.append(outcome)
         return outcome, analysis.requester, contract
 
-    async def _run_arrivals(self, arrivals: list[tuple[Outcome, str, dict[str, Any]]]) -> None:
+    async def _run_arrivals(
+        self, arrivals: list[_Arrival], later_rounds: list[list[_Arrival]]
+    ) -> None:
         if self._record.kind in SEQUENTIAL_KINDS:
             for outcome, requester, contract in arrivals:
                 outcome.offset_seconds = time.time() - self._record.started_at
@@ -166,7 +184,12 @@ class _PassRunner:
             for arrival in arrivals:
                 group.create_task(self._run_analysis(*arrival))
             if self._record.kind == "revocation":
-                await self._revoke_purpose()
+                await self._revoke_purpose([item for item in arrivals if item[0].is_revoked])
+            for replacements in later_rounds:
+                for arrival in replacements:
+                    arrival[0].offset_seconds = time.time() - self._record.started_at
+                    group.create_task(self._run_analysis(*arrival))
+                await self._revoke_purpose(replacements)
 
     async def _run_analysis(
         self, outcome: Outcome, requester: str, contract: dict[str, Any]
@@ -174,6 +197,8 @@ class _PassRunner:
         scheduled_at = self._record.started_at + outcome.offset_seconds
         await asyncio.sleep(scheduled_at - time.time())
         timeout_seconds = self._load.timeout_seconds
+        if self._record.kind == "warm_up":
+            timeout_seconds = min(timeout_seconds, _WARM_UP_TIMEOUT_SECONDS)
         try:
             async with asyncio.timeout(timeout_seconds):
                 analyst = self._clients.get_client(requester)
@@ -187,17 +212,18 @@ class _PassRunner:
             outcome.seconds = time.time() - scheduled_at
             outcome.result = encode_table(result)
 
-    async def _revoke_purpose(self) -> None:
+    async def _revoke_purpose(self, arrivals: list[_Arrival]) -> None:
         """Revoke once every covered run is recorded and the first of them has been delivered."""
-        covered = [outcome for outcome in self._record.outcomes if outcome.is_revoked]
+        covered = [outcome for outcome, _, _ in arrivals]
         while not (
             all(item.run_id or item.error for item in covered)
             and any(item.result or item.error for item in covered)
         ):
             await asyncio.sleep(0.05)
-        self._record.revoked_open_count = sum(not (item.result or item.error) for item in covered)
+        open_count = sum(not (item.result or item.error) for item in covered)
+        self._record.revoked_open_counts.append(open_count)
         runs = [self._runs[item.run_id] for item in covered if item.run_id]
-        bank, purpose = self._clients.banks[0], self._revoked_purpose
+        bank, purpose = self._clients.banks[0], arrivals[0][2]["purpose"]
         await self._background.revoke("purpose_revocation", bank, runs, purpose=purpose)
 
     async def _add_status(self, outcome: Outcome) -> None:

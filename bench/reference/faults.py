@@ -31,6 +31,8 @@ FAULT_KINDS = {
 FAULT_SECONDS = 10
 _SOCKET_POLL_SECONDS = 0.25
 
+active_faults: list[tuple[str, str]] = []  # The node and kind of each that this process injects
+
 
 async def inject_faults(
     nodes: Sequence[NodeEntry], share: float, kinds: Sequence[str], seed: int
@@ -53,9 +55,18 @@ async def inject_faults(
 async def inject_fault(nodes: Sequence[NodeEntry], node: NodeEntry, kind: str) -> None:
     """Keep the fault in force until cancelled. A `killed` node stays down."""
     print(f"{time.time():.1f} {node} {kind}", flush=True)
+    active_faults.append((str(node), kind))
+    try:
+        await _apply_fault(nodes, node, kind)
+    finally:
+        active_faults.remove((str(node), kind))
+
+
+async def _apply_fault(nodes: Sequence[NodeEntry], node: NodeEntry, kind: str) -> None:
     match kind:
         case "killed":
             signal_node(node, signal.SIGKILL)
+            await asyncio.Future()
         case "paused":
             with _stop_node(node):
                 await asyncio.Future()
@@ -65,7 +76,7 @@ async def inject_fault(nodes: Sequence[NodeEntry], node: NodeEntry, kind: str) -
                     await asyncio.sleep(0.09)
                 await asyncio.sleep(0.01)
         case "hung_worker":
-            workers = [process for process in _list_group(node) if process.pid != node.pid]
+            workers = [process for process in list_node_processes(node) if process.pid != node.pid]
             send_signal(workers, signal.SIGSTOP)
             try:
                 await asyncio.Future()
@@ -90,7 +101,7 @@ def _stop_node(node: NodeEntry) -> Iterator[None]:
         signal_node(node, signal.SIGCONT)
 
 
-def _list_group(node: NodeEntry) -> list[psutil.Process]:
+def list_node_processes(node: NodeEntry) -> list[psutil.Process]:
     processes = []
     for pid in psutil.pids():
         with suppress(ProcessLookupError, psutil.NoSuchProcess):
@@ -135,7 +146,7 @@ async def _drop_packets(node: NodeEntry, local_ports: list[int], remote_ports: s
 def _list_connections(node: NodeEntry) -> set[tuple[int, int]]:
     """Return the local and remote port of each TCP connection of the node and its workers."""
     targets = set()
-    for process in _list_group(node):
+    for process in list_node_processes(node):
         with suppress(OSError):
             for entry in os.scandir(f"/proc/{process.pid}/fd"):
                 with suppress(OSError):

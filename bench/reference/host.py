@@ -18,13 +18,12 @@ import psutil
 
 from bench.reference import faults
 from bench.reference.dataset import Dataset, write_tables
-from bench.reference.records import UsageSample
+from bench.reference.records import SAMPLE_INTERVAL_SECONDS, UsageSample
 from consentry.devtools import layout, processes
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance
 
 _DATASET_FILE_NAME = "dataset.json"
-_SAMPLE_INTERVAL_SECONDS = 1.0
 
 
 def assign_hosts(hosts: Sequence[str], bank_count: int, nodes_per_bank: int) -> list[str]:
@@ -106,6 +105,8 @@ async def observe(
 ) -> None:
     """Inject this host's faults and append its counters to `usage_path`, until SIGTERM."""
     nodes = LocalAlliance(directory).nodes
+    largest_bank = read_dataset(directory).banks[0]
+    bank_nodes = [node for node in nodes if node.member == largest_bank and node.is_running]
     is_stopped = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
 
@@ -121,15 +122,16 @@ async def observe(
             schedule = faults.inject_faults(nodes, fault_share, fault_kinds, fault_seed)
             tasks.append(group.create_task(schedule))
             while not is_stopped.is_set():
-                sample = await asyncio.to_thread(_sample_usage, directory)
+                sample = await asyncio.to_thread(_sample_usage, directory, bank_nodes)
                 file.write(msgspec.json.encode(sample) + b"\n")
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(is_stopped.wait(), _SAMPLE_INTERVAL_SECONDS)
+                    await asyncio.wait_for(is_stopped.wait(), SAMPLE_INTERVAL_SECONDS)
             for task in tasks:
                 task.cancel()
 
 
-def _sample_usage(directory: Path) -> UsageSample:
+def _sample_usage(directory: Path, bank_nodes: Sequence[layout.NodeEntry]) -> UsageSample:
+    """`bank_nodes` are the largest bank's nodes on this host."""
     times = psutil.cpu_times()
     interfaces = psutil.net_io_counters(pernic=True)
     return UsageSample(
@@ -139,4 +141,14 @@ def _sample_usage(directory: Path) -> UsageSample:
         psutil.cpu_count(),
         # The busiest interface, because a tunnel's bytes are counted on two.
         max((item.bytes_sent for name, item in interfaces.items() if name != "lo"), default=0),
+        sum(map(_get_node_cpu_seconds, bank_nodes)) if bank_nodes else None,
+        list(faults.active_faults),
     )
+
+
+def _get_node_cpu_seconds(node: layout.NodeEntry) -> float:
+    cpu_seconds = 0.0
+    for process in faults.list_node_processes(node):
+        with suppress(psutil.NoSuchProcess):
+            cpu_seconds += sum(process.cpu_times()[:4])  # Includes the children that it has reaped
+    return cpu_seconds

@@ -1,8 +1,9 @@
 """What a pass leaves on disk, so that it can be checked and reported after the nodes are gone."""
 
 import math
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import pyarrow as pa
@@ -10,6 +11,8 @@ import yaml
 from msgspec import Struct
 
 from bench.reference.dataset import Dataset
+
+SAMPLE_INTERVAL_SECONDS = 1.0
 
 
 class Outcome(Struct, kw_only=True):
@@ -26,6 +29,7 @@ class Outcome(Struct, kw_only=True):
     phase_seconds: dict[str, float] = {}  # From the client's clock and the run's events
     timings: dict[str, float] = {}  # As the run's status reports them
     released_bytes: int = 0
+    largest_bank_bytes: int = 0  # Its part of `released_bytes`
     release_count: int = 0
 
     @property
@@ -42,9 +46,13 @@ class Pass(Struct, kw_only=True):
     ended_at: float = 0.0
     outcomes: list[Outcome] = []
     background_seconds: dict[str, list[float]] = {}  # Infinite for a failed operation
-    revoked_open_count: int | None = None  # Unfinished runs that the purpose's revocation covered
+    revoked_open_counts: list[int] = []  # Unfinished runs that each revocation of a purpose covered
     violations: list[str] = []
     queue_metrics: dict[str, float] = {}  # Increases, summed over the nodes
+
+    @property
+    def wall_seconds(self) -> float:
+        return self.ended_at - self.started_at
 
 
 class UsageSample(Struct):
@@ -55,6 +63,25 @@ class UsageSample(Struct):
     host_cpu_seconds: float  # Of everything, including the network stack
     core_count: int
     sent_bytes: int
+    largest_bank_cpu_seconds: float | None = None  # None if the host has no node of that bank
+    faults: list[tuple[str, str]] = []  # The node and kind of each fault in force
+
+
+class UsageSpan(NamedTuple):
+    """One host's last sample before a pass, and its first after it."""
+
+    start: UsageSample
+    end: UsageSample
+
+
+def find_spans(record: Pass, usage: Sequence[Sequence[UsageSample]]) -> list[UsageSpan]:
+    spans = []
+    for samples in usage:
+        before = [sample for sample in samples if sample.time <= record.started_at]
+        after = [sample for sample in samples if sample.time >= record.ended_at]
+        if before and after:
+            spans.append(UsageSpan(before[-1], after[0]))
+    return spans
 
 
 def encode_table(table: pa.Table) -> bytes:

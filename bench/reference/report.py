@@ -7,17 +7,25 @@ from statistics import mean
 from typing import Any
 
 from bench.reference.check import Verdict
-from bench.reference.records import Outcome, Pass, UsageSample
+from bench.reference.floors import compute_floors
+from bench.reference.records import Outcome, Pass, UsageSample, UsageSpan, find_spans
 from bench.reference.workload import CLASS_COUNTS, TEMPLATES
 from bench.report import Report, get_percentile, summarize_seconds
+
+BANK_MBIT_S = 5000.0  # Five links of 1 Gbit/s
 
 _LISTED_COUNT = 5
 _ERROR_LENGTH_MAX = 160
 
 
 def summarize_pass(
-    record: Pass, verdict: Verdict | None, usage: Sequence[Sequence[UsageSample]], is_detailed: bool
+    record: Pass,
+    verdict: Verdict | None,
+    usage: Sequence[Sequence[UsageSample]],
+    is_detailed: bool,
+    bank_mbit_s: float = BANK_MBIT_S,
 ) -> Report:
+    spans = find_spans(record, usage)
     outcomes = [outcome for outcome in record.outcomes if not outcome.is_revoked]
     pooled = {id(record.outcomes[i]): cpu for i, cpu in (verdict or Verdict()).cpu_seconds.items()}
 
@@ -50,14 +58,23 @@ def summarize_pass(
         "slowest_small": [f"{item.name}@{item.escrow}" for item in slowest],
         "queue_metrics": record.queue_metrics,
         "background": {k: summarize_seconds(v) for k, v in record.background_seconds.items()},
-        "revoked_open_count": record.revoked_open_count,
-        "cost": _summarize_cost(record, list(pooled.values()), usage),
+        "revoked_open_counts": record.revoked_open_counts,
+        "cost": _summarize_cost(record, list(pooled.values()), spans),
+        "floors": compute_floors(record, spans, bank_mbit_s),
         "errors": {text: {"count": count} for text, count in errors.most_common(_LISTED_COUNT)},
         "violations": record.violations,
         "checked": {"count": len(pooled), "wrong": len(verdict.differences) if verdict else 0},
         "differences": verdict.differences if verdict else [],
     }
     return {name: value for name, value in report.items() if value}
+
+
+def summarize_revocations(records: Sequence[Pass]) -> Report:
+    """Pool the revocations of a purpose over all of `records`."""
+    seconds = [s for item in records for s in item.background_seconds.get("purpose_revocation", ())]
+    open_counts = [count for item in records for count in item.revoked_open_counts]
+    details = {"seconds": seconds, "open_counts": open_counts}
+    return {**summarize_seconds(seconds), **details} if seconds else {}
 
 
 def _get_class(outcome: Outcome) -> str:
@@ -96,15 +113,14 @@ def _average(mappings: Sequence[Mapping[str, float]]) -> dict[str, float]:
 
 
 def _summarize_cost(
-    record: Pass, pooled_seconds: Sequence[float], usage: Sequence[Sequence[UsageSample]]
+    record: Pass, pooled_seconds: Sequence[float], spans: Sequence[UsageSpan]
 ) -> Report:
-    wall_seconds = record.ended_at - record.started_at
+    wall_seconds = record.wall_seconds
     delivered_count = sum(outcome.result is not None for outcome in record.outcomes)
     cost: dict[str, Any] = {
         "wall_seconds": wall_seconds,
         "released_gb": sum(outcome.released_bytes for outcome in record.outcomes) / 1e9,
     }
-    spans = [span for samples in usage if (span := _find_span(record, samples))]
     if spans:
         cpu_seconds = sum(end.node_cpu_seconds - start.node_cpu_seconds for start, end in spans)
         host_seconds = sum(end.host_cpu_seconds - start.host_cpu_seconds for start, end in spans)
@@ -122,12 +138,3 @@ def _summarize_cost(
         if spans:
             cost["cpu_over_pooled"] = cpu_seconds / cost["pooled_cpu_seconds"]
     return cost
-
-
-def _find_span(
-    record: Pass, samples: Sequence[UsageSample]
-) -> tuple[UsageSample, UsageSample] | None:
-    """Return one host's last sample before the pass and its first after it."""
-    before = [sample for sample in samples if sample.time <= record.started_at]
-    after = [sample for sample in samples if sample.time >= record.ended_at]
-    return (before[-1], after[0]) if before and after else None

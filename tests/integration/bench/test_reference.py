@@ -2,17 +2,22 @@
 
 import asyncio
 import math
+import signal
+import subprocess
+import sys
 from collections import Counter
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from bench.reference import host
 from bench.reference.check import check_pass
+from bench.reference.comparison import compare_passes
 from bench.reference.dataset import TABLE_NAMES, Dataset, write_tables
 from bench.reference.driver import Load, run_pass
-from bench.reference.records import read_pass
-from bench.reference.report import summarize_pass
+from bench.reference.records import Outcome, Pass, UsageSample, list_pass_paths, read_pass
+from bench.reference.report import summarize_pass, summarize_revocations
 from bench.reference.workload import MIXED_TEMPLATES, Workload, select_templates
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import LOCAL_HOST
@@ -49,7 +54,7 @@ def test_every_analysis_is_delivered_and_equals_pooled_duckdb(directory, each_pa
     assert [outcome.error for outcome in each_pass.outcomes if outcome.error] == []
     assert (len(verdict.cpu_seconds), verdict.differences) == (len(MIXED_TEMPLATES), [])
     assert all(outcome.release_count > 0 for outcome in each_pass.outcomes)
-    assert each_pass.outcomes[-1].released_bytes > 0
+    assert each_pass.outcomes[-1].released_bytes > each_pass.outcomes[-1].largest_bank_bytes > 0
 
 
 def test_result_without_an_acknowledged_append_is_wrong(directory, each_pass):
@@ -74,6 +79,114 @@ def test_refused_analysis_counts_as_infinitely_slow(directory):
 
     assert report["classes"]["small"]["undelivered"] == 2
     assert report["classes"]["small"]["p99"] == math.inf
+
+
+def test_revocation_pass_revokes_new_analyses_in_each_round(directory):
+    load = Load(templates=select_templates(["card_testing"]), wave_size=6, revocation_count=3)
+
+    record = record_pass(directory, "revocation", load)
+
+    purposes = Counter(item.contract["purpose"] for item in record.outcomes if item.is_revoked)
+    assert list(purposes.values()) == [4, 4, 4]
+    assert all(item.run_id for item in record.outcomes)
+    summary = summarize_revocations([record, record])
+    assert (summary["count"], record.violations) == (6, [])
+    assert summary["p99_seconds"] == max(record.background_seconds["purpose_revocation"]) < math.inf
+
+
+def start_drive(directory, *arguments):
+    """Start `drive` as a script's background job, which ignores SIGINT."""
+    command = [sys.executable, "-m", "bench.reference", "drive", "--analyses=card_testing"]
+    command += [directory / "alliance", directory / "output", *arguments]
+    return subprocess.Popen(
+        ["sh", "-c", 'trap "" INT; exec "$@"', "sh", *command],
+        cwd=Path(host.__file__).parents[2],
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+
+
+def test_drive_stops_if_the_warm_up_delivers_nothing(directory):
+    fields = "--contract-fields={conditions: {post: [SELECT false]}}"
+
+    process = start_drive(directory, "--passes=warm_up,wave", "--wave=10", fields)
+
+    _, errors = process.communicate(timeout=120)
+    assert process.returncode == 1
+    assert "the warm-up delivered none of its 2 analyses" in errors
+    assert list_pass_paths(directory / "output")[-1].name.endswith("warm_up.pass")
+
+
+def test_drive_ends_on_sigterm(directory):
+    with start_drive(
+        directory, "--passes=steady", "--rate=0.01", "--steady-seconds=1000"
+    ) as process:
+        try:
+            assert "Running a pass" in process.stderr.readline()
+            process.send_signal(signal.SIGTERM)
+            assert process.wait(timeout=60) == 1
+        finally:
+            process.kill()
+
+
+SMALL_NAME, LARGE_NAME = "card_testing", "join_sum"
+
+
+def create_pass(outcomes):
+    return Pass(
+        kind="wave", source="", dataset=DATASET, appended_hours=1, ended_at=40, outcomes=outcomes
+    )
+
+
+def create_outcome(name, seconds, megabytes=0, offset_seconds=0, owner="bank_01"):
+    return Outcome(
+        name=name,
+        contract_yaml=f"owners: [{owner}]",
+        offset_seconds=offset_seconds,
+        seconds=seconds,
+        largest_bank_bytes=megabytes * 10**6,
+    )
+
+
+def test_floor_counts_smaller_classes_and_omits_analyses_above_the_p99():
+    outcomes = [create_outcome(SMALL_NAME, 8, 1) for _ in range(99)]
+    outcomes += [create_outcome(SMALL_NAME, 30, 201), create_outcome(LARGE_NAME, 40, 700)]
+    own_host = [UsageSample(0, 0, 0, 8, 0, 10), UsageSample(40, 90, 100, 8, 0, 90)]
+    other_host = [UsageSample(0, 0, 0, 8, 0), UsageSample(40, 300, 300, 8, 0)]
+
+    report = summarize_pass(create_pass(outcomes), None, [own_host, other_host], False, 400)
+
+    floors = report["floors"]
+    names = ("small_p99", "large_p99", "whole_pass")
+    assert [floors[name]["link_seconds"] for name in names] == pytest.approx([1.98, 15.98, 20])
+    assert [floors[name]["cpu_seconds"] for name in names] == pytest.approx([0.99, 7.99, 10])
+    assert floors["whole_pass"]["over_floor"] == pytest.approx(2)
+
+
+def test_floor_of_spaced_arrivals_is_their_largest_backlog():
+    outcomes = [create_outcome(SMALL_NAME, 5, 3, offset) for offset in (0, 1, 30)]
+
+    floors = summarize_pass(create_pass(outcomes), None, [], False, 8)["floors"]
+
+    assert floors["small_p99"]["link_seconds"] == pytest.approx(5)
+    assert floors["whole_pass"]["link_seconds"] == pytest.approx(33)
+
+
+def test_comparison_attributes_added_seconds_to_the_faults_at_an_analysis_members():
+    def create_outcomes(*seconds):
+        cases = zip(seconds, (0, 0, 20), ("bank_01", "bank_02", "bank_01"), strict=True)
+        return [create_outcome(SMALL_NAME, value, 0, *case) for value, *case in cases]
+
+    usage = [[UsageSample(2, 0, 0, 8, 0, None, [("bank_01/3", "paused")])]]
+    record, baseline = create_pass(create_outcomes(4, 1, 2)), create_pass(create_outcomes(1, 1, 1))
+
+    report = compare_passes(record, baseline, usage)
+
+    assert (report["small"]["added_over_2s"], report["small"]["p99_ratio"]) == (1, 4)
+    added = {kind: item["added_max"] for kind, item in report["small_by_fault"].items()}
+    assert added == {"paused": 3, "none": 1}
+    with pytest.raises(ValueError, match="contracts differ"):
+        compare_passes(record, create_pass(baseline.outcomes[::-1][:2]), usage)
 
 
 def test_wave_has_the_class_shares_and_depends_only_on_the_seed():
