@@ -60,10 +60,12 @@ Release 0.3.0 still altered data silently. Each case is now read exactly, or ref
 
 | Case | Options | Choice |
 |---|---|---|
-| No header, and only text | A warning; a list of common column names; requiring evidence | Evidence: the first line must differ from the rows (digits, letter case, `@`), be lower-case identifiers, or have a name that the table or the mapping knows. A warning does not stop the loss of a row. The price: `Name,City` above `Anna,Bonn` needs `skip_lines=0` once. `anna,bonn` still passes as a header |
+| No header, and only text | A warning; a list of common column names; requiring evidence | Evidence: the first line must differ from the rows (digits, letter case, `@`), or have a name that the table or the mapping knows. A warning does not stop the loss of a row. The price: `Name,City` above `Anna,Bonn` needs `skip_lines=0` once. Lower-case identifiers counted as evidence at first, which lost the row `anna,bonn`; nothing tells it from `name,city` |
 | A column without values | Refusing the first file; `VARCHAR` with a flag; the type `"NULL"` | The type. Optional columns are often empty in a first file, and a flag cannot travel in a Parquet part. Parts are read with the table's schema, so determining the type later rewrites nothing. That reading took 0.021 s against 0.020 s for a selective scan of 6 million rows |
 | A footer | Skipping every short last line; only an option | Skip text that follows an empty line or is unlike the first column. The last line of a truncated file is short too, and stays an error |
-| A total row | Skipping it; refusing it | Refuse: `Total` is also a company. It is recognized by its label, or by a column's sum next to an empty cell. Subtotals between the rows are not recognized |
+| A total row | Skipping it; refusing it | Refuse: `Total` is also a company. It is recognized by its label, or by a column's sum next to an empty cell. |
+| A subtotal between the rows | Refusing every row with a word for a total; skipping; checking the sums | Check the sums. The first 20 rows with such a word, or with an empty first cell, each end a group, and at least half must have their group's sum in one column. One match alone is a coincidence in a large file. The search for the words takes 0.6 of 12 CPU seconds for a million rows of 6 columns. A subtotal with neither sign is not recognized |
+| A spreadsheet's date serial | Converting it; refusing all five-digit numbers; refusing by the column's name | By the name, if every value is in the years 1927 to 2099. The file does not say whether its epoch is 1900, 1904 or 1970, and postal codes have the same digits. `derive` converts it, so no option was added. Under another name, and without a declared type, a serial is stored as the number that it is |
 | Page checksums, which DuckDB ignores | Decoding every file with Arrow as well; only chunks whose first page has one | The latter. Most writers store none, and then the check reads 24 bytes per column chunk |
 | A local time that occurs twice | ICU's choice, the later one; refusing | Refuse: the order of two transfers can depend on it |
 | A reused idempotency key after a replacement | Loading again; an error | An error. A delayed retry would otherwise add rows to the replaced table |

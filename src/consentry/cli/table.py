@@ -90,6 +90,7 @@ def table() -> None:
 @click.option(
     "--skip-footer-lines", type=click.IntRange(min=0), help="Non-empty lines below the last row."
 )
+@click.option("--keep-subtotals", is_flag=True, help="Load CSV rows that look like subtotals.")
 @click.option("--column-names", help="Comma-separated names for a CSV file without a header.")
 @click.option("--decimal-separator", type=click.Choice([".", ","]))
 @click.option("--date-format", help="Such as %d/%m/%Y.")

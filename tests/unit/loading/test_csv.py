@@ -160,7 +160,7 @@ def test_bad_value_is_reported_with_line_and_column(values, options, expected_pr
         (b"a,b\n" + b"1,x\n" * 200 + b"2,\xe9\n", "line 202 is not valid utf-8"),
         (b"1,2\n3,4\n", "line 1, column 1: '1' looks like a value"),
         (b"Account;Main;\na;b;c\nx;y;z\n", "line 1, column 3: the column has values but no name"),
-        (b"a,\nx,\ny,z\n", "line 1, column 2"),
+        (b"a,\n1,\n2,z\n", "line 1, column 2"),
         (b"\n\n", "no header"),
         (b"DE89370400440532013000,Anna\n", "line 1, column 1: .* column_names"),
         (b"Anna,A-17\nBOB,B-203\n", "line 1, column 2: .* column_names"),
@@ -180,7 +180,7 @@ def test_bad_value_is_reported_with_line_and_column(values, options, expected_pr
         (b"name,n\nAnna,1\nExported by the bank,\n", "line 3: .* a row or a footer"),
         (b"name,n\nAnna Meier,1\nBob Mei", "line 3, column 2: expected 2 fields"),
         (b"id,n\n1,1\n\n2", "line 4, column 2: expected 2 fields"),
-        (b"a,b\nx,y\n\xef\xbb\xbfa,b\nz,w\n", "line 3 repeats the column names"),
+        (b"a,b\n1,y\n\xef\xbb\xbfa,b\n2,w\n3,w\n4,w\n", "line 3 repeats the column names"),
         (b"_owner,b\nx,y\n", "reserved"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
@@ -260,3 +260,71 @@ def test_columns_are_mapped_to_a_shared_schema():
         convert(PLAIN, schema={"amonut": "DOUBLE"})
     with pytest.raises(ConflictError, match="'booked_on' is not in the table"):
         convert(PLAIN, table_types={"account_id": "VARCHAR", "amount": "DOUBLE"})
+
+
+SUBTOTAL_FILES = {
+    "label": b"branch,amount\nA1,5.5\nA1,6.5\nSubtotal,12\nB2,1\nB2,2\n",
+    "label_with_a_key": b"branch,amount\nA1,5\nA1,6\nA1 Total,11\nB2,1\nB2 Total,1\nTotal,12\n",
+    "decimal_comma": b"ort;betrag\nA1;1.000,5\nA1;2,5\nZwischensumme;1.003,00\nB2;1,5\n",
+    "empty_first_cell": b"id,amount\n1,5\n2,6\n,11\n3,1\n4,2\n,3\n5,9\n",
+}
+
+
+@pytest.mark.parametrize("name", SUBTOTAL_FILES)
+def test_subtotal_row_is_refused_unless_it_is_kept(name):
+    content = SUBTOTAL_FILES[name]
+    footer_line_count = int(name == "label_with_a_key")
+    with pytest.raises(InvalidRequestError, match=r"line 4 looks like a subtotal.*keep_subtotals"):
+        convert(content, skip_footer_lines=footer_line_count)
+    _, values = next(iter(convert(content, skip_footer_lines=0, keep_subtotals=True).values()))
+    assert len(values) == content.count(b"\n") - 1
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        pytest.param(b"payee,amount\nAral,5\nEsso,6\nTotal,12\nAral,1\n", id="no_sum"),
+        pytest.param(b"payee,amount\nAral,5\nTotal,5\nAral,1\n", id="one_summand"),
+        pytest.param(
+            b"payee,amount\nAral,1\nEsso,1\nTotal,2\nAral,4\nTotal,3\nTotal,8\nAral,1\n",
+            id="one_sum_in_three_candidates",
+        ),
+    ],
+)
+def test_row_with_a_word_for_a_total_is_data(content):
+    assert len(convert(content)["payee"][1]) == content.count(b"\n") - 1
+
+
+def test_date_serials_need_a_type_or_a_derivation():
+    content = b"id,Booking Date,paid_at\n1,46035,46035.75\n2,,46036\n"
+    with pytest.raises(InvalidRequestError, match=r"line 2, column 'booking_date'.*date serial"):
+        convert(content)
+    with pytest.raises(InvalidRequestError, match=r"'paid_at'.*date serial.*derive"):
+        convert(content, schema={"booking_date": "BIGINT"})
+    with pytest.raises(InvalidRequestError, match=r"not a date.*date serial.*derive"):
+        convert(content, table_types={"booking_date": "DATE"})
+    derive = {
+        "booking_date": "DATE '1899-12-30' + booking_date::INTEGER",
+        "paid_at": "DATE '1899-12-30' + to_seconds(round(paid_at * 86400))",
+    }
+    assert convert(content, derive=derive) == {
+        "id": ("BIGINT", ["1", "2"]),
+        "booking_date": ("DATE", ["2026-01-13", None]),
+        "paid_at": ("TIMESTAMP", ["2026-01-13 18:00:00", "2026-01-14 00:00:00"]),
+    }
+
+
+def test_numbers_without_the_name_or_the_range_of_a_date_stay_numbers():
+    assert convert(b"zip,update_count,date_key\n46035,46035,20260113\n") == {
+        "zip": ("BIGINT", ["46035"]),
+        "update_count": ("BIGINT", ["46035"]),
+        "date_key": ("BIGINT", ["20260113"]),
+    }
+
+
+def test_lower_case_text_may_have_no_header():
+    content = b"anna,bonn\nbert,kiel\n"
+    with pytest.raises(InvalidRequestError, match=r"may be the header or a row.*column_names"):
+        convert(content)
+    assert convert(content, column_names=["name", "city"])["name"][1] == ["anna", "bert"]
+    assert convert(content, skip_lines=0)["anna"][1] == ["bert"]

@@ -5,22 +5,17 @@ import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from duckdb import DuckDBPyConnection
-
 from consentry.client.loading.csv_records import NUMBER_PATTERN, parse_records
-from consentry.client.loading.source import SOURCE_VIEW
-from consentry.client.loading.text_forms import normalize_number
 from consentry.model.errors import InvalidRequestError
 
 FOOTER_HINT = "Set skip_footer_lines to the number of non-empty lines below the last row, or to 0"
-
-_TAIL_BYTES = 1 << 20
-_TOTAL_WORDS = (
-    r"((grand|sub)[ -]?)?"
+TOTAL_WORDS = (
+    r"((grand|sub|zwischen)[ -]?)?"
     r"(total[es]?|totaal|totaux|sum|summe|suma|somme|(ins)?gesamt(summe|betrag)?)"
 )
-_TOTAL_LABEL_PATTERN = re.compile(rf"{_TOTAL_WORDS}( amount)?( ?\(.*\))? ?:?", re.IGNORECASE)
-_TOTAL_WORD_PATTERN = re.compile(rf"\b{_TOTAL_WORDS}\b", re.IGNORECASE)
+
+_TAIL_BYTES = 1 << 20
+_TOTAL_LABEL_PATTERN = re.compile(rf"{TOTAL_WORDS}( amount)?( ?\(.*\))? ?:?", re.IGNORECASE)
 _SENTENCE_PATTERN = re.compile(r'([^\s,"]+,? ){4,}[^\s,"]+\s*')
 
 _logger = logging.getLogger(__name__)
@@ -102,37 +97,6 @@ def remove_footer(
             f"total row. {FOOTER_HINT}"
         )
     return cells
-
-
-def check_total_row(
-    connection: DuckDBPyConnection,
-    cells: Sequence[str],
-    value_counts: Sequence[int],
-    describe_row: Callable[[int], str],
-) -> None:
-    """Refuse a last row that has a column's sum, and a word for it or an unusual empty cell."""
-    row_count = max(value_counts)
-    gaps = [i for i, cell in enumerate(cells) if not cell and value_counts[i] == row_count - 1]
-    # Among very few rows, such as 1, 2 and 3, a sum is often a coincidence.
-    has_gap = gaps and row_count >= (3 if gaps[0] == 0 else 4)
-    if not has_gap and not any(map(_TOTAL_WORD_PATTERN.search, cells)):
-        return
-
-    def parse_number(text: str, separator: str) -> str:
-        return f"TRY_CAST({normalize_number(text, separator)} AS DECIMAL(38,8))"
-
-    tests = [
-        f"sum({parse_number(f'trim(c{index})', separator)}) = "
-        f"2 * nullif({parse_number(repr(cell), separator)}, 0) AND count(c{index}) > 2"
-        for index, cell in enumerate(cells)
-        if NUMBER_PATTERN.fullmatch(cell) and cell.isascii()
-        for separator in ".,"
-    ]
-    if tests and any(connection.sql(f"SELECT {', '.join(tests)} FROM {SOURCE_VIEW}").fetchall()[0]):
-        raise InvalidRequestError(
-            f"{describe_row(row_count - 1)} looks like a total row: it has the sum of a column. "
-            f"{FOOTER_HINT}"
-        )
 
 
 def _is_empty(line: bytes, empty_characters: bytes) -> bool:

@@ -20,7 +20,6 @@ _HEADER_HINT = (
     "Set skip_lines to the number of lines above the header (0 if it is the first line), or "
     "column_names if the file has no header"
 )
-_NAME_PATTERN = re.compile(r"[a-z_][a-z_0-9]*")
 _IDENTIFIER_VALUE_PATTERN = re.compile(r"\d{7}|\w@\w+\.\w")
 _TEXT_COMMA_PATTERN = re.compile(r"(?<!\d),|,(?!\d)")
 
@@ -99,7 +98,6 @@ def _check_header(header: Record, columns: Sequence[tuple[str, list[str]]]) -> N
             )
     if (
         any(values for _, values in columns)
-        and not all(_NAME_PATTERN.fullmatch(cell) for cell, _ in columns if cell)
         and not _differs_from_rows(columns, _has_digit, _is_boolean, str.isupper, str.islower)
         and not _differs_from_rows(columns, lambda text: "@" in text, lambda text: "_" in text)
     ):

@@ -10,13 +10,18 @@ from pathlib import Path
 import duckdb
 import pyarrow
 
-from consentry.client.loading.csv_footer import FOOTER_HINT, check_total_row, remove_footer
+from consentry.client.loading.csv_footer import FOOTER_HINT, remove_footer
 from consentry.client.loading.csv_header import ONE_COLUMN_HINT, detect_delimiter, find_header
 from consentry.client.loading.csv_records import (
     LINE_BYTES_MAX,
     Record,
     normalize_lines,
     parse_records,
+)
+from consentry.client.loading.csv_totals import (
+    check_subtotal_rows,
+    check_total_row,
+    format_total_word_test,
 )
 from consentry.client.loading.options import CsvOptions, LoadProgress
 from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace, normalize_header
@@ -98,7 +103,7 @@ class _RowFile:
             self._describe_offset,
         )
         fields = [f"f{index}" for index in range(len(names))]
-        relation, value_counts = self._check_rows(connection, fields)
+        relation, value_counts, has_total_word = self._check_rows(connection, fields)
         # A delimiter at the end of every line makes a column with neither a name nor values.
         indexes = [index for index, name in enumerate(names) if name or value_counts[index]]
         # Only the first column, often a row number, commonly has no name in a real header.
@@ -114,8 +119,11 @@ class _RowFile:
             f"CREATE VIEW {SOURCE_VIEW} AS SELECT {columns} FROM {relation} "
             f"WHERE CASE WHEN trim(f0) <> '' THEN true ELSE {has_value} END"
         )
+        counts = [value_counts[index] for index in indexes]
+        if not options.keep_subtotals:
+            check_subtotal_rows(connection, counts, has_total_word, self.describe_position)
         if len(last_cells) >= len(names):
-            cells, counts = [last_cells[i] for i in indexes], [value_counts[i] for i in indexes]
+            cells = [last_cells[index] for index in indexes]
             check_total_row(connection, cells, counts, self.describe_position)
         return _make_unique([names[index] or f"column_{index + 1}" for index in indexes])
 
@@ -134,8 +142,8 @@ class _RowFile:
 
     def _check_rows(
         self, connection: duckdb.DuckDBPyConnection, fields: list[str], *, is_parallel: bool = True
-    ) -> tuple[str, list[int]]:
-        """Return the relation that reads the rows, and the number of values in each column."""
+    ) -> tuple[str, list[int], bool]:
+        """Return the rows' relation, each column's value count, and whether a row names a total."""
         types = ", ".join(f"{field}: 'VARCHAR'" for field in fields)
         relation = f"""read_csv(
             {quote_literal(str(self._path))}, columns = {{{types}}}, auto_detect = false,
@@ -151,8 +159,9 @@ class _RowFile:
         )
         is_candidate = f"contains(f0, {quote_literal(header_cells[0])})"
         try:
-            [(has_header_row, *value_counts)] = connection.execute(
+            [(has_header_row, has_total_word, *value_counts)] = connection.execute(
                 f"SELECT bool_or(CASE WHEN {is_candidate} THEN {is_header} END), "
+                f"bool_or({format_total_word_test(fields)}), "
                 f"{', '.join(f'count({field})' for field in fields)} FROM {relation}"
             ).fetchall()
         except (duckdb.InvalidInputException, duckdb.NotImplementedException) as error:
@@ -169,7 +178,7 @@ class _RowFile:
                         "one. If the names come from column_names, set skip_lines to skip the "
                         "header; if the file has no header, set column_names"
                     )
-        return relation, value_counts
+        return relation, value_counts, bool(has_total_word)
 
     def _iter_records(self) -> Iterator[Record]:
         with self._path.open(encoding="utf-8", errors="surrogateescape", newline="") as file:

@@ -20,6 +20,7 @@ class CsvOptions:
     decimal_separator: Literal[".", ","] | None = None
     date_format: str | None = None  # Such as "%d/%m/%Y"; a time of day may follow the date
     null_values: Sequence[str] = ()  # In addition to the empty field
+    keep_subtotals: bool = False  # Load rows that hold the sum of the rows above them
 
     def __post_init__(self) -> None:
         if self.delimiter is not None and (len(self.delimiter) != 1 or self.delimiter in '"\r\n'):

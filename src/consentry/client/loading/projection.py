@@ -1,5 +1,6 @@
 """Maps a source's columns to the table's names and types. No value is rounded or dropped."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -12,6 +13,7 @@ from consentry.client.loading.options import ColumnMapping
 from consentry.client.loading.source import Source, normalize_header
 from consentry.client.loading.text_column import (
     NUMBER_TYPE_IDS,
+    SERIAL_HINT,
     Conversion,
     TextColumn,
     compute_profiles,
@@ -32,6 +34,9 @@ from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
 from consentry.model.storage import TableInfo
 from consentry.model.tables import UNDETERMINED_TYPE, check_column_names, unite_columns
+
+_DATE_NAME_PATTERN = re.compile(r"(^|_)(date|datetime|timestamp|dob|fecha)(_|$)|datum$|_(at|on)$")
+_DATE_SERIAL_RANGE_SQL = "BETWEEN 10000 AND 73051"  # The years 1927 to 2099
 
 
 @dataclass
@@ -82,6 +87,8 @@ class Projection:
                     f"column {column.name!r}: Parquet cannot store {column.type} exactly. Declare "
                     "the column as DECIMAL(38,0) in schema"
                 )
+        for output in self._outputs:
+            self._check_date_serials(output)
         type_ids = {self._connection.sqltype(column.type).id for column in self.columns}
         if self._time_zone and type_ids & LOCAL_TYPE_IDS and not type_ids & ZONED_TYPE_IDS:
             raise InvalidRequestError(
@@ -198,6 +205,26 @@ class Projection:
                 is_decimal=output.index in self._source.decimal_indexes,
             )
         return row_count
+
+    def _check_date_serials(self, output: _Output) -> None:
+        """Refuse to infer a number for a column that has the name and the range of a date."""
+        conversion, view = output.conversion, self._source.view
+        if (
+            conversion is None
+            or output.target_type is not None
+            or output.index in self._source.decimal_indexes
+            or not conversion.type.startswith(("BIGINT", "DECIMAL"))
+            or not _DATE_NAME_PATTERN.search(output.name.lower())
+        ):
+            return
+        sql = f"SELECT 1 FROM {view} WHERE {conversion.sql} NOT {_DATE_SERIAL_RANGE_SQL} LIMIT 1"
+        if not self._connection.execute(sql).fetchall():
+            self._reject(
+                output,
+                f"{conversion.value} IS NOT NULL",
+                f"may be a spreadsheet's date serial. If so, {SERIAL_HINT}. If it is a number, "
+                f"declare the column as {conversion.type} in schema",
+            )
 
     def _refuse_rounded_numbers(self, output: _Output) -> Conversion:
         value = clean_text(output.column, self._source.text_options)

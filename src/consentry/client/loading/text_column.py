@@ -35,6 +35,10 @@ INTEGER_TYPE_IDS = frozenset(
 )
 NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "float", "double"}
 DATE_TYPE_IDS = ZONED_TYPE_IDS | {"date", "timestamp", "timestamp_ns"}
+SERIAL_HINT = (
+    "export the cells as dates, or derive the column as DATE '1899-12-30' + COLUMN::INTEGER (with "
+    "a time of day: DATE '1899-12-30' + to_seconds(round(COLUMN * 86400)))"
+)
 
 # Money gets the same type in every file and at every member, whatever its values happen to be.
 _SCALE_MIN = 2
@@ -223,6 +227,12 @@ class TextColumn:
         valid_forms = DATE_FORMS
         if self._options.date_format is not None:
             valid_forms = frozenset({Form.DATE_FORMAT, Form.YEAR_FIRST, Form.ZONED})
+        if forms and forms <= NUMBER_FORMS and self._options.date_format is None:
+            self._reject_forms(
+                forms,
+                f"is a number, not a date. For digits such as 20260113, set date_format to %Y%m%d. "
+                f"For a spreadsheet's date serial, {SERIAL_HINT}",
+            )
         if invalid_forms := forms - valid_forms:
             self._reject_forms(invalid_forms, f"is not a date. Set date_format. Or: {_FORMS_HINT}")
         orders = sorted(forms & {Form.DAY_FIRST, Form.MONTH_FIRST}, key=counts.__getitem__)
