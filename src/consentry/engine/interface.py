@@ -169,7 +169,7 @@ class Job(Struct, frozen=True, kw_only=True):
     requester: str = ""  # "member/user". Requesters share the workers fairly
     relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
     run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
-    is_single_threaded: bool = False
+    thread_count_max: int | None = None
 
 
 class JobOutput(Struct, frozen=True):

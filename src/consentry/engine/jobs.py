@@ -6,6 +6,7 @@ import io
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
+from itertools import pairwise
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -52,6 +53,7 @@ _LOAD_ERROR_LENGTH_MAX = 500
 _MEDIUM_IDLE_TIMEOUT_SECONDS = 10.0
 _MEDIUM_INPUT_FACTOR = 4  # Times the limit of a small job
 _PARALLEL_INPUT_BYTES_MIN = 1 << 20  # A job with less has one thread anyway
+_STAGE_IDLE_TIMEOUT_SECONDS = 3.0  # The memory of an idle worker counts as available
 _STRIPE_BYTES = 16 << 20
 _STRIPE_COUNT_MAX = 8
 _WORKER_BASE_BYTES = 256 << 20  # The interpreter, the libraries and the batches in transit
@@ -78,6 +80,13 @@ class JobRunner:
         )
         self.large_pool = ExclusivePool(
             self._create_large_worker, size_max, timeout_seconds, config.memory_bytes
+        )
+        # The escrow admits tasks by their memory, so none waits for one of these workers.
+        self._stage_pool = ExclusivePool(
+            self._create_large_worker,
+            2 * config.thread_count,
+            _STAGE_IDLE_TIMEOUT_SECONDS,
+            idle_bytes_max=config.memory_bytes // config.thread_count + _WORKER_BASE_BYTES,
         )
         self._small_input_bytes = get_small_input_bytes(config.memory_bytes, config.job_count)
         self._oversized_job_lock = asyncio.Lock()
@@ -136,8 +145,8 @@ class JobRunner:
         retries = [replace(job, memory_bytes=self._config.memory_bytes)]
         if _count_input_bytes(job) >= _PARALLEL_INPUT_BYTES_MIN or job.run_bytes:
             # Each thread has hash tables and buffers of its own.
-            retries.append(replace(retries[0], is_single_threaded=True))
-        retries = [item for item in retries if item != job]
+            retries.append(replace(retries[0], thread_count_max=1))
+        retries = [item for previous, item in pairwise([job, *retries]) if item != previous]
         lock: contextlib.AbstractAsyncContextManager[None] = contextlib.nullcontext()
         while True:
             try:
@@ -161,7 +170,7 @@ class JobRunner:
         # DuckDB keeps to `job.memory_bytes` only in what it accounts for.
         memory_bytes = min(2 * job.memory_bytes, self._config.memory_bytes * 5 // 4)
         input_bytes = max(_count_input_bytes(job), job.run_bytes)
-        pool = self._choose_pool(input_bytes)
+        pool = self._stage_pool if job.run_bytes else self._choose_pool(input_bytes)
         enter_phase("worker_queue")
         async with pool.acquire(job.memory_bytes, Priority(job.requester, input_bytes)) as worker:
             enter_phase("compute")
@@ -192,7 +201,8 @@ class JobRunner:
         self, inputs: list[InputPart], task: StageTask, job: Job
     ) -> dict[int, SegmentFile]:
         """Only the last retry, on one thread and with all memory, divides the task."""
-        divisions = list_divisions(task.stage)[: None if job.is_single_threaded else 1]
+        is_last_retry = (job.thread_count_max, job.memory_bytes) == (1, self._config.memory_bytes)
+        divisions = list_divisions(task.stage)[: None if is_last_retry else 1]
         nodes = self._environment.roster.get_member(self._environment.member).nodes
         is_compressed = are_remote([node.data_address for node in nodes])
         first_index = task.first_bucket * SHARE_COUNT_MAX
@@ -364,7 +374,7 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
         steps={},
         memory_bytes=job.memory_bytes,
         relations=job.relations,
-        is_single_threaded=job.is_single_threaded,
+        thread_count_max=job.thread_count_max,
     )
 
 

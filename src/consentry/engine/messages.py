@@ -131,7 +131,7 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     steps: dict[str, list[ObjectFile]]  # Empty stripes, by `Step.name`
     memory_bytes: int
     relations: tuple[Relation, ...] = ()
-    is_single_threaded: bool = False
+    thread_count_max: int | None = None
 
 
 class TaskShare(Struct, frozen=True, array_like=True):

@@ -30,8 +30,12 @@ class ExclusivePool:
         size_max: int,
         idle_timeout_seconds: float,
         memory_bytes: int = 0,
+        *,
+        idle_bytes_max: int = _IDLE_RESIDENT_BYTES_MAX,
     ) -> None:
+        """A worker with more than `idle_bytes_max` of resident memory is large."""
         self._create_worker = create_worker
+        self._idle_bytes_max = idle_bytes_max
         self._size_max = size_max
         self._idle_timeout_seconds = idle_timeout_seconds
         self.slots = PrioritySemaphore(size_max, exempt_count=2)
@@ -120,7 +124,7 @@ class ExclusivePool:
         if not worker.is_alive:
             return
         loop, resident_bytes = asyncio.get_running_loop(), worker.get_resident_bytes()
-        if resident_bytes <= _IDLE_RESIDENT_BYTES_MAX:
+        if resident_bytes <= self._idle_bytes_max:
             self._idle[worker] = loop.call_later(self._idle_timeout_seconds, self._retire, worker)
         elif resident_bytes <= memory_bytes and memory_bytes not in self._large_idle:
             timer = loop.call_later(

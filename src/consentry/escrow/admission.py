@@ -3,12 +3,14 @@
 A job holds no worker or memory while it waits for its inputs. The engine grants the workers.
 """
 
+import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
 from consentry.engine.config import MEMORY_PER_INPUT_BYTE, get_small_input_bytes
 from consentry.model.contract import Contract
+from consentry.model.tasks import wait_for_first
 from consentry.model.views import Phase
 from consentry.runtime.priority import Priority, PrioritySemaphore
 from consentry.runtime.timings import enter_phase
@@ -19,6 +21,9 @@ _JOB_MEMORY_BYTES_MIN = 1 << 30
 _SMALL_ATTEMPT_COUNT = 64  # Each has a connection and a file per owner
 _STAGED_BYTES_PER_MEMORY_BYTE = 4
 _LARGE_JOB_LOAD = 4  # In small jobs
+_SLOT_BYTES_MIN = 128 << 20
+# Once a job or task has held memory for this long, other runs may use the spare memory.
+_LONG_JOB_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -28,6 +33,7 @@ class EscrowLimits:
     saved_step_bytes: int
     partition_bytes: int
     retained_bytes: int = RETAINED_BYTES
+    thread_count: int = 1
 
 
 def format_requester(contract: Contract) -> str:
@@ -37,10 +43,10 @@ def format_requester(contract: Contract) -> str:
 class Reservation:
     """One job's share of the node. Each method replaces the share that it last granted."""
 
-    def __init__(self, admission: "Admission", requester: str) -> None:
+    def __init__(self, admission: "Admission", priority: Priority) -> None:
         self.is_large = False
         self._admission = admission
-        self._priority = Priority(requester)
+        self._priority = priority
         self._weights: dict[PrioritySemaphore, int] = {}
 
     async def admit_attempt(self) -> None:
@@ -67,14 +73,41 @@ class Reservation:
         memory_bytes = min(memory_bytes, admission.large_bytes)
         if staged_bytes > admission.small_input_bytes:
             self.is_large = True
-            await self._acquire(admission.memory, memory_bytes, "memory_queue")
+            memory_bytes = await self._acquire_memory(memory_bytes)
         # The input size says nothing of join fan-out, so small jobs get room to exceed it.
         return max(memory_bytes, admission.job_bytes_min)
 
+    async def reserve_slots(self, input_bytes: int) -> tuple[int, int]:
+        """Return the memory limit and thread count of a stage's task with this Arrow size."""
+        admission, slot_bytes = self._admission, self._admission.slot_bytes
+        slot_count = min(
+            MEMORY_PER_INPUT_BYTE * input_bytes // slot_bytes + 1, admission.slot_count
+        )
+        memory_bytes = await self._acquire_memory(slot_count * slot_bytes)
+        return memory_bytes, max(memory_bytes // slot_bytes, 1)
+
     def release(self) -> None:
         """Return every share. The reservation can be used again."""
+        self._admission.memory_grants.pop(self, None)
         for queue in list(self._weights):
             self._release(queue)
+
+    async def _acquire_memory(self, memory_bytes: int) -> int:
+        """Return `memory_bytes`, or a smaller share of the spare memory."""
+        admission, loop = self._admission, asyncio.get_running_loop()
+
+        async def acquire_main() -> int:
+            await self._acquire(admission.memory, memory_bytes, "memory_queue")
+            admission.memory_grants[self] = self._priority, loop.time()
+            return memory_bytes
+
+        async def acquire_spare() -> int:
+            await admission.wait_for_long_job(self._priority)
+            spare_bytes = min(memory_bytes, admission.spare_memory.capacity)
+            await self._acquire(admission.spare_memory, spare_bytes, "memory_queue")
+            return spare_bytes
+
+        return await wait_for_first([acquire_main(), acquire_spare()])
 
     async def _acquire(self, queue: PrioritySemaphore, weight: int, phase: Phase) -> None:
         enter_phase(phase)
@@ -96,11 +129,18 @@ class Admission:
         # A larger input would spill.
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.worker_count = limits.job_count
+        # A slot is one thread with its share of the memory. Tasks in separate processes use half
+        # the CPU time of one task on all threads (journal/exchange.md).
+        self.slot_count = max(min(limits.thread_count, self.large_bytes // _SLOT_BYTES_MIN), 1)
+        self.slot_bytes = self.large_bytes // self.slot_count
         self.attempts = PrioritySemaphore(_SMALL_ATTEMPT_COUNT, exempt_count=2)
         self.disk = PrioritySemaphore(
             _STAGED_BYTES_PER_MEMORY_BYTE * limits.memory_bytes, exempt_count=1
         )
         self.memory = PrioritySemaphore(self.large_bytes)
+        # Beyond `limits.memory_bytes`, so that a runaway job does not block the other large ones.
+        self.spare_memory = PrioritySemaphore(limits.memory_bytes // 4, exempt_count=1)
+        self.memory_grants: dict[Reservation, tuple[Priority, float]] = {}  # Oldest first
         self._reservations: set[Reservation] = set()
 
     def get_load(self) -> int:
@@ -110,9 +150,20 @@ class Admission:
     def get_queues(self) -> dict[str, PrioritySemaphore]:
         return {"admission": self.attempts, "disk": self.disk, "memory": self.memory}
 
+    async def wait_for_long_job(self, priority: Priority) -> None:
+        """Return once a job of another run than `priority`'s has held `memory` for a long time."""
+        while True:
+            now = asyncio.get_running_loop().time()
+            times = (time for holder, time in self.memory_grants.values() if holder is not priority)
+            if (delay_seconds := next(times, now) + _LONG_JOB_SECONDS - now) <= 0:
+                return
+            await asyncio.sleep(max(delay_seconds, _LONG_JOB_SECONDS / 100))
+
     @contextmanager
-    def create_reservation(self, requester: str) -> Iterator[Reservation]:
-        reservation = Reservation(self, requester)
+    def create_reservation(self, requester: str | Priority) -> Iterator[Reservation]:
+        """The tasks of a run pass its `Priority`, so that they queue by the size of the run."""
+        priority = Priority(requester) if isinstance(requester, str) else requester
+        reservation = Reservation(self, priority)
         self._reservations.add(reservation)
         try:
             yield reservation

@@ -117,7 +117,7 @@ class Jobs:
     ) -> tuple[list[StagedInput], Scheme | None]:
         """Return the rows that this node pulls whole, and the scheme that covers the others."""
         resources, limit_bytes, scheme = self._resources, self._admission.partition_bytes, None
-        large_bytes = self._admission.large_bytes
+        admission = self._admission
         enter_phase("transfer")
 
         async def admit_inputs(
@@ -127,7 +127,7 @@ class Jobs:
             # Join keys need their whole source, and would travel with every bucket's request.
             if may_use_stages and not flows:
                 scheme = await create_scheme(
-                    resources, execution, fragment_bytes, estimates, limit_bytes, large_bytes
+                    resources, execution, fragment_bytes, estimates, limit_bytes, admission
                 )
             await reservation.reserve_disk(sum(fragment_bytes.values()))
             if scheme is not None or sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
@@ -149,7 +149,7 @@ class Jobs:
                 staged_bytes[item.fragment_name] += item.part.byte_count
             # These rows have crossed this node's link already, so only its memory merits stages.
             scheme = await create_scheme(
-                resources, execution, staged_bytes, (), large_bytes // 2, large_bytes
+                resources, execution, staged_bytes, (), admission.large_bytes // 2, admission
             )
         return inputs, scheme
 

@@ -172,6 +172,7 @@ def _create_context(
         limits.intermediate_bytes,
         limits.partition_bytes,
         limits.retained_bytes,
+        limits.thread_count,
     )
     return NodeContext(
         config=config,

@@ -1,7 +1,10 @@
 import asyncio
 from contextlib import ExitStack
+from dataclasses import replace
 
+from consentry.escrow import admission as admission_module
 from consentry.escrow.admission import Admission, EscrowLimits
+from consentry.runtime.priority import Priority
 
 GIB = 1 << 30
 LIMITS = EscrowLimits(16 * GIB, job_count=1, saved_step_bytes=0, partition_bytes=8 * GIB)
@@ -13,6 +16,11 @@ async def reserve(reservation, expected_bytes, staged_bytes):
     return await reservation.reserve_memory(staged_bytes)
 
 
+async def run_ready_tasks():
+    for _ in range(10):
+        await asyncio.sleep(0)
+
+
 def test_small_job_does_not_wait_behind_large_ones():
     async def run():
         admission = Admission(LIMITS)
@@ -22,7 +30,7 @@ def test_small_job_does_not_wait_behind_large_ones():
             )
             assert await reserve(running, 100 * GIB, 100 * GIB) == 12 * GIB
             waiters = [asyncio.create_task(reserve(item, 50 * GIB, 2 * GIB)) for item in queued]
-            await asyncio.sleep(0)
+            await run_ready_tasks()
             assert await reserve(small, 1000, 1000) == GIB
             assert (admission.memory.waiter_count, admission.disk.waiter_count) == (1, 197)
             running.release()
@@ -57,9 +65,66 @@ def test_memory_goes_to_the_smallest_job_first():
             await running.reserve_memory(5 * GIB)
             first = asyncio.create_task(larger.reserve_memory(5 * GIB))
             second = asyncio.create_task(smaller.reserve_memory(2 * GIB))
-            await asyncio.sleep(0)
+            await run_ready_tasks()
             running.release()
             assert await second == 8 * GIB
             assert not first.done()
+
+    asyncio.run(run())
+
+
+def start_tasks(stack, admission, priority, task_count, input_bytes=100 << 20):
+    reservations = [
+        stack.enter_context(admission.create_reservation(priority)) for _ in range(task_count)
+    ]
+    return {item: asyncio.create_task(item.reserve_slots(input_bytes)) for item in reservations}
+
+
+def list_grants(tasks):
+    return [task.result() for task in tasks.values() if task.done()]
+
+
+def test_tasks_use_all_threads_within_the_memory():
+    async def run():
+        for input_bytes, expected in [
+            (100 << 20, [(3 * GIB // 2, 1)] * 8),
+            (GIB + 1, [(9 * GIB // 2, 3)] * 2),
+            (100 * GIB, [(12 * GIB, 8)]),
+        ]:
+            admission = Admission(replace(LIMITS, thread_count=8))
+            with ExitStack() as stack:
+                tasks = start_tasks(stack, admission, Priority("a"), 20, input_bytes)
+                await run_ready_tasks()
+                assert list_grants(tasks) == expected
+
+    asyncio.run(run())
+
+
+def test_task_of_a_smaller_run_overtakes_smaller_tasks_of_a_larger_run():
+    async def run():
+        admission = Admission(replace(LIMITS, thread_count=8))
+        with ExitStack() as stack:
+            large = start_tasks(stack, admission, Priority("a", 50 * GIB), 20, 1 << 20)
+            medium = start_tasks(stack, admission, Priority("a", GIB), 1)
+            await run_ready_tasks()
+            next(iter(large)).release()
+            await run_ready_tasks()
+            assert (len(list_grants(large)), len(list_grants(medium))) == (8, 1)
+
+    asyncio.run(run())
+
+
+def test_runaway_run_does_not_block_other_large_jobs(monkeypatch):
+    monkeypatch.setattr(admission_module, "_LONG_JOB_SECONDS", 0.01)
+
+    async def run():
+        admission = Admission(replace(LIMITS, thread_count=8))
+        with ExitStack() as stack:
+            runaway = start_tasks(stack, admission, Priority("a", GIB), 20)
+            await run_ready_tasks()
+            for requester in ("a", "b"):  # The first of these never ends either
+                job = stack.enter_context(admission.create_reservation(requester))
+                assert await asyncio.wait_for(job.reserve_memory(5 * GIB), 30) == 4 * GIB
+            assert len(list_grants(runaway)) == 8
 
     asyncio.run(run())

@@ -127,9 +127,8 @@ def open_job_session(
         MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
         **values,
     }
-    thread_count = 1
-    if not request.is_single_threaded:
-        thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)
+    thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)
+    thread_count = min(thread_count, request.thread_count_max or thread_count)
     with open_session(parameters, thread_count, request.memory_bytes) as session:
         yield session
     # After a failure the node kills this worker and deletes the directory.

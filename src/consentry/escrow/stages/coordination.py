@@ -118,6 +118,9 @@ class _Coordinator:
                     task = Task(output.name, output.buckets)
                     self._graph.start_task(task)
                     self._calls[tasks.start(self._home.store.copy_output(output))] = location, task
+            for task in reply.tasks:
+                self._graph.start_task(task)
+                self._calls[tasks.start(self._run_task(location, task))] = location, task
 
     async def _renew_session(self, location: Location) -> None:
         """Raise `UnavailableError` once the session has ended, or its node is silent or slow."""

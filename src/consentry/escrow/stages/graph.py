@@ -17,6 +17,7 @@ from consentry.protocol.merging import has_conflict
 # For each stage and node. Few transfers at a time make the buckets arrive in order.
 _LOADING_BUCKET_COUNT_MAX = 4
 _STAGED_BUCKET_COUNT_MAX = 16  # Bounds the disk space of buckets that wait for a worker
+_GROUP_BYTES_MAX = 8 << 20  # Of the buckets that share a task. A larger group leaves threads idle
 
 Assignment = tuple[Location, Task]
 
@@ -176,7 +177,7 @@ class TaskGraph:
         for bucket in ready:
             location = self._home if stage.is_single else self._locations[bucket]
             group_bytes[location] += bucket_bytes[bucket]
-            is_full = 2 * group_bytes[location] > self._scheme.bucket_bytes
+            is_full = group_bytes[location] > min(self._scheme.bucket_bytes // 2, _GROUP_BYTES_MAX)
             if is_fixed or is_full or not groups[location]:
                 groups[location].append([])
                 group_bytes[location] = bucket_bytes[bucket]

@@ -51,6 +51,7 @@ class Task(Struct, frozen=True):
 class JoinReply(Struct, frozen=True):
     location: Location
     outputs: tuple[TaskOutput, ...]  # What the node computed for an earlier coordinating node
+    tasks: tuple[Task, ...] = ()  # The stages' tasks that it has yet to finish for that node
 
 
 class JoinRun(Request[JoinReply], frozen=True):

@@ -8,6 +8,7 @@ from msgspec import Struct
 from consentry.consent.messages import BUCKET_COUNT_MAX, Stripe
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Relation
+from consentry.escrow.admission import Admission
 from consentry.escrow.attempts import Execution
 from consentry.escrow.stripes import OwnerEstimate, get_stream_count_max, list_stripes
 from consentry.model.consent import Snapshots
@@ -18,7 +19,8 @@ from consentry.model.stages import FragmentLayout, Stage, StageInput, StagePlan,
 # The one "bucket" of the task that divides the rows which the coordinating node has staged
 STAGED_ROWS = -1
 
-_BUCKET_BYTES_MIN, _BUCKET_BYTES_MAX = 32 << 10, 128 << 20
+_BUCKET_BYTES_MIN, _BUCKET_BYTES_MAX = 32 << 10, 64 << 20
+_PARALLEL_BUCKET_BYTES_MIN = 16 << 20  # A smaller bucket is not halved to occupy more threads
 # The planner gives a smaller relation to one task, so under a lower limit it is told larger sizes.
 _PLANNED_LIMIT_BYTES_MIN = 2 << 20
 _BUCKETS_PER_LIMIT = 2
@@ -104,12 +106,14 @@ def is_read_by_bucket(plan: StagePlan, name: str) -> bool:
     return any(item.source_name == name and item.distribution != "broadcast" for item in inputs)
 
 
-def choose_bucket_count(byte_count: int, node_count: int, bucket_bytes: int) -> int:
+def choose_bucket_count(
+    byte_count: int, node_count: int, slot_count: int, bucket_bytes: int
+) -> int:
     """Return a power of two times `node_count`. Owners see it, so it is coarse."""
+    parallel_count = min(node_count * slot_count, byte_count / _PARALLEL_BUCKET_BYTES_MIN)
+    count_min = max(byte_count / max(bucket_bytes, _BUCKET_BYTES_MIN), parallel_count)
     count = node_count
-    while (
-        count * max(bucket_bytes, _BUCKET_BYTES_MIN) < byte_count and 2 * count <= BUCKET_COUNT_MAX
-    ):
+    while count < count_min and 2 * count <= BUCKET_COUNT_MAX:
         count *= 2
     return count
 
@@ -120,18 +124,19 @@ async def create_scheme(
     fragment_bytes: Mapping[str, int],
     estimates: Sequence[OwnerEstimate],
     limit_bytes: int,
-    memory_bytes: int,
+    admission: Admission,
 ) -> Scheme | None:
     """Return None if the run is one job. `estimates` are of the rows that are not staged yet."""
     byte_count = sum(fragment_bytes.values())
     if byte_count <= limit_bytes:
         return None
     roster, fragments = resources.environment.roster, execution.plan.plan.fragments
+    memory_bytes = admission.large_bytes
     bucket_bytes = min(
         limit_bytes // _BUCKETS_PER_LIMIT, memory_bytes // _BUCKETS_PER_MEMORY, _BUCKET_BYTES_MAX
     )
     node_count = len(roster.get_member(resources.member).nodes)
-    bucket_count = choose_bucket_count(byte_count, node_count, bucket_bytes)
+    bucket_count = choose_bucket_count(byte_count, node_count, admission.slot_count, bucket_bytes)
     factor = max(_PLANNED_LIMIT_BYTES_MIN / limit_bytes, 1)
     size_classes = tuple(
         (item.name, 1 << round(math.log2(max(factor * fragment_bytes.get(item.name, 0), 1))))

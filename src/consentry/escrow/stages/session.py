@@ -2,9 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Sequence
-
-from msgspec.structs import replace
+from collections.abc import Hashable, Sequence
 
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Job, Relation, StagedInput, StagedPart, StageTask
@@ -43,6 +41,7 @@ class Session:
         """`staged_inputs` are the rows that the coordinating node has pulled whole."""
         self.location = location
         self.priority = Priority(format_requester(execution.entry.contract), scheme.byte_count)
+        self.running_tasks: dict[Hashable, Task] = {}  # Of stages, by the keys of `_computations`
         self._resources = resources
         self._admission = admission
         self._execution = execution
@@ -53,6 +52,7 @@ class Session:
         self._loader = BucketLoader(resources, execution, scheme, self._tasks)
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
         self._computations = TaskIndex[TaskOutput](self._tasks)
+        self._stage_outputs: dict[Hashable, TaskOutput] = {}
         self.store = PieceStore(resources, location, execution.workspace, self._tasks)
 
     async def close(self) -> None:
@@ -66,10 +66,12 @@ class Session:
             for output in outputs
             for key, value in output.execution_ids.items()
         }
-        # The successor of a coordinating node asks for tasks that are still running.
+        # The successor of a coordinating node asks for tasks that were running when it joined.
         key = task.name, task.buckets, frozenset(execution_ids.items())
+        if key in self._stage_outputs:
+            return self._stage_outputs[key]
         computation = self._computations.ensure_task(
-            key, lambda: self._compute_output(task, execution_ids)
+            key, lambda: self._compute_output(task, key, execution_ids)
         )
         await asyncio.wait([computation])
         if computation.cancelled():
@@ -103,10 +105,16 @@ class Session:
         owners = self._execution.entry.contract.owners
         return (bucket * len(owners) + owners.index(owner)) << _ROW_POSITION_BITS if owner else 0
 
-    async def _compute_output(self, task: Task, execution_ids: dict[str, str]) -> TaskOutput:
+    async def _compute_output(
+        self, task: Task, key: Hashable, execution_ids: dict[str, str]
+    ) -> TaskOutput:
         with Stopwatch("compute").activate():  # One task's waits are not the run's phase
             if (stage := self._scheme.find_stage(task.name)) is not None:
-                parts = await self._compute_stage(stage, task)
+                self.running_tasks[key] = task
+                try:
+                    parts = await self._compute_stage(stage, task)
+                finally:
+                    del self.running_tasks[key]
             elif task.buckets == (STAGED_ROWS,):
                 parts = await self._divide_staged_rows(task.name)
             else:
@@ -117,7 +125,10 @@ class Session:
         output = TaskOutput(
             self._scheme_id, task.name, task.buckets, execution_ids, output_id, self.location, ()
         )
-        return self.store.add_output(output, parts)
+        output = self.store.add_output(output, parts)
+        if stage is not None:  # Unlike a fragment's bucket, it is never deleted
+            self._stage_outputs[key] = output
+        return output
 
     async def _load_bucket(self, task: Task) -> PieceParts:
         parts = defaultdict(list)
@@ -172,8 +183,9 @@ class Session:
         relations: tuple[Relation, ...],
         inputs: Sequence[StagedInput],
     ) -> dict[int, StagedPart]:
-        scheme, requester = self._scheme, self.priority.requester
-        with self._admission.create_reservation(requester) as reservation:
+        scheme, input_bytes = self._scheme, sum(item.part.byte_count for item in inputs)
+        with self._admission.create_reservation(self.priority) as reservation:
+            memory_bytes, thread_count = await reservation.reserve_slots(input_bytes)
             job = Job(
                 plan=Plan((), (), ()),
                 parameters=self._execution.entry.contract.parameters,
@@ -181,12 +193,11 @@ class Session:
                 conditions=Conditions(min_group_size=scheme.min_group_size),  # Only bound
                 inputs=tuple(inputs),
                 saved_steps={},
-                memory_bytes=0,
-                requester=requester,
+                memory_bytes=memory_bytes,
+                requester=self.priority.requester,
                 relations=relations,
                 run_bytes=scheme.byte_count,
+                thread_count_max=None if stage.is_single else thread_count,
             )
-            input_bytes = sum(item.part.byte_count for item in inputs)
-            job = replace(job, memory_bytes=await reservation.reserve_memory(input_bytes))
             task = StageTask(stage, first_bucket, scheme.bucket_count, scheme.plan.engine_version)
             return await self._execution.workspace.compute_task(job, task)

@@ -112,8 +112,10 @@ class Sessions:
             lease.attempt.add_done_callback(lambda _: self._leases.pop(scheme_id))
         lease.coordinator = peer.node
         lease.is_renewed.set()
-        session = self._sessions.get(lease.location.session_id)
-        return JoinReply(lease.location, tuple(session.store.outputs.values()) if session else ())
+        if (session := self._sessions.get(lease.location.session_id)) is None:
+            return JoinReply(lease.location, ())
+        outputs = tuple(session.store.outputs.values())
+        return JoinReply(lease.location, outputs, tuple(session.running_tasks.values()))
 
     async def _run_attempt(self, request: JoinRun, lease: _Lease) -> None:
         run = request.run
