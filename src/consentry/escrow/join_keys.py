@@ -15,6 +15,7 @@ from consentry.model.identity import NodeId
 from consentry.model.plan import KeyFlow, Plan
 from consentry.model.records import ReleaseClosure, ReleaseRecord
 from consentry.protocol.releasing import JoinKeyContent
+from consentry.runtime.timings import enter_phase
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +48,8 @@ async def collect_keys(
         return await execution.workspace.collect_keys(job)
     except RefusedError:  # As for lack of memory. The run's own job does not depend on these keys.
         return None
+    finally:
+        enter_phase("transfer")
 
 
 class KeySender:

@@ -8,6 +8,8 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from consentry.model.sql import quote_identifier
+
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
@@ -100,6 +102,19 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
     # `sql` without duplicate rows, or rows past a LIMIT. The result is the same, unlike the sizes
     # of its groups, so this replaces `sql` unless a condition has a minimum group size.
     unmeasured_sql: str | None = None
+    is_unordered: bool = False  # The order of the rows cannot affect the result
+    # (column, unit) pairs. The result is the same if any value is truncated to that unit.
+    time_units: tuple[tuple[str, str], ...] = ()
+
+    @property
+    def truncated_sql(self) -> str:
+        """`sql` with `time_units` applied. Truncating the earliest TIMESTAMP would overflow."""
+        items = ", ".join(
+            f"coalesce(TRY(date_trunc('{unit}', {name})), {name}) AS {name}"
+            for column_name, unit in self.time_units
+            for name in [quote_identifier(column_name)]
+        )
+        return f"SELECT * REPLACE ({items}) FROM (\n{self.sql}\n)" if items else self.sql
 
     @property
     def is_grouped(self) -> bool:

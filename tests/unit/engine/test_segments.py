@@ -183,3 +183,53 @@ def test_corrupt_metadata_raises_only_expected_errors(row_count):
         except (ValueError, OSError, pyarrow.ArrowException):
             refusal_count += 1
     assert refusal_count > 100
+
+
+def create_payments(row_count, key_bit_count):
+    generator = random.Random(0)
+
+    def draw_column(create_value, arrow_type):
+        values = [create_value() if generator.random() > 0.1 else None for _ in range(row_count)]
+        return pyarrow.array(values, arrow_type)
+
+    def draw_key():
+        return generator.getrandbits(key_bit_count) - (1 << key_bit_count - 1)
+
+    return pyarrow.record_batch(
+        {
+            "key": draw_column(draw_key, pyarrow.int64()),
+            "total": draw_column(lambda: generator.randint(-9, 99), pyarrow.decimal128(38, 2)),
+            "channel": draw_column(lambda: generator.choice(["a", "bc"]), pyarrow.string()),
+            "city": draw_column(lambda: str(generator.randrange(300)), pyarrow.string()),
+            "text": draw_column(lambda: str(generator.random()), pyarrow.string()),
+            "code": draw_column(lambda: f"{generator.getrandbits(32):09x}", pyarrow.string()),
+        }
+    ).slice(3)
+
+
+@pytest.mark.parametrize("key_bit_count", [22, 64])
+def test_unordered_segment_has_the_same_rows_in_fewer_bytes(key_bit_count):
+    batch = create_payments(20_000, key_bit_count)
+    segment, data = encode_segment(batch, is_compressed=True, is_unordered=True)
+    actual = decode_segment(segment, data)
+    assert sorted(map(str, actual.to_pylist())) == sorted(map(str, batch.to_pylist()))
+    assert segment.byte_count < encode_batch(batch, is_compressed=True)[0].byte_count - len(batch)
+
+
+def test_unordered_segment_keeps_the_order_of_a_sequential_column():
+    batch = create_payments(5000, 22)
+    batch = batch.append_column("time", pyarrow.arange(0, len(batch)))
+    assert decode_segment(*encode_segment(batch, True, is_unordered=True)).equals(batch)
+
+
+def test_row_order_does_not_depend_on_the_slots_of_nulls():
+    batch = create_payments(5000, 22).select(["key", "text"])
+    key, generator = batch["key"], random.Random(1)
+    slots = [generator.getrandbits(60) if value is None else value for value in key.to_pylist()]
+    buffers = [pyarrow.array(item).buffers()[1] for item in (key.is_valid().to_pylist(), slots)]
+    dirty_key = pyarrow.Array.from_buffers(key.type, len(key), buffers)
+    actual, expected = (
+        decode_segment(*encode_segment(item, True, is_unordered=True))
+        for item in (batch.set_column(0, "key", dirty_key), batch)
+    )
+    assert actual.equals(expected)

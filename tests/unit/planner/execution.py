@@ -98,7 +98,8 @@ class Alliance:
         """Return what `owner` sends, as an Arrow table."""
         self.pooled.execute(f"CREATE OR REPLACE TEMP VIEW source AS FROM {owner}.{fragment.table}")
         self.pooled.execute("SET arrow_lossless_conversion = true")
-        columns, table = fetch_table(self.pooled, fragment.sql, values | {"_owner": owner})
+        sql = fragment.truncated_sql
+        columns, table = fetch_table(self.pooled, sql, values | {"_owner": owner})
         assert columns == fragment.columns
         self.pooled.execute("RESET arrow_lossless_conversion")
         return table

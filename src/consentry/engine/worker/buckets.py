@@ -42,13 +42,16 @@ def format_bucket_query(sql: str, bucket_hash: BucketHash | None) -> str:
 
 
 def encode_buckets(
-    batches: Iterable[pyarrow.RecordBatch], bucket_hash: BucketHash | None, is_compressed: bool
+    batches: Iterable[pyarrow.RecordBatch],
+    bucket_hash: BucketHash | None,
+    is_compressed: bool,
+    is_unordered: bool = False,
 ) -> Iterator[tuple[int, EncodedSegment]]:
     """Encode the output of `format_bucket_query`. Without a hash, every row is in bucket 0."""
     batches = map(clear_unencodable_null_slots, batches)
     for bucket, batch in _group_rows(batches) if bucket_hash else zip(repeat(0), batches):
         for piece in split_batch(batch):
-            segment, data = encode_segment(piece, is_compressed)
+            segment, data = encode_segment(piece, is_compressed, is_unordered)
             if max(segment.byte_count, segment.arrow_byte_count) > SEGMENT_BYTES_MAX:
                 raise LimitError(f"the row size limit of {SEGMENT_BYTES_MAX >> 20} MiB")
             yield bucket, (segment, data)

@@ -66,31 +66,42 @@ class EncodedColumn(Struct, frozen=True, array_like=True):
 
 
 def is_encodable(column_type: pyarrow.DataType) -> bool:
-    return _get_width(column_type) is not None
+    return get_width(column_type) is not None
 
 
-def encode_column(column: pyarrow.Array, is_compressed: bool) -> EncodedColumn:
-    byte_count, width = column.nbytes, _get_width(column.type)
+def encode_column(
+    column: pyarrow.Array, is_compressed: bool, order: NDArray[numpy.intp] | None = None
+) -> EncodedColumn:
+    """`order` is a permutation of the row indexes."""
+    byte_count, width = column.nbytes, get_width(column.type)
     if isinstance(column, pyarrow.ExtensionArray):
         column = column.storage
-    if width == _PAIR_TYPE.byte_width:
+    # A decimal's high word is its sign, so its planes are smaller than a dictionary.
+    if width == _PAIR_TYPE.byte_width and not pyarrow.types.is_decimal(column.type):
         buffers, offset = column.buffers(), column.offset
         column = pyarrow.Array.from_buffers(_PAIR_TYPE, len(column), buffers, offset=offset)
+    encoded = column.dictionary_encode() if _has_repeats(column, is_compressed) else None
+    is_text = not width and encoded is None
+    has_large_dictionary = encoded is not None and len(encoded.dictionary) > _SMALL_DICTIONARY_SIZE
+    if order is not None and (is_text or has_large_dictionary):  # Both are stored in row order
+        column, order = column.take(wrap_array(order, pyarrow.int64())), None
+        encoded = None if encoded is None else column.dictionary_encode()
     validity, dictionary = None, None
-    rows: _Rows = slice(None)
+    rows: _Rows = slice(None) if order is None else order
     if column.null_count:
-        is_valid = _unpack_bits(column.buffers()[0], column.offset + len(column))[column.offset :]
-        bitmap = numpy.packbits(is_valid, bitorder="little")
-        validity, rows = encode_block(bitmap.data, is_compressed), numpy.flatnonzero(is_valid)
-    if _has_repeats(column, is_compressed):
-        encoded = column.dictionary_encode()
+        is_valid = read_validity(column)[rows]
+        validity = encode_block(numpy.packbits(is_valid, bitorder="little").data, is_compressed)
+        rows = numpy.flatnonzero(is_valid) if order is None else order[is_valid]
+    if encoded is not None:
         codes = view_array(encoded.indices, "<i4")[rows]
         column, rows = encoded.dictionary, slice(None)
         dictionary = _encode_codes(codes, len(column), is_compressed)
     if not width:
         values = _encode_strings(column, rows, is_compressed)
     elif width > 8:
-        values = _encode_words(view_array(column, f"S{width}")[rows], "<i8", is_compressed)
+        pairs = view_array(column, f"S{width}").view("<i8")
+        words = (numpy.ascontiguousarray(pairs[index::2][rows]) for index in range(2))
+        values = Words(width, [encode_integers(word, is_compressed) for word in words])
     else:
         integers = view_array(column, f"<i{width}")[rows].astype(numpy.int64, copy=False)
         values = Words(width, [encode_integers(integers, is_compressed)])
@@ -101,7 +112,7 @@ def decode_column(
     encoded: EncodedColumn, row_count: int, column_type: pyarrow.DataType
 ) -> pyarrow.Array:
     """Return an array of `column_type`, or a dictionary array if that is a type of strings."""
-    width = _get_width(column_type)
+    width = get_width(column_type)
     if width is None or row_count * (width or 4) > encoded.byte_count:
         raise ValueError(f"byte_count={encoded.byte_count} does not fit the column's type")
     if isinstance(column_type, pyarrow.BaseExtensionType):
@@ -137,10 +148,10 @@ def decode_column(
     return pyarrow.DictionaryArray.from_arrays(indices, strings, safe=False)
 
 
-def _get_width(column_type: pyarrow.DataType) -> int | None:
+def get_width(column_type: pyarrow.DataType) -> int | None:
     """Return the bytes per value, 0 for strings, and None for a type that has no encoding."""
     if isinstance(column_type, pyarrow.BaseExtensionType):
-        return _get_width(column_type.storage_type) or None
+        return get_width(column_type.storage_type) or None
     types = pyarrow.types
     if types.is_string(column_type):
         return 0
@@ -148,6 +159,11 @@ def _get_width(column_type: pyarrow.DataType) -> int | None:
     if any(test(column_type) for test in predicates) and not types.is_null(column_type):
         return {8: 1, 16: 2, 32: 4, 64: 8, 128: 16}.get(column_type.bit_width)
     return None
+
+
+def read_validity(column: pyarrow.Array) -> NDArray[numpy.bool]:
+    """`column` must have a NULL."""
+    return _unpack_bits(column.buffers()[0], column.offset + len(column))[column.offset :]
 
 
 def _unpack_bits(bitmap: pyarrow.Buffer, count: int) -> NDArray[numpy.bool]:
@@ -188,9 +204,9 @@ def _decode_codes(dictionary: Dictionary, count: int) -> Integers:
     return codes
 
 
-def _encode_words(values: NDArray[numpy.bytes_], word_type: str, is_compressed: bool) -> Words:
+def _encode_words(values: NDArray[numpy.bytes_], is_compressed: bool) -> Words:
     word_count = -(-values.itemsize // 8)
-    matrix = values.astype(f"S{8 * word_count}", copy=False).view(word_type)
+    matrix = values.astype(f"S{8 * word_count}", copy=False).view(">i8")
     words = (matrix[index::word_count].astype(numpy.int64) for index in range(word_count))
     return Words(values.itemsize, [encode_integers(word, is_compressed) for word in words])
 
@@ -222,7 +238,7 @@ def _encode_strings(strings: pyarrow.Array, rows: _Rows, is_compressed: bool) ->
     lengths = encode_planes(sizes, is_compressed)
     has_one_length = not lengths.blocks and 0 < lengths.base <= 8 * _WORD_COUNT_MAX
     if is_compressed and has_one_length and len(sizes) > _SMALL_DICTIONARY_SIZE:
-        return _encode_words(numpy.frombuffer(data, f"S{lengths.base}"), ">i8", is_compressed)
+        return _encode_words(numpy.frombuffer(data, f"S{lengths.base}"), is_compressed)
     return Text(lengths, encode_block(data, is_compressed))
 
 

@@ -45,7 +45,7 @@ class EncodedIntegers(Struct, frozen=True, array_like=True):
 
 def encode_integers(values: Integers, is_compressed: bool) -> EncodedIntegers:
     first_value, multiplier = None, 1
-    if _is_sequential(values):
+    if is_sequential(values):
         first_value, values = int(values[0]), values[1:] - values[:-1]
     if is_compressed and (divisor := int(numpy.gcd.reduce(values[:_DIVISOR_SAMPLE_SIZE]))) > 1:
         quotients = values // divisor
@@ -88,7 +88,7 @@ def decode_planes(planes: Planes, count: int) -> Integers:
     return _join_planes(planes, numpy.empty(count, numpy.int64))
 
 
-def _is_sequential(values: Integers) -> bool:
+def is_sequential(values: Integers) -> bool:
     """Return whether neighbors are much closer to each other than distant values."""
     half = len(values) // 2
     step = max(1, half // 128)

@@ -34,10 +34,11 @@ def iter_bucket_segments(
     with hide_engine_errors(scan.fragment, member):
         lookup_sql = format_lookup_source(scan, values)
         with open_view(scan, lookup_sql) if lookup_sql else open_source(scan) as cursor:
-            sql = format_bucket_query(scan.fragment.sql, scan.bucket_hash)
+            sql = format_bucket_query(scan.fragment.truncated_sql, scan.bucket_hash)
             sql = format_exact_query(cursor, sql, values, scan.fragment.columns, is_lossless=True)
             with database.open_reader(cursor, sql, values) as reader:
-                yield from encode_buckets(reader, scan.bucket_hash, is_compressed)
+                is_unordered = scan.fragment.is_unordered
+                yield from encode_buckets(reader, scan.bucket_hash, is_compressed, is_unordered)
 
 
 def count_rows(scan: Scan, member: str) -> int:

@@ -17,6 +17,7 @@ from consentry.engine.worker.column_codec import (
     encode_column,
     is_encodable,
 )
+from consentry.engine.worker.row_order import find_row_order
 from consentry.model.arrow import validate_column
 
 _SEGMENT_BYTES_TARGET = 16 << 20
@@ -129,16 +130,21 @@ def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
     return call_function("take", [array, pyarrow.arange(0, len(array))])  # Writes zeros for NULLs
 
 
-def encode_segment(batch: pyarrow.RecordBatch, is_compressed: bool) -> EncodedSegment:
+def encode_segment(
+    batch: pyarrow.RecordBatch, is_compressed: bool, is_unordered: bool = False
+) -> EncodedSegment:
+    """With `is_unordered`, the segment may have the rows in another order."""
     row_count = batch.num_rows
     if row_count not in _PACKED_ROW_COUNTS or not any(map(is_encodable, batch.schema.types)):
         stream = _write_stream(_clear_columns(batch, is_encodable))
         data = encode_block(stream, is_compressed)
         return Segment(row_count, len(data), None if data is stream else len(stream)), data
+    is_sortable = is_unordered and is_compressed and all(map(is_encodable, batch.schema.types))
+    order = find_row_order(batch) if is_sortable else None
     columns, other_indexes, stream = [], [], memoryview(b"")
     for index, column in enumerate(batch.columns):
         if is_encodable(column.type):
-            columns.append(encode_column(column, is_compressed))
+            columns.append(encode_column(column, is_compressed, order))
         else:
             other_indexes.append(index)
     if other_indexes:

@@ -91,6 +91,8 @@ def _create_check(match: Match, target: Fragment) -> KeyCheck:
         columns=tuple(Column(name, key_type) for name in names),
         source_columns=tuple(column.name for column in key.columns),
         unmeasured_sql=None,
+        is_unordered=True,
+        time_units=(),
     )
     typed = ", ".join(f"CAST({name} AS {key_type}) AS {name}" for name in names)
     # A key that the target's owner references too is among the rows that it releases.

@@ -22,6 +22,8 @@ from consentry.planner.inference.limits import RowLimit, find_row_limits
 from consentry.planner.inference.ranges import Bound, ignore_failed_bounds, list_bounds
 from consentry.planner.inference.reads import FragmentReads
 from consentry.planner.inference.restrictions import Predicates, merge_restrictions
+from consentry.planner.inference.row_order import find_ordered_relations
+from consentry.planner.inference.time_units import TimeUnit, find_time_units, require_units
 from consentry.planner.lineage import Demand
 from consentry.planner.partial_aggregation import CONTINUOUS_TYPES
 from consentry.planner.predicates import rejects_nulls
@@ -59,6 +61,26 @@ def add_unmeasured_sql(
         return replace(fragment, unmeasured_sql=sql)
 
     return replace(plan, fragments=tuple(map(narrow_fragment, plan.fragments)))
+
+
+def add_encoding_hints(plan: Plan, reads: FragmentReads) -> Plan:
+    """Set `is_unordered` and `time_units`, by what all reads of each fragment permit."""
+    ordered, required_units = find_ordered_relations(reads.roots), find_time_units(reads.roots)
+
+    def add_hints(fragment: Fragment) -> Fragment:
+        scans, widest = reads.scans[fragment.name], reads.get_widest_scan(fragment)
+        for scan in scans:  # The escrow evaluates the filters that the fragment lacks.
+            filters = (item for item in scan.filters if item not in widest.filters)
+            require_units(required_units[scan], filters)
+        time_units = []
+        for column in () if fragment.aggregates or fragment.group_by else fragment.columns:
+            if column.type == "TIMESTAMP":
+                unit = max(required_units[s][s.names.index(column.name)] for s in scans)
+                time_units += [(column.name, unit.name.lower())] * (unit != TimeUnit.EXACT)
+        is_unordered = ordered.isdisjoint(scans)
+        return replace(fragment, is_unordered=is_unordered, time_units=tuple(time_units))
+
+    return replace(plan, fragments=tuple(map(add_hints, plan.fragments)))
 
 
 def _add_terms(fragment: Fragment, reads: FragmentReads) -> Fragment:

@@ -7,7 +7,11 @@ from msgspec.structs import replace
 from consentry.model.plan import KeySuggestion, Plan, PlanRequest
 from consentry.planner.inference.key_flows import add_key_flows, choose_routes, list_routes
 from consentry.planner.inference.local_joins import add_local_joins
-from consentry.planner.inference.narrowing import add_inferred_terms, add_unmeasured_sql
+from consentry.planner.inference.narrowing import (
+    add_encoding_hints,
+    add_inferred_terms,
+    add_unmeasured_sql,
+)
 from consentry.planner.inference.reads import FragmentReads, names_values
 from consentry.planner.lineage import demand_columns
 from consentry.planner.relation_sql import ScanFormatter
@@ -35,6 +39,7 @@ def reduce_fragments(
     if not is_measured:
         demands = {root: demand_columns(range(count)) for root, count in outputs.items()}
         plan = add_unmeasured_sql(plan, reads, demands, sources)
+    plan = add_encoding_hints(plan, reads)
     if routes:
         return add_key_flows(plan, routes, format_scan)
     plan = add_local_joins(plan, reads, allows_checks=not is_measured)

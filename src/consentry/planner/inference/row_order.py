@@ -1,0 +1,55 @@
+"""Finds the scans whose row order cannot affect the result. An owner may sort their rows."""
+
+from collections.abc import Sequence
+
+from consentry.planner.expressions import CallClause, Expression, has_exact_equality
+from consentry.planner.lineage import SUMMARIZING_AGGREGATES
+from consentry.planner.relations import (
+    Aggregate,
+    Filter,
+    Join,
+    Project,
+    Relation,
+    SetOperation,
+    Unnest,
+    list_relations,
+)
+
+# These return one of several equal values, which only an exact type makes indistinguishable.
+_SELECTING_AGGREGATES = frozenset(
+    "min max median quantile quantile_cont quantile_disc".split()  # noqa: SIM905
+)
+_COMMUTATIVE_AGGREGATES = SUMMARIZING_AGGREGATES | {"bool_and", "bool_or", "bit_and", "bit_or"}
+
+
+def find_ordered_relations(roots: Sequence[Relation]) -> set[Relation]:
+    """Return the relations whose row order can reach a result, a LIMIT, a window or `first`."""
+    ordered = set(roots)
+    for relation in reversed(list_relations(roots)):
+        ordered.update(_list_ordered_inputs(relation, relation in ordered))
+    return ordered
+
+
+def _list_ordered_inputs(relation: Relation, is_ordered: bool) -> Sequence[Relation]:
+    match relation:
+        case Aggregate():
+            has_exact_keys = all(has_exact_equality(key.type) for key in relation.keys)
+            is_ordered = not (has_exact_keys and all(map(_ignores_order, relation.aggregates)))
+        case Join() if relation.kind != "POSITIONAL" and not relation.is_asof:
+            if not relation.outputs_right:
+                return relation.inputs[:is_ordered]
+        case Project() | Filter() | Unnest() | SetOperation(keyword="UNION ALL"):
+            pass
+        case _:
+            is_ordered = True
+    return relation.inputs if is_ordered else ()
+
+
+def _ignores_order(call: Expression) -> bool:
+    """The last digit of a floating-point sum may differ, as it does between thread counts."""
+    if call.kind != "aggregate":
+        return call.kind == "clause"  # It measures a group's size
+    arguments = call.children[CallClause.ARGUMENTS].children
+    return call.name in _COMMUTATIVE_AGGREGATES or (
+        call.name in _SELECTING_AGGREGATES and has_exact_equality(arguments[0].type)
+    )
