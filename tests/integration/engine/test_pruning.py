@@ -13,6 +13,7 @@ from consentry.engine import database
 from consentry.engine.interface import BucketHash, ScanEstimate
 from consentry.engine.scan_tasks import list_scan_tasks
 from consentry.engine.worker.estimates import estimate_scan
+from consentry.engine.worker.proofs import prove_filter
 from consentry.model.parameters import create_parameters
 from consentry.model.part_files import CorruptPartError
 from tests.integration.engine.extreme_values import COLUMN_VALUES, OPERATORS, PARAMETERS
@@ -182,3 +183,27 @@ def test_task_with_more_buckets_scans_more_parts(daily_paths, bucket_count, expe
         estimate=ScanEstimate((1 << 20,) * len(daily_paths), 8, 32),
     )
     assert {len(task.scan.parts) for task in list_scan_tasks([scan])} == {expected_part_count}
+
+
+@pytest.mark.parametrize(("seed", "writer"), list(enumerate(WRITERS)))
+def test_proved_term_holds_for_every_row_of_its_part(tmp_path, seed, writer):
+    generator = random.Random(seed)
+    paths = write_random_parts(generator, tmp_path, WRITERS[writer])
+    values = database.get_parameter_values(create_parameters(PARAMETERS))
+    scan, proved_count = create_part_scan("", *paths), 0
+    with database.open_cursor() as cursor:
+        cursor.execute(f"CREATE TEMP TABLE source AS FROM read_parquet({paths})")
+        for _ in range(400):
+            source = f"FROM source WHERE {create_random_predicate(generator, depth=1)}"
+            sql = f"SELECT id // 10, count(*) {source} GROUP BY 1"
+            try:
+                counts = dict(
+                    cursor.execute(sql, database.select_parameters(sql, values)).fetchall()
+                )
+            except duckdb.Error:
+                continue
+            for index, proof in enumerate(prove_filter(f"SELECT count(*) {source}", scan, values)):
+                if not proof.unproved_terms:
+                    proved_count += 1
+                    assert counts.get(index) == proof.row_count, source
+    assert proved_count > 50

@@ -60,7 +60,7 @@ def parse_row_filter(count_sql: str, table_columns: tuple[Column, ...]) -> RowFi
     try:
         (query,) = parse_statements(count_sql)
         clause = query["where_clause"]
-        rewriter = _Rewriter(table_columns)
+        rewriter = BoundsRewriter(table_columns)
         condition = rewriter.rewrite(clause) if clause else "true"
     except (SqlError, ValueError, RecursionError):
         return RowFilter(table_columns, (), "true")
@@ -71,24 +71,33 @@ def parse_row_filter(count_sql: str, table_columns: tuple[Column, ...]) -> RowFi
 
 def count_candidate_rows(row_filter: RowFilter, scan: Scan, values: Mapping[str, Any]) -> list[int]:
     """Return each part's row count, or 0 if none of its rows can pass `row_filter`."""
-    bounds = _get_bounds(scan.parts, row_filter.bounded_columns)
+    bounds = get_bounds(scan.parts, row_filter.bounded_columns)
     row_counts = [int(item[0] or 0) for item in bounds]
     if not row_filter.bounded_columns:
         return row_counts
+    matches = evaluate_on_bounds(f"coalesce({row_filter.condition}, false)", bounds, values)
+    if matches is None:
+        return row_counts
+    return [row_count * is_match for row_count, is_match in zip(row_counts, matches, strict=True)]
+
+
+def evaluate_on_bounds(
+    expression: str, bounds: Sequence[Sequence[str | None]], values: Mapping[str, Any]
+) -> list[Any] | None:
+    """Return the value of `expression` for each part's `bounds`, or None if it fails."""
     sql = (
-        f"SELECT coalesce({row_filter.condition}, false) "
+        f"SELECT {expression} "
         """FROM (SELECT unnest(from_json_strict($__bounds, '[["VARCHAR"]]')) AS bounds)"""
     )
     values = {**values, "__bounds": msgspec.json.encode(bounds).decode()}
     try:
         with database.open_cursor() as cursor:
-            matches = database.open_reader(cursor, sql, values).read_all()[0].to_pylist()
+            return list(database.open_reader(cursor, sql, values).read_all()[0].to_pylist())
     except (duckdb.Error, OSError):  # Such as an overflow in a cast, which the scan may avoid
-        return row_counts
-    return [row_count * is_match for row_count, is_match in zip(row_counts, matches, strict=True)]
+        return None
 
 
-class _Rewriter:
+class BoundsRewriter:
     """Whatever it does not know becomes `true`, and so excludes no part."""
 
     def __init__(self, table_columns: Sequence[Column]) -> None:
@@ -110,17 +119,16 @@ class _Rewriter:
             template, mirrored = _CONDITIONS[kind]
             left, right = node["left"], node["right"]
             return (
-                self._compare(template, left, right)
-                or self._compare(mirrored, right, left)
-                or "true"
+                self.compare(template, left, right) or self.compare(mirrored, right, left) or "true"
             )
         if kind == "COMPARE_BETWEEN":
-            lower = self._compare(_ABOVE, node["input"], node["lower"]) or "true"
-            upper = self._compare(_BELOW, node["input"], node["upper"]) or "true"
+            lower = self.compare(_ABOVE, node["input"], node["lower"]) or "true"
+            upper = self.compare(_BELOW, node["input"], node["upper"]) or "true"
             return f"({lower} AND {upper})"
         return "true"
 
-    def _compare(self, template: str, operand: Json, constant: Json) -> str | None:
+    def compare(self, template: str, operand: Json, constant: Json) -> str | None:
+        """Return None unless `operand` has bounds, and `constant` is equal in all rows."""
         cast_type = None
         match operand:
             case {"class": "CAST", "try_cast": False, "type_expr": {"children": []} as target}:
@@ -145,7 +153,7 @@ class _Rewriter:
         return f"({sql})"
 
 
-def _get_bounds(parts: Sequence[PartFile], columns: tuple[Column, ...]) -> list[list[str | None]]:
+def get_bounds(parts: Sequence[PartFile], columns: tuple[Column, ...]) -> list[list[str | None]]:
     """Return for each part its row count, and then each column's minimum and maximum."""
     aggregates = ["count(*)"]
     aggregates += (
@@ -153,6 +161,13 @@ def _get_bounds(parts: Sequence[PartFile], columns: tuple[Column, ...]) -> list[
         for column in columns
         for function in ("min", "max")
     )
+    return get_part_aggregates(parts, aggregates, columns)
+
+
+def get_part_aggregates(
+    parts: Sequence[PartFile], aggregates: Sequence[str], columns: Sequence[Column]
+) -> list[list[str | None]]:
+    """Return for each part the values of `aggregates`, which read `columns`, as text."""
     bounds: dict[str, list[str | None]] = {}
     for part in parts:
         cached = [item for sql in aggregates if (item := _aggregates.get((part.blob_id, sql)))]
