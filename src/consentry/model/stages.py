@@ -17,9 +17,10 @@ from collections.abc import Sequence
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from consentry.model.errors import ConflictError
-from consentry.model.plan import Column, Plan, PlanRequest
+from consentry.model.plan import Column, Plan, PlanRequest, ReusedStep, ReuseRequest, Step
 
 # A stage's SQL may use this parameter. Each of the stage's tasks binds another integer to it.
 TASK_INDEX_PARAMETER = "_task_index"
@@ -50,10 +51,10 @@ class FragmentLayout(Struct, frozen=True, omit_defaults=True):
 
 
 class StageInput(Struct, frozen=True, omit_defaults=True):
-    """A fragment or an earlier stage's output. A stage can read one relation in several ways."""
+    """A fragment, a reused step or a stage's output. A stage can read one in several ways."""
 
     name: str  # Relation name in the stage's SQL
-    source_name: str  # Of the fragment or stage
+    source_name: str  # Of the fragment, reused step or stage
     distribution: Distribution
     # For `hash`: the source's hash, over the relation `name` in the escrow
     hash_sql: str | None = None
@@ -78,11 +79,26 @@ class Stage(Struct, frozen=True, omit_defaults=True):
     # its first output must run again too.
     is_deterministic: bool = True
     estimated_bytes: int = 0  # Of the whole output
+    # Each task first saves its piece of these, which `sql` and later steps then read by name.
+    steps: tuple[Step, ...] = ()
 
     @property
     def is_single(self) -> bool:
         """Whether it has exactly one task. A broadcast of its output must keep the row order."""
         return all(item.distribution == "broadcast" for item in self.inputs)
+
+
+class StepSize(Struct, frozen=True):
+    byte_count: int  # As stored, with all columns
+    row_count: int
+    piece_count: int
+
+
+class ReusedRelation(Struct, frozen=True):
+    """A task reads any share of its pieces, or all of them. It has no hash."""
+
+    step: ReusedStep
+    columns: tuple[Column, ...]  # Output of `step.sql`
 
 
 class StageRequest(Struct, frozen=True):
@@ -93,6 +109,8 @@ class StageRequest(Struct, frozen=True):
     fragment_bytes: tuple[tuple[str, int], ...]
     bucket_count: int  # Weighs the cost of a broadcast. The plan is correct for any count.
     measures_groups: bool  # If false, the queries of `StagePlan.final` measure no group
+    reuse: ReuseRequest | None = None  # Asks for the stages of the plan that this one yields
+    step_sizes: tuple[StepSize, ...] = ()  # Of each of `reuse.candidates`
 
 
 class StagePlan(Struct, frozen=True):
@@ -100,16 +118,23 @@ class StagePlan(Struct, frozen=True):
 
     layouts: tuple[FragmentLayout, ...]  # One per fragment
     stages: tuple[Stage, ...]  # Each after the stages that it reads
-    # The last stage runs once. It alone saves steps, checks conditions and yields the result.
-    final: Plan  # `fragments` holds only those that it reads, in full
+    # The last stage runs once. It alone checks conditions and yields the result.
+    final: Plan  # Has only the fragments and steps that it reads in full, or that it saves
     final_inputs: tuple[str, ...]  # The stages whose whole output `final` reads, by their names
     # Fragments whose `STAGED_ROW_ID` is read. If a bucket of one is staged again with other ids,
     # all consumers of that bucket must run again.
     numbered_fragments: tuple[str, ...]
     engine_version: str  # DuckDB's, on which hashes depend. Every owner's must be equal.
+    reused_relations: tuple[ReusedRelation, ...] = ()
 
     def get_stage(self, name: str) -> Stage:
         return next(stage for stage in self.stages if stage.name == name)
+
+    def list_reused_steps(self, stage: Stage) -> list[ReusedStep]:
+        """Return the reused steps among the inputs of `stage`, each with the name of its input."""
+        steps = {item.step.name: item.step for item in self.reused_relations}
+        inputs = (item for item in stage.inputs if item.source_name in steps)
+        return [replace(steps[item.source_name], name=item.name) for item in inputs]
 
 
 def format_hash(keys: Sequence[str], spread_columns: Sequence[str] = ()) -> str:

@@ -100,6 +100,18 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
     if request.request.group_guard is not None:  # Its checks read the rows behind each step
         return None
     planner = Planner(request.request)
+    drafts, reused_steps = match_steps(planner, request)
+    if not reused_steps:
+        return None
+    plan = planner.assemble_plan(drafts, reused_steps)
+    base = _create_reduced_plan(planner, request.request)
+    return structs.replace(plan, fragments=tuple(base.get_fragment(f.name) for f in plan.fragments))
+
+
+def match_steps(
+    planner: "Planner", request: ReuseRequest
+) -> tuple[list[Draft], tuple[ReusedStep, ...]]:
+    """Return the drafts, rewritten where a candidate serves them, and the steps that they read."""
     matcher = StepMatcher(request.candidates, request.parameters, planner.demands, planner.merges)
     drafts = []
     for draft, aggregated_draft in zip(planner.drafts, planner.aggregated_drafts, strict=True):
@@ -108,12 +120,7 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
         is_usable = is_reusing and draft.can_be_generated and _can_generate_all(reusing)
         drafts.append(reusing if is_usable else aggregated_draft)
     names = _find_stored_names(drafts)
-    reused_steps = tuple(step for step in matcher.reused_steps if step.name in names)
-    if not reused_steps:
-        return None
-    plan = planner.assemble_plan(drafts, reused_steps)
-    base = _create_reduced_plan(planner, request.request)
-    return structs.replace(plan, fragments=tuple(base.get_fragment(f.name) for f in plan.fragments))
+    return drafts, tuple(step for step in matcher.reused_steps if step.name in names)
 
 
 class Planner:

@@ -61,6 +61,7 @@ class StepMatcher:
         partial_merges: Mapping[Relation, Relation],
     ) -> None:
         self.reused_steps: list[ReusedStep] = []
+        self._unfiltered_names: set[str] = set()  # Of `reused_steps`
         self._demands = demands
         self._leaf_keys = LeafKeys()
         self._matched: dict[Relation, Relation] = {}
@@ -85,10 +86,17 @@ class StepMatcher:
 
     def rewrite(self, relation: Relation, *, inlines_steps: bool = False) -> Relation:
         if relation not in self._matched:
-            self._matched[relation] = self._match(relation, inlines_steps) or self._descend(
-                relation
-            )
+            result = self._match(relation, inlines_steps) or self._descend(relation)
+            # A copy would have the terms and the expiry of its source, and so serve nothing more.
+            is_copy = isinstance(result, Saved) and self._is_whole_step(result.inputs[0])
+            self._matched[relation] = result.inputs[0] if is_copy else result
         return self._matched[relation]
+
+    def _is_whole_step(self, relation: Relation) -> bool:
+        """Return whether `relation` has all rows of a candidate, and only columns of it."""
+        if isinstance(relation, Project) and all(e.kind == "column" for e in relation.expressions):
+            return self._is_whole_step(relation.inputs[0])
+        return isinstance(relation, Stored) and relation.name in self._unfiltered_names
 
     def _descend(self, relation: Relation) -> Relation:
         if relation not in self._descended:
@@ -213,10 +221,11 @@ class StepMatcher:
         for step in self.reused_steps:
             if (step.candidate_index, step.sql) == (candidate_index, sql):
                 return Stored((), step.name, schema)
-        self.reused_steps.append(
-            ReusedStep(f"_reused_{len(self.reused_steps)}", candidate_index, sql)
-        )
-        return Stored((), self.reused_steps[-1].name, schema)
+        name = f"_reused_{len(self.reused_steps)}"
+        self.reused_steps.append(ReusedStep(name, candidate_index, sql))
+        if not filters:
+            self._unfiltered_names.add(name)
+        return Stored((), name, schema)
 
 
 def _iter_assignments(

@@ -123,3 +123,10 @@ def test_reused_step_names_the_matching_candidate(alliance):
     candidates = [save_step(alliance, STEP, {"minimum": n})[0] for n in (900, 100)]
     plan = alliance.plan_reuse(STEP, VALUES, candidates)
     assert [step.candidate_index for step in plan.reused_steps] == [1]
+
+
+@pytest.mark.parametrize(("minimum", "expected_count"), [(200, 0), (300, 1)])
+def test_step_is_saved_again_only_if_it_differs_from_its_source(alliance, minimum, expected_count):
+    sql = f"WITH s AS ({STEP}) SELECT kind, sum(amount) FROM s GROUP BY kind"
+    plan = run_reuse_plan(alliance, STEP, sql, {"minimum": minimum}, save=["s"])
+    assert len(plan.steps) == expected_count

@@ -23,6 +23,7 @@ from consentry.planner.relations import (
     Join,
     Project,
     Relation,
+    Saved,
     SetOperation,
     Stored,
 )
@@ -99,7 +100,7 @@ def _trace_operator(
                 return [(left, keys)]
             if relation.outputs_right and are_within(width, len(right.types)):
                 return [(right, tuple(shift_columns(key, -width) for key in keys))]
-        case Filter() | Extend() | DistinctOn() | SetOperation():
+        case Filter() | Extend() | DistinctOn() | Saved() | SetOperation():
             if are_within(0, len(relation.inputs[0].types)):
                 return [(child, keys) for child in relation.inputs]
     return []

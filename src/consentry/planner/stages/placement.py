@@ -20,6 +20,7 @@ from consentry.planner.relations import (
     Limit,
     Project,
     Relation,
+    Saved,
     SetOperation,
     Sort,
     Stored,
@@ -225,6 +226,9 @@ class _Placer:
                 return Placed(relation, 0, is_single=True)
             case Project() | Filter() | Unnest():
                 return _apply_row_operator(relation, self.place(relation.inputs[0]))
+            case Saved():
+                child = self.place(relation.inputs[0])
+                return replace(child, relation=replace(relation, inputs=(child.relation,)))
             case Join() if relation.kind != "POSITIONAL":
                 return place_join(self._exchanges, relation, list(map(self.place, relation.inputs)))
             case Aggregate():
@@ -257,7 +261,7 @@ class _Placer:
             return Placed(read, 0, is_single=True)
         hash_keys = self._exchanges.choices.get(stored.name)
         partitionings = [create_partitioning(hash_keys)] if hash_keys else []
-        if stored.schema[-1].name == STAGED_ROW_ID:
+        if stored.schema and stored.schema[-1].name == STAGED_ROW_ID:
             partitionings.append(Partitioning(((read.columns[-1],),), is_hash=False))
         return Placed(read, 0, partitionings=tuple(partitionings), probe=read)
 
