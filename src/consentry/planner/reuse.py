@@ -86,10 +86,9 @@ class StepMatcher:
 
     def rewrite(self, relation: Relation, *, inlines_steps: bool = False) -> Relation:
         if relation not in self._matched:
-            result = self._match(relation, inlines_steps) or self._descend(relation)
-            # A copy would have the terms and the expiry of its source, and so serve nothing more.
-            is_copy = isinstance(result, Saved) and self._is_whole_step(result.inputs[0])
-            self._matched[relation] = result.inputs[0] if is_copy else result
+            self._matched[relation] = self._match(relation, inlines_steps) or self._descend(
+                relation
+            )
         return self._matched[relation]
 
     def _is_whole_step(self, relation: Relation) -> bool:
@@ -106,7 +105,9 @@ class StepMatcher:
                 else self.rewrite(child, inlines_steps=isinstance(relation, Saved))
                 for child in relation.inputs
             )
-            self._descended[relation] = replace(relation, inputs=inputs)
+            # A copy would have the terms and the expiry of its source, and so serve nothing more.
+            is_copy = isinstance(relation, Saved) and self._is_whole_step(inputs[0])
+            self._descended[relation] = inputs[0] if is_copy else replace(relation, inputs=inputs)
         return self._descended[relation]
 
     def _match(self, relation: Relation, inlines_steps: bool) -> Relation | None:
