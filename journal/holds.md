@@ -18,21 +18,29 @@ comparison per check.
 
 | How to recognize an unknown older contract | Assessment |
 |---|---|
-| Put each approver's epoch in the contract | Needs no clock, but changes the contract format, and a requester would need every approver's epoch before drafting |
+| Put each approver's epoch in the contract | Needs no clock, but changes the contract format, and a requester needs every approver's epoch before drafting. Rejected at first |
 | `created_at` before the hold, plus the accepted skew of 1 h | Refuses every new contract for an hour |
 | `created_at` before the hold | The simulator revived a contract whose requester's clock was 30 min ahead |
-| The same, plus the requester's measured lead (kept) | One call per requester and node, in the first hour only |
+| The same, plus the requester's measured lead (removed) | One call per requester and node, in the first hour only |
+| A random nonce of each approver's latest hold in the contract (kept) | No clock, and no byte while no approver was ever held |
 
-This is the one place where a clock helps to decide a flow. A requester that lies about its time gains
-nothing over submitting the same terms under a new nonce. Known contracts are void by the guard alone: a
-scenario sets the restored clocks back by two hours to show that.
+The measured lead failed twice. Measured on the reply's arrival, a reply that took 2 s understated it by 2 s. Measured from
+the start of the call, it still missed a clock that was wrong and had been corrected: the scenario sets the requester's clock
+30 min ahead, dates a contract, and sets it back. The mutation `contract_age_judged_by_clock` keeps a time comparison detectable.
 
-The lead was first measured when the reply arrived. A reply that took 2 s understated it by 2 s, and the simulator
-revived a contract that was younger than that. It is now measured from the start of the call. A clock that was wrong
-and is corrected before the measurement still defeats it. Only the first option closes that.
+The objection to the first option was weaker than it looked. A held member already tells every node of every member, and
+each stores that on a majority. So a gateway has the nonce even while that approver is down, which the catalog alone would not
+give. The catalog covers a member that joined later or was restored itself. Stored contracts have no such field, which is
+right for a member that was never held, and void for any other.
+
+The contract names a nonce and not the epoch, because two restores of one backup can draw the same epoch.
+
+The first version voided new contracts for 5 s after the hold: node 0 was the lost one, and the next node waited for its turn
+to tell the others. Turns now skip the lost nodes, and ending a hold waits up to 1 s for the confirmations.
 
 The epoch is a time and not the void's number. Restoring one backup twice reuses the number, and the
-permits from between the two restores would look current.
+permits from between the two restores would look current. With a clock that is behind, so did "epoch not below the
+latest". A permit's epoch must now equal the latest, and a node does not confirm a hold below one that it knows.
 
 ## Forgotten permits
 

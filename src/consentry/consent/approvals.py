@@ -11,7 +11,6 @@ from consentry.consent.decisions import (
     Decisions,
     get_decision_prefix,
 )
-from consentry.consent.hold import CLOCK_SKEW_SECONDS_MAX
 from consentry.consent.messages import (
     ApprovalReply,
     DecisionPreview,
@@ -51,6 +50,8 @@ from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"
 _PROPOSALS_PER_MEMBER_MAX = 4
+# A `created_at` that is further ahead would extend the limit on `valid_for`.
+_CLOCK_SKEW_SECONDS_MAX = 3600.0
 
 
 def get_review_prefix(contract_id: str) -> str:
@@ -209,7 +210,7 @@ class Approvals:
         if resources.member not in contract.approvers:
             raise PermissionDeniedError(f"{resources.member} is not an approver of the contract")
         check_expiry(resources.environment, contract.expires_at)
-        if contract.created_at > resources.environment.get_time() + CLOCK_SKEW_SECONDS_MAX:
+        if contract.created_at > resources.environment.get_time() + _CLOCK_SKEW_SECONDS_MAX:
             raise UnavailableError(  # Retryable, because either member's time may be wrong.
                 f"the contract's created_at is in the future of the clock of {resources.member}"
             )

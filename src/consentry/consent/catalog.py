@@ -64,6 +64,7 @@ class CatalogPublisher:
         return catalog
 
     async def _read_catalog(self) -> Catalog:
+        await self._resources.hold.wait_for_witnesses()
         tables, current, revoked_members = await asyncio.gather(
             self._resources.tables.list_tables(),
             self._policies.get_policy(),
@@ -84,6 +85,7 @@ class CatalogPublisher:
             policy.trusted_escrows,
             revoked_members,
             policy.host_for,
+            self._resources.hold.get_hold_id(self._resources.member),
         )
 
     async def _list_revoked_members(self) -> tuple[str, ...]:

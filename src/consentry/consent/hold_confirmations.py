@@ -93,6 +93,7 @@ class HoldConfirmations:
             records = await ledger.list_open(group)
             officers = sorted(decode(record.value, EventRecord).user for record in records)
             if len(officers) >= status.required_officers:
+                await self._older_attempts.announce_hold()
                 end = create_event(get_hold_end_key(epoch), "hold_ended", officers=officers)
                 await ledger.append([end, self._older_attempts.fix_members(epoch)], guard)
                 await self._witnesses.publish()

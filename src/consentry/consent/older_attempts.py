@@ -7,18 +7,17 @@ attempt and release under a permit of an earlier epoch, and its member will star
 import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Annotated, ClassVar
-
-from msgspec import Meta
+from typing import ClassVar
 
 from consentry.consent.attempts import Attempts, HeldAttempt
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
+from consentry.consent.witnesses import Witnesses
 from consentry.ledger.holds import HOLD_PREFIX, get_hold_key
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError
-from consentry.model.holds import HoldRecord
+from consentry.model.encoding import compute_digest, decode
+from consentry.model.errors import ConflictError, ConsentryError
+from consentry.model.holds import HoldId, HoldRecord
 from consentry.model.identity import NodeId
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable
@@ -27,6 +26,7 @@ from consentry.transport.interface import Lane, Peer, Request
 
 _PEER_HOLD_GROUP = "peer_hold"
 _TURN_SECONDS = 5.0  # Each node waits this much longer than the previous one before it asks
+_ANNOUNCEMENT_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 3.0
 _RETRY_SECONDS_MAX = 2.0
 
@@ -35,11 +35,14 @@ class StopOlderAttempts(Request[None], frozen=True):
     """To each node. Returns once it can move no byte under the caller's earlier permits."""
 
     lane: ClassVar[Lane] = Lane.URGENT
-    epoch: Annotated[int, Meta(gt=0, lt=10**16)]
+    hold_id: HoldId
 
 
 class OlderAttempts:
-    def __init__(self, resources: Resources, attempts: Attempts, releases: ReleaseLog) -> None:
+    def __init__(
+        self, resources: Resources, attempts: Attempts, releases: ReleaseLog, witnesses: Witnesses
+    ) -> None:
+        self._witnesses = witnesses
         self._resources = resources
         self._attempts = attempts
         self._releases = releases
@@ -70,6 +73,12 @@ class OlderAttempts:
             await asyncio.wait([self._start_closing(hold.latest, member) for member in members])
         hold.closed_epoch = hold.epoch
 
+    async def announce_hold(self) -> None:
+        """Wait briefly for the confirmations, after which new contracts name the hold."""
+        await asyncio.wait(
+            [self._resources.tasks.start(self.wait_until_closed())], timeout=_ANNOUNCEMENT_SECONDS
+        )
+
     def fix_members(self, epoch: int) -> Record:
         """Return the record that exempts members who join later. It goes with the hold's end."""
         names = [member.name for member in self._resources.environment.roster]
@@ -84,7 +93,12 @@ class OlderAttempts:
 
     def _schedule_closing(self) -> None:
         async def close_in_turn() -> None:
-            await asyncio.sleep(_TURN_SECONDS * self._resources.environment.node.index)
+            node, hold = self._resources.environment.node, self._resources.hold.latest
+            missing_count = sum(item < node for item in hold.missing_nodes) if hold else 0
+            await asyncio.sleep(_TURN_SECONDS * (node.index - missing_count))
+            if self._list_unconfirmed_members(self._resources.hold.epoch):
+                # If a second restore loses this hold, the witness gives the next a higher epoch.
+                self._resources.tasks.start(self._witnesses.publish())
             await self.wait_until_closed()
 
         self._resources.tasks.start(close_in_turn())
@@ -100,8 +114,12 @@ class OlderAttempts:
 
         async def stop_at_node(node: NodeId) -> None:
             with suppress(ConsentryError):
-                request = StopOlderAttempts(hold.epoch)
-                await resources.transport.call(node, request, _CALL_TIMEOUT_SECONDS)
+                request = StopOlderAttempts(hold.hold_id)
+                try:
+                    await resources.transport.call(node, request, _CALL_TIMEOUT_SECONDS)
+                except ConflictError:
+                    await self._witnesses.ask_member(member)
+                    raise
                 confirmed_nodes.add(node)
                 self._unconfirmed_nodes.remove((hold.epoch, node))
 
@@ -126,14 +144,19 @@ class OlderAttempts:
         # By key, since a member that is created anew under the same name starts at epoch 0.
         verify_key = resources.environment.roster.get_member(peer.member).verify_key
         record = resources.create_record(
-            f"{_PEER_HOLD_GROUP}/{peer.member}/{request.epoch}",
-            (verify_key, request.epoch),
+            f"{_PEER_HOLD_GROUP}/{peer.member}/{compute_digest(request.hold_id)}",
+            (verify_key, request.hold_id),
             group=_PEER_HOLD_GROUP,
         )
         resources.charge_records([peer.member], [record], "fences")
         # On a majority, so that this node still refuses those permits after a restart.
         await resources.ledger.append([record])
         self._observe_peer_hold(record)
+        if peer.member == resources.member:
+            await resources.hold.refresh()
+        if resources.hold.get_hold_id(peer.member) > request.hold_id:
+            # The caller's clock was behind. The witness of the later hold makes it start another.
+            raise ConflictError(f"{resources.member} knows a later hold of {peer.member}")
 
         def has_void_permit(permits: Iterable[Signed]) -> bool:
             return any(
@@ -151,9 +174,9 @@ class OlderAttempts:
         )
 
     def _observe_peer_hold(self, record: Record) -> None:
-        verify_key, epoch = decode(record.value, tuple[bytes, int])
-        epochs = self._resources.hold.peer_epochs
-        epochs[verify_key] = max(epoch, epochs.get(verify_key, 0))
+        verify_key, hold_id = decode(record.value, tuple[bytes, HoldId])
+        holds = self._resources.hold.peer_holds
+        holds[verify_key] = max(hold_id, holds.get(verify_key, hold_id))
 
 
 def _get_confirmation_key(epoch: int, member: str) -> str:

@@ -52,7 +52,7 @@ class Resources:
 
     @cached_property
     def hold(self) -> Hold:
-        return Hold(self.environment, self.transport, self.ledger)
+        return Hold(self.environment, self.ledger)
 
     @cached_property
     def streams(self) -> StreamRouter:

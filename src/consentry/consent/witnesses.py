@@ -204,7 +204,7 @@ class Witnesses:
         await asyncio.sleep(_CHECK_TURN_SECONDS * resources.environment.node.index)
         if cold_starts := await ledger.list_open(COLD_START_GROUP):
             peers, check_id = self._list_peers(), resources.environment.create_id()
-            answers = await asyncio.gather(*map(self._ask_member, peers))
+            answers = await asyncio.gather(*map(self.ask_member, peers))
             records = [
                 resources.create_record(
                     f"{_UNASKED_GROUP}/{member}/{check_id}", None, group=_UNASKED_GROUP
@@ -242,7 +242,7 @@ class Witnesses:
 
         async def ask_and_record() -> bool:
             keys = self._unasked.get(member, [])
-            if not await self._ask_member(member):
+            if not await self.ask_member(member):
                 return False
             self._unasked.pop(member, None)
             resources.ledger.publish(list(map(resources.create_closure, keys)))
@@ -252,7 +252,7 @@ class Witnesses:
             return True
         return await asyncio.shield(self._rechecks.ensure_task(member, ask_and_record))
 
-    async def _ask_member(self, member: str) -> bool:
+    async def ask_member(self, member: str) -> bool:
         """Return whether `member` answered, and start a hold if its witness shows a rollback."""
         resources = self._resources
         try:
@@ -279,14 +279,15 @@ class Witnesses:
                 now = max(
                     resources.environment.get_time(), witness.time / 1000, witness.epoch / 1000
                 )
-                hold = create_hold_record(last_hold, now, "rollback", description)
+                nonce = resources.environment.create_id()
+                hold = create_hold_record(last_hold, now, nonce, "rollback", description)
                 event = EventRecord(
                     "rollback_detected",
                     "",
                     {"witness": keeper, "witnessed_at": witness.time / 1000},
                 )
                 void = Record(get_next_void_key(last_void), b"", now)
-                event_key = f"event/rollback_detected.{resources.environment.create_id()}"
+                event_key = f"event/rollback_detected.{nonce}"
                 records = [hold, void, Record(event_key, encode(event), now, topic=AUDIT_TOPIC)]
                 with suppress(GuardError):  # Another node is doing the same.
                     await ledger.append(records, [void.key])

@@ -2,7 +2,7 @@
 
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode, encode
-from consentry.model.holds import HoldCause, HoldRecord
+from consentry.model.holds import HoldCause, HoldId, HoldRecord
 from consentry.model.identity import NodeId
 
 HOLD_PREFIX = "hold/"
@@ -17,14 +17,15 @@ def get_hold_key(epoch: int) -> str:
 def create_hold_record(
     last: Record | None,
     now: float,
+    nonce: str,
     cause: HoldCause,
     description: str,
     missing_nodes: tuple[NodeId, ...] = (),
 ) -> Record:
     """Return the hold that follows `last`. Store it together with the next `void/` record."""
     epoch = max(int(now * 1000), decode(last.value, HoldRecord).epoch if last else 0) + 1
-    value = HoldRecord(epoch, cause, description, missing_nodes)
-    return Record(get_hold_key(epoch), encode(value), now)
+    value = HoldRecord(HoldId(epoch, nonce), cause, description, missing_nodes)
+    return Record(f"{get_hold_key(epoch)}/{nonce}", encode(value), now)
 
 
 def create_cold_start_record(boot_hash: int) -> Record:

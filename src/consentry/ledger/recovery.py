@@ -90,7 +90,9 @@ class Recovery:
         waivers = [Record(WAIVER_PREFIX + boot_id, b"", now) for boot_id in boot_ids]
         description = f"{user} ended a recovery wait ({reason})"
         last_hold = self._store.get_last_record(HOLD_PREFIX)
-        hold = create_hold_record(last_hold, now, "forced_recovery", description, missing_nodes)
+        hold = create_hold_record(
+            last_hold, now, environment.create_id(), "forced_recovery", description, missing_nodes
+        )
         # In this order, so that a peer that has pulled its waiver holds the others too.
         self._store.store_records([hold, void, *waivers])
         await self._store.commits.resolve_when_synced()

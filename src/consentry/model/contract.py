@@ -111,6 +111,8 @@ class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     computation: PlanRequest
     # By owner: identifies all columns of its tables in the catalog that `computation` is based on
     schema_digests: dict[str, str] = {}
+    # By approver that has been held: the nonce of its latest hold. Its next hold voids the contract
+    hold_nonces: dict[str, str] = {}
     function: Function | None = None
     parameters: tuple[Parameter, ...] = ()
     plan: Flows  # The approved upper bound. `consent.plans` derives what a run executes.

@@ -1,21 +1,34 @@
 """The hold of a member that may have forgotten revocations, as its ledger and API present it."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from consentry.model.identity import NodeId
 
 HoldCause = Literal["forced_recovery", "rollback"]
 
 
-class HoldRecord(Struct, frozen=True):
-    """The value of `hold/<epoch>`."""
+class HoldId(Struct, frozen=True, order=True, array_like=True):
+    """The default stands for a member that has never been held."""
 
-    epoch: int  # Unix milliseconds, and above that of every earlier hold that is known
+    # Unix milliseconds, and above that of every earlier hold that is known
+    epoch: Annotated[int, Meta(ge=0, lt=10**16)] = 0
+    # Random, so that only a contract that was drafted after the hold can name it
+    nonce: Annotated[str, Meta(max_length=64)] = ""
+
+
+class HoldRecord(Struct, frozen=True):
+    """The value of `hold/<epoch>/<nonce>`."""
+
+    hold_id: HoldId
     cause: HoldCause
     description: str
     missing_nodes: tuple[NodeId, ...] = ()  # Those that an operator has declared lost
+
+    @property
+    def epoch(self) -> int:
+        return self.hold_id.epoch
 
 
 class HoldStatus(Struct, frozen=True, kw_only=True):

@@ -35,10 +35,10 @@ id, if any, as their subject.
 | `later_refusal/<run>`                    | `ErrorInfo`: an approver revoked the result  |
 | `recipient/run/<run> <recipient>`        | Empty; indexes a run by its recipient        |
 | `void/<n>`                               | Voids each earlier approval                  |
-| `hold/<epoch>`                           | `HoldRecord`; `event/hold_ended.<epoch>`     |
+| `hold/<epoch>/<nonce>`                   | `HoldRecord`; `event/hold_ended.<epoch>`     |
 | `closed/hold/<epoch>`                    | The members that must close older attempts   |
 | `older_attempts_closed/<epoch>/<member>` | Empty: all nodes of that member confirmed    |
-| `peer_hold/<member>/<epoch>`             | That member's verify key and epoch           |
+| `peer_hold/<member>/<digest>`            | That member's verify key and `HoldId`        |
 | `witness/<time>/<nonce>`                 | Empty: what a `Witness` names                |
 | `peer_witness/<member>/<epoch>/<time>`   | `Signed` `Witness` of that member            |
 | `cold_start/<boot hash>`                 | Empty; open until the peers were asked       |

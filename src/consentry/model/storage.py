@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from consentry.model.holds import HoldId
 from consentry.model.plan import Column
 
 
@@ -40,6 +41,7 @@ class Catalog(Struct, frozen=True):
     trusted_escrows: tuple[str, ...]  # "*" matches any member
     revoked_members: tuple[str, ...]  # Revoked as an escrow or counterparty
     host_for: tuple[str, ...]
+    hold_id: HoldId = HoldId()  # Of its latest hold, which a new contract must name
 
 
 class PartDescription(Struct, frozen=True):

@@ -81,8 +81,8 @@ class Services:
         self.policy_previews = PolicyPreviews(
             resources, contracts, self.policies, decisions, coverage, validity
         )
-        older_attempts = OlderAttempts(resources, attempts, releases)
         self.witnesses = Witnesses(resources)
+        older_attempts = OlderAttempts(resources, attempts, releases, self.witnesses)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
             resources,

@@ -59,7 +59,9 @@ class Drafter:
         self._check_members(draft)
         recipients = draft.recipients or (f"{member}/{user.name}",)
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
-        members = dict.fromkeys([*draft.owners, *candidates[:_DEFAULT_ESCROW_COUNT]])
+        others = [*draft.owners, *draft.approvers]
+        approvers = tuple(dict.fromkeys([member, *others]))
+        members = dict.fromkeys([*others, *candidates[:_DEFAULT_ESCROW_COUNT]])
         self._catalogs.prefetch_catalogs(members)
         self._prepare_nodes(draft.owners, (draft.escrows or candidates)[0])
         parameters = create_parameters(draft.parameters)
@@ -92,7 +94,7 @@ class Drafter:
             requester=member,
             requester_user=user.name,
             owners=draft.owners,
-            approvers=tuple(dict.fromkeys([member, *draft.owners, *draft.approvers])),
+            approvers=approvers,
             recipients=recipients,
             escrows=escrows,
             computation=computation,
@@ -101,6 +103,7 @@ class Drafter:
                 for owner in draft.owners
                 if owner in catalogs
             },
+            hold_nonces=await self._get_hold_nonces(approvers, catalogs),
             function=draft.function,
             parameters=parameters,
             plan=create_flows(plan),
@@ -114,6 +117,17 @@ class Drafter:
         )
         await check_conditions(resources, contract, draft.conditions)
         return self._contracts.verify_contract(resources.signer.sign(contract), member)
+
+    async def _get_hold_nonces(
+        self, approvers: Sequence[str], catalogs: dict[str, Catalog]
+    ) -> dict[str, str]:
+        """A held member tells every node. One that has joined since finds it in the catalog."""
+        hold = self._resources.hold
+        await hold.wait_for_witnesses()
+        hold_ids = {name: hold.get_hold_id(name) for name in approvers}
+        for name in catalogs.keys() & hold_ids.keys():
+            hold_ids[name] = max(hold_ids[name], catalogs[name].hold_id)
+        return {name: hold_id.nonce for name, hold_id in hold_ids.items() if hold_id.nonce}
 
     async def _parse_draft(
         self, draft: ContractDraft, parameters: Sequence[Parameter]

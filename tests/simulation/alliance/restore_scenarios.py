@@ -2,7 +2,6 @@
 
 import asyncio
 
-from consentry.consent.hold import ReadMemberTime
 from consentry.consent.messages import DeleteDerivedData, EndDelivery, StopAttempts
 from consentry.consent.older_attempts import StopOlderAttempts
 from consentry.consent.witnesses import GetWitness, StoreWitness
@@ -87,25 +86,71 @@ async def roll_back_member_while_peers_are_cut_off(seed):
 
 
 async def restore_without_contract(seed):
-    """The backup predates the revoked contract, whose requester's clock may be ahead."""
+    """The backup predates the revoked contract, which a wrong clock may date after the hold."""
     async with start_workload(seed, [OWNER]) as workload:
-        world = workload.world
-        world.list_machines(REQUESTER)[0].jump_clock(seed % 2 * 1800)
+        world, requester = workload.world, workload.world.list_machines(REQUESTER)[0]
+        requester.jump_clock(seed % 2 * 1800)
         await asyncio.sleep(10)
         snapshot = take_snapshot(world, OWNER)
         analyst = await workload.run_analysis(workload.create_draft(max_runs=3))
         scope = Scope("contract", analyst.status.contract_id)
         await workload.officers[OWNER].revoke(scope)
+        if seed % 4 == 3:  # No member can measure the error any more.
+            requester.jump_clock(-1800)
         await force_recovery(snapshot)
         await end_hold(world, OWNER)
-        if seed % 4 == 3:  # The requester's time is stale when it arrives.
-            world.network.get_extra_delay = lambda _source, _destination, request, is_reply: (
-                2.0 * (is_reply and isinstance(request, ReadMemberTime))
-            )
         assert not await analyst.fetch_result(REQUESTER)
         await workload.repeat_run(scope.name)
         await _require_delivery(workload, "liveness")
         await workload.officers[OWNER].revoke(scope)
+
+
+async def restore_one_backup_twice(seed):
+    """A contract from between the restores names a hold, which the second one has forgotten."""
+    async with start_workload(seed, [OWNER]) as workload:
+        world = workload.world
+        await asyncio.sleep(10)
+        snapshot = take_snapshot(world, OWNER)
+        await force_recovery(snapshot)
+        await end_hold(world, OWNER)
+        analyst = await _require_delivery(workload, "liveness", max_runs=3)
+        scope = Scope("contract", analyst.status.contract_id)
+        await workload.officers[OWNER].revoke(scope)
+        for machine in snapshot:
+            machine.jump_clock(seed % 2 * -600)
+        await force_recovery(snapshot)
+        await end_hold(world, OWNER)
+        await workload.repeat_run(scope.name)
+        await _require_delivery(workload, "liveness")
+        await workload.officers[OWNER].revoke(scope)
+
+
+async def draft_without_catalog_of_restored_owner(seed):
+    """The requester has no catalog of the owner, and knows its hold from its own ledger."""
+    async with start_workload(seed, [OWNER]) as workload:
+        world = workload.world
+        await asyncio.sleep(10)
+        await force_recovery(take_snapshot(world, OWNER))
+        await end_hold(world, OWNER)
+        await asyncio.sleep(10)
+        for machine in world.list_machines(OWNER):
+            machine.crash()
+        analyst = await submit_during_hold(workload)
+        await world.boot_all()
+        await workload.follow_run(analyst, fetch_count=1)
+        world.require(world.counts["delivered results"], "liveness", "an outage voids a contract")
+
+
+async def draft_without_record_of_hold(seed):
+    """The requester has not been told of the hold, and finds it in the approver's catalog."""
+    async with start_workload(seed, [OWNER]) as workload:
+        await asyncio.sleep(10)
+        delay_requests(workload, StopOlderAttempts)
+        await force_recovery(take_snapshot(workload.world, OWNER))
+        await end_hold(workload.world, OWNER)
+        roles = {"owners": OWNERS[1:], "approvers": (OWNER,)} if seed % 2 else {}
+        await _require_delivery(workload, "liveness", **roles)
+        delay_requests(workload)
 
 
 async def restore_escrow(seed):
@@ -150,6 +195,37 @@ async def present_forgotten_permit(seed):
             world.list_machines(ESCROW)[0].crash()
             await world.boot_all()
         await call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
+
+
+async def present_permit_from_between_restores(seed):
+    """The second restore of a backup has the earlier clock, and peers withhold witnesses."""
+    async with start_workload(seed, [OWNER]) as workload:
+        world, requests = workload.world, record_open_requests(workload.world)
+        world.checker.dishonest_member = REQUESTER
+        await asyncio.sleep(10)
+        snapshot = take_snapshot(world, OWNER)
+        is_withheld = True
+        for machine in (world.list_machines(name)[0] for name in MEMBERS if name != OWNER):
+            handlers = machine.transport.dispatcher._handlers
+            handlers[GetWitness] = lambda *arguments, handle=handlers[GetWitness]: (
+                None if is_withheld else handle(*arguments)
+            )
+        # With an odd seed, no peer learns of the first hold except from the catalog.
+        delayed_types = (EndDelivery, DeleteDerivedData, *[StopOlderAttempts][: seed % 2])
+        delay_requests(workload, *delayed_types, seconds=100.0)
+        await force_recovery(snapshot)
+        await end_hold(world, OWNER)
+        await _require_delivery(workload, "liveness")
+        for machine in snapshot:
+            machine.jump_clock(-600)
+        delay_requests(workload, *delayed_types[:2], seconds=100.0)
+        await force_recovery(snapshot)
+        revocation = workload.start(workload.officers[OWNER].revoke(SCOPE))
+        await asyncio.wait([revocation], timeout=2)
+        await call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
+        is_withheld = False
+        await world.boot_all()
+        await world.wait_for(revocation, 10, "the revocation")
 
 
 async def replay_permits_at_restored_escrow(seed):
@@ -225,9 +301,13 @@ RESTORE_SCENARIOS = (
     roll_back_member,
     roll_back_member_while_peers_are_cut_off,
     restore_without_contract,
+    restore_one_backup_twice,
+    draft_without_catalog_of_restored_owner,
+    draft_without_record_of_hold,
     restore_escrow,
     revoke_forgotten_delivery,
     present_forgotten_permit,
+    present_permit_from_between_restores,
     replay_permits_at_restored_escrow,
     fence_delivery_at_restored_escrow,
     replay_and_forge_witnesses,
@@ -263,14 +343,26 @@ MUTATIONS = {
     **group_mutations(
         restore_without_contract,
         forgotten_contract_not_void=[
-            Edit(f"{_HOLD}.check_contract", "await self._is_older(contract)", "False")
+            Edit(f"{_HOLD}.check_contract", "not self._is_named_by(contract)", "False")
         ],
-        requester_clock_ignored=[
-            Edit(f"{_HOLD}._is_older", "<= self._clock_leads[requester]", "<= 0")
+        contract_age_judged_by_clock=[
+            Edit(
+                f"{_HOLD}.check_contract",
+                "not self._is_named_by(contract)",
+                "contract.created_at <= self.epoch / 1000",
+            )
         ],
-        lead_measured_after_the_reply=[
-            Edit(f"{_HOLD}._is_older", "time - start_time", "time - self._environment.get_time()")
+    ),
+    **group_mutations(
+        restore_one_backup_twice,
+        any_hold_nonce_accepted=[
+            Edit(f"{_HOLD}._is_named_by", "return", "return member in contract.hold_nonces or")
         ],
+    ),
+    **group_mutations(
+        present_permit_from_between_restores,
+        permit_of_higher_epoch_accepted=[Edit(f"{_HOLD}.is_void", "!= epoch", "< epoch")],
+        earlier_hold_confirmed=[Edit(f"{_OLDER}._handle_stop", "> request.hold_id", "is None")],
     ),
     **group_mutations(
         restore_escrow,
