@@ -28,6 +28,7 @@ _SCREENING_RULE = {
 _PROPOSAL_CONCURRENCY = 64
 _FLOOD_CONCURRENCY = 128
 _FLOOD_DRAIN_SECONDS = 2.0
+_REVOCATION_INTERVAL_SECONDS = 0.25
 
 
 async def measure_hot_owner(
@@ -100,10 +101,21 @@ async def _measure_approvals(
         cpu_seconds = _get_cpu_seconds(processes) - cpu_seconds
         return {"per_second": rate, "owner_cpu_ms": 1000 * cpu_seconds / count}
 
+    async def measure_revocations() -> Report:
+        """Revoke unused purposes, one after another, while the proposals arrive."""
+        officer, seconds = testbed.get_client(HOT_OWNER, "officer"), []
+        proposals = asyncio.ensure_future(send_proposals(nodes, template, count))
+        while not (await asyncio.wait([proposals], timeout=_REVOCATION_INTERVAL_SECONDS))[0]:
+            started_at = time.monotonic()
+            await officer.revoke(purpose=f"unused_{len(seconds)}", in_advance=True)
+            seconds.append(time.monotonic() - started_at)
+        return {"approvals_per_second": proposals.result(), **summarize_seconds(seconds)}
+
     for node in nodes:
         alliance.kill_node(node.member, node.index)
     set_owner_cores(cores[-len(processes) :])
     try:
+        revocations = await measure_revocations()
         empty = transpose_reports([await measure_rate(count) for _ in range(repeat_count)])
         log_progress(f"Storing {stored_count} contracts")
         await measure_rate(stored_count)
@@ -113,6 +125,7 @@ async def _measure_approvals(
         alliance.start_nodes([(node.member, node.index) for node in nodes])
     return {
         "owner_approvals": empty,
+        "revocations_during_approvals": revocations,
         f"owner_approvals_after_{stored_count}_contracts": stored,
         "time_stored_over_empty": median(empty["per_second"]) / median(stored["per_second"]),
     }

@@ -25,6 +25,7 @@ SILENCE_ROUND_TRIPS = 4
 SILENCE_SECONDS_MIN = 0.1
 SILENCE_SECONDS_MAX = 1.0
 _TIMER_RESOLUTION_SECONDS = 0.01
+_IMPAIRMENT_SECONDS = 10.0  # How long a failed probe says something about the member's load
 
 
 class NodeFaultError(UnavailableError):
@@ -32,8 +33,16 @@ class NodeFaultError(UnavailableError):
 
 
 class Endpoint:
-    def __init__(self, http: aiohttp.ClientSession, url: str, silences: SilenceCounter) -> None:
+    def __init__(
+        self,
+        http: aiohttp.ClientSession,
+        url: str,
+        silences: SilenceCounter,
+        impairment_times: dict[str, float],
+    ) -> None:
+        """The member's endpoints share `silences` and, by URL, `impairment_times`."""
         self._silences = silences
+        self._impairment_times = impairment_times
         self._is_silent = False
         self.url = url.rstrip("/")
         self._http = http
@@ -142,10 +151,19 @@ class Endpoint:
 
     async def _send_probe(self) -> None:
         started_at = self._loop.time()
+        # If another node is slow too, the cause is load, to which a hedge would add.
+        is_strict = not any(
+            url != self.url and started_at - time < _IMPAIRMENT_SECONDS
+            for url, time in self._impairment_times.items()
+        )
+        query = {"is_strict": "true" if is_strict else None}
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                await self.request("GET", "/v1/health/ready", bytes, query={"is_strict": "true"})
-        except (ConsentryError, TimeoutError):
+                await self.request("GET", "/v1/health/ready", bytes, query=query)
+        except ConsentryError:
+            self._impairment_times[self.url] = self._loop.time()
+            return
+        except TimeoutError:
             return
         # A busy or distant node raises its threshold quickly. One pause only doubles it.
         now, silence_seconds = self._loop.time(), self._get_silence_seconds()

@@ -103,7 +103,8 @@ class Session:
         Clients that share a node also share its connections to other members and its plan cache.
         """
         silences = SilenceCounter(tolerated_count=0)
-        return [Endpoint(self._http, url, silences) for url in self.profile.urls]
+        impairment_times: dict[str, float] = {}
+        return [Endpoint(self._http, url, silences, impairment_times) for url in self.profile.urls]
 
     async def request(
         self,

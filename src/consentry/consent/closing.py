@@ -30,6 +30,7 @@ KeyT = TypeVar("KeyT")
 _BYPASS_DELAY_SECONDS = 0.15
 _CALL_TIMEOUT_SECONDS = 3.0
 _CLOSURE_BATCH_SIZE = 1024
+_CONTRACTS_PER_ITERATION = 128  # Each iteration of a busy event loop delays all fences
 _FIRST_LOG_SECONDS = 5.0
 _LOG_INTERVAL_SECONDS = 60.0
 _ERROR_LENGTH_MAX = 200
@@ -264,7 +265,10 @@ class PermitCloser:
     async def _fence_executions(self, executions: list[_Entry]) -> list[_Entry]:
         """Return those whose contract could not be read."""
         by_sender: defaultdict[tuple[str, bool], list[_Entry]] = defaultdict(list)
-        for contract_id, entries in _group_entries(executions, lambda a: a.contract_id).items():
+        by_contract = _group_entries(executions, lambda attempt: attempt.contract_id)
+        for count, (contract_id, entries) in enumerate(by_contract.items(), 1):
+            if count % _CONTRACTS_PER_ITERATION == 0:
+                await asyncio.sleep(0)  # A local read does not yield to the event loop.
             if all(entry.is_closed for entry in entries):
                 continue
             with suppress(ConsentryError):
@@ -272,7 +276,6 @@ class PermitCloser:
                 for entry in entries:
                     for member in entry.closing.set_contract(contract):
                         by_sender[member, member == entry.permit.attempt.escrow].append(entry)
-            await asyncio.sleep(0)  # A local read does not yield to the event loop.
         for (member, _), entries in by_sender.items():
             self._fence_member(member, entries)
         return [e for e in executions if not e.is_closed and e.closing.unstopped_owners is None]

@@ -217,11 +217,11 @@ class FenceAttempts(Request[list[FenceReceipt]], frozen=True):
 
 
 class StopRelease(Request[None], frozen=True):
-    """To the sender of an open release. Returns once it can send nothing more of it."""
+    """To the sender of open releases. Returns once it can send nothing more of them."""
 
     lane: ClassVar[Lane] = Lane.URGENT
     is_internal: ClassVar[bool] = True
-    release_key: str
+    release_keys: tuple[str, ...]
 
 
 class CheckReceipts(Request[list[bool]], frozen=True):

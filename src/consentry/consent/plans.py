@@ -1,5 +1,7 @@
 """The plan that this member derives for a contract. Every role obtains what it runs from here."""
 
+import asyncio
+from collections import defaultdict
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -14,6 +16,7 @@ from consentry.protocol.containment import find_excess, find_new_uses
 from consentry.runtime.cache import LruCache
 
 _CACHE_SIZE = 512
+_PLANS_PER_REQUESTER_MAX = 4  # At once, so that one member cannot fill the planners' queue
 _RECORD_BYTES_MAX = 1 << 20  # Each node derives a larger plan itself
 
 
@@ -21,6 +24,9 @@ class Plans:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._cache: LruCache[str, ContainedPlan] = LruCache(_CACHE_SIZE)  # By contract id
+        self._planning_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_PLANS_PER_REQUESTER_MAX)
+        )
 
     async def get_plan(self, contract_id: str, contract: Contract) -> ContainedPlan:
         """Return the plan for a new run. Raises `InvalidContractError` if it exceeds the flows."""
@@ -66,7 +72,8 @@ class Plans:
         key = f"plan/{compute_digest((VERSION, contract.computation))}"
         if (record := resources.ledger.get_local(key)) is not None:
             return decode(record.value, Plan)
-        plan = await resources.engine.create_plan(contract.computation)
+        async with self._planning_slots[contract.requester]:
+            plan = await resources.engine.create_plan(contract.computation)
         record = resources.create_record(key, plan)
         if len(record.value) <= _RECORD_BYTES_MAX:
             with suppress(OverloadedError):  # Without the record, a node only plans again.

@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import starmap
 
 from consentry.consent.messages import FenceAttempts, StopRelease
 from consentry.consent.open_permits import get_permit_key
@@ -143,7 +144,7 @@ class ReleaseLog:
         await gather_or_cancel(map(self.close_release, keys))
 
     async def _handle_stop(self, peer: Peer, request: StopRelease) -> None:
-        await self.close_release(request.release_key)
+        await gather_or_cancel(map(self.close_release, request.release_keys))
 
     async def _handle_fence(self, peer: Peer, request: FenceAttempts) -> list[FenceReceipt]:
         with self._resources.ledger.expedite_operations():
@@ -160,14 +161,13 @@ class ReleaseLog:
         fences = [self._create_fence(peer, attempt_id) for attempt_id in attempt_ids]
         # Either a release's append sees the fence, or the fence sees that release.
         records = await ledger.revoke_all(fences, list(map(_get_release_group, attempt_ids)))
-        senders = await gather_or_cancel(
-            self._stop_sender(record, peer.node if is_received else None) for record in records
-        )
+        releases = {record.key: decode(record.value, ReleaseRecord) for record in records}
+        unstopped_keys = await self._stop_senders(releases, peer.node if is_received else None)
         open_senders: dict[str, dict[NodeId, None]] = {}  # By the id of an attempt with a release
-        for record, sender in zip(records, senders, strict=True):
-            nodes = open_senders.setdefault(record.key.split("/")[1], {})
-            if sender is not None:
-                nodes[sender] = None
+        for key, release in releases.items():
+            nodes = open_senders.setdefault(key.split("/")[1], {})
+            if key in unstopped_keys:
+                nodes[release.sender] = None
         # A release that is already closed is no longer in the group, but its permit set remains.
         keys = [_get_permit_set_key(item) for item in attempt_ids if item not in open_senders]
         unknown_keys = [key for key in keys if ledger.get_local(key) is None]
@@ -198,17 +198,26 @@ class ReleaseLog:
             resources.charge_records([peer.member], [fence], "fences")
         return fence
 
-    async def _stop_sender(self, record: Record, receiver: NodeId | None) -> NodeId | None:
-        """Return the sender if it does not confirm that it has stopped."""
+    async def _stop_senders(
+        self, releases: Mapping[str, ReleaseRecord], receiver: NodeId | None
+    ) -> set[str]:
+        """Return the keys of the `releases` whose senders do not confirm that they have stopped."""
         resources = self._resources
-        release = decode(record.value, ReleaseRecord)
-        if release.sender == resources.environment.node:
-            await self.close_release(record.key, is_received=receiver == release.destination)
-        elif resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+        unstopped_keys: set[str] = set()
+
+        async def stop_sender(sender: NodeId, keys: list[str]) -> None:
             try:
-                await resources.transport.call(
-                    release.sender, StopRelease(record.key), _STOP_TIMEOUT_SECONDS
-                )
+                request = StopRelease(tuple(keys))
+                await resources.transport.call(sender, request, _STOP_TIMEOUT_SECONDS)
             except UnavailableError:
-                return release.sender
-        return None
+                unstopped_keys.update(keys)
+
+        stops: list[Awaitable[None]] = []
+        keys_by_sender: dict[NodeId, list[str]] = {}
+        for key, release in releases.items():
+            if release.sender == resources.environment.node:
+                stops.append(self.close_release(key, is_received=receiver == release.destination))
+            elif resources.ledger.get_local(CLOSED_PREFIX + key) is None:
+                keys_by_sender.setdefault(release.sender, []).append(key)
+        await gather_or_cancel([*starmap(stop_sender, keys_by_sender.items()), *stops])
+        return unstopped_keys

@@ -52,6 +52,14 @@ class _Progress:
         return self.task.done() and self.task.exception() is not None
 
 
+@dataclass(slots=True)
+class _Request:
+    """An officer's request, which outlives the calls that wait for it."""
+
+    task: asyncio.Task[RevocationStatus] = field(init=False)
+    progress: _Progress | None = None  # Set once the request's generation is confirmed
+
+
 class Revocations:
     def __init__(
         self,
@@ -71,6 +79,7 @@ class Revocations:
         self._coverage = coverage
         self._index = index
         self._progress: dict[str, _Progress] = {}
+        self._requests: dict[tuple[Scope, object], _Request] = {}  # By scope and idempotency key
 
     def start(self) -> None:
         ledger = self._resources.ledger
@@ -95,9 +104,34 @@ class Revocations:
         """
         user.require_role("officer")
         scope = _normalize_scope(scope)
-        resources = self._resources
+        # A client repeats its call while it waits. Starting again would repeat every ledger round.
+        key = scope, idempotency_key or object()
+        if (request := self._requests.get(key)) is None:
+            request = self._start_request(user, scope, reason, idempotency_key, is_in_advance)
+            self._requests[key] = request
+            request.task.add_done_callback(lambda _: self._requests.pop(key))
+        await asyncio.wait([request.task], timeout=timeout_seconds)
+        if request.task.done():
+            return request.task.result()
+        member = self._resources.member
+        closer = request.progress.closer if request.progress else None
+        waiting_for, reasons = self._describe_wait(closer)
+        if not waiting_for:
+            record_name = "the revocation" if closer is None else "its acknowledgment"
+            reason = f"{member} has not stored {record_name} on a majority of its nodes"
+            raise RevocationPendingError(closer is not None, (member,), (reason,))
+        raise RevocationPendingError(True, waiting_for, reasons)
+
+    def _start_request(
+        self,
+        user: User,
+        scope: Scope,
+        reason: str,
+        idempotency_key: str | None,
+        is_in_advance: bool,
+    ) -> _Request:
+        resources, request = self._resources, _Request()
         started: dict[ScopeGeneration, tuple[Record, _Progress]] = {}
-        confirmed: ScopeGeneration | None = None  # Only its progress is that of the request.
 
         def start_revocation(
             target: ScopeGeneration, record: Record | None
@@ -121,15 +155,18 @@ class Revocations:
             key = first_target.revocation_key
             return first_target, (await resources.ledger.read([key])).get(key)
 
+        async def describe_coverage(target: ScopeGeneration) -> RevocationPreview:
+            with resources.ledger.expedite_operations():
+                return await self._coverage.describe_coverage(target)
+
         async def record_and_wait() -> RevocationStatus:
-            nonlocal confirmed
             with resources.ledger.expedite_operations():
                 target, last_record = await choose_target()
-            confirmed = target
             if target not in started or started[target][1].has_failed:
                 start_revocation(target, last_record)
             record, progress = started[target]
-            report = resources.tasks.start(self._coverage.describe_coverage(target))
+            request.progress = progress
+            report = resources.tasks.start(describe_coverage(target))
             await asyncio.shield(progress.task)
             if last_record is not None and last_record.key == record.key:
                 record = last_record  # It may be an earlier request's, which this node had missed.
@@ -140,19 +177,10 @@ class Revocations:
             covered = replace(report.result(), open_permit_count=progress.permit_count)
             return replace(status, covered=covered)
 
-        task = resources.tasks.start(
+        request.task = resources.tasks.start(
             retry_while_unavailable(resources.environment.random, record_and_wait)
         )
-        await asyncio.wait([task], timeout=timeout_seconds)
-        if task.done():
-            return task.result()
-        closer = started[confirmed][1].closer if confirmed in started else None
-        waiting_for, reasons = self._describe_wait(closer)
-        if not waiting_for:
-            record_name = "the revocation" if closer is None else "its acknowledgment"
-            reason = f"{resources.member} has not stored {record_name} on a majority of its nodes"
-            raise RevocationPendingError(closer is not None, (resources.member,), (reason,))
-        raise RevocationPendingError(True, waiting_for, reasons)
+        return request
 
     async def reinstate(
         self, user: User, scope: Scope, generation: int | None = None

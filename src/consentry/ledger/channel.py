@@ -18,6 +18,7 @@ from consentry.model.identity import NodeId
 from consentry.transport.interface import Transport
 
 IN_FLIGHT_BATCHES_MAX = 2
+_EXPEDITED_BATCHES_MAX = 6  # So that the rounds of a revocation wait for no earlier reply
 # A peer whose oldest unanswered batch is older than this is avoided.
 LATE_SECONDS = 0.04
 _OVERDUE_SECONDS = 0.4
@@ -85,9 +86,10 @@ class Channel:
                 waiting.append(round_)
         self.rounds = waiting
 
-    def send_batch(self, *, are_copies_due: bool = False) -> None:
+    def send_batch(self, *, are_copies_due: bool = False, is_expedited: bool = False) -> None:
         """Send what is queued, unless too many batches are in flight."""
-        if len(self._send_times) >= IN_FLIGHT_BATCHES_MAX:
+        batch_count_max = _EXPEDITED_BATCHES_MAX if is_expedited else IN_FLIGHT_BATCHES_MAX
+        if len(self._send_times) >= batch_count_max:
             return
         self.remove_finished_rounds()
         are_copies_due = are_copies_due or self._copy_bytes >= _COPY_BATCH_BYTES

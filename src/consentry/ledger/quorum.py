@@ -200,7 +200,7 @@ class Quorum:
                 channel.rounds.append(round_)
         for channel in ranked:
             if channel.rounds:
-                channel.send_batch()
+                channel.send_batch(is_expedited=bool(self._expedited_count))
         self._store.commits.request_sync()
         if self._spares:
             self._start_timer()

@@ -99,6 +99,8 @@ class Driver:
         self._declined_escrows: dict[str, RefusedError] = {}
         self._full_nodes: set[NodeId] = set()  # Those whose disk could not hold this job
         self._placement: Placement | None = None
+        age_seconds = resources.environment.get_time() - run.submitted_at
+        self._is_new_run = age_seconds < _DELEGATION_SECONDS  # However long its approval takes
 
     @property
     def has_called_escrow(self) -> bool:
@@ -207,11 +209,10 @@ class Driver:
 
     def _may_delegate(self, entry: SignedContract, others: Sequence[str]) -> bool:
         """Return whether rules will probably approve a new run that saves no step."""
-        age_seconds = self._resources.environment.get_time() - self.run.submitted_at
         return (
             bool(others)
             and entry.contract.reuse is None  # Runs that share a step find it by their snapshots.
-            and age_seconds < _DELEGATION_SECONDS
+            and self._is_new_run
             and self._router.expects_rule_approvals(others)
         )
 
@@ -229,7 +230,7 @@ class Driver:
         async def collect_after_delay() -> ExecutionReply:
             # Neither a rejection nor an officer waits for an escrow that is silent or full.
             await asyncio.sleep(_DELEGATION_SECONDS)
-            if self._window.is_congested:  # Asking twice would add to the load.
+            if self._is_escrow_loaded() or self._window.is_congested:  # Asking twice adds load.
                 await asyncio.sleep(_CONGESTED_DELEGATION_SECONDS)
             await collect_unreported()
             return await asyncio.Future[ExecutionReply]()
@@ -244,6 +245,15 @@ class Driver:
         for member in set(reply.waiting_for).intersection(others):
             self._router.report_answer(member, is_rule_approval=False)
         return reply.result
+
+    def _is_escrow_loaded(self) -> bool:
+        """Return whether the chosen node answers, and its escrow has other runs in progress."""
+        placement, transport = self._placement, self._resources.transport
+        return (
+            placement is not None
+            and placement.is_loaded
+            and not transport.is_suspected(placement.node)
+        )
 
     def _list_escrows(self, entry: SignedContract) -> list[str]:
         """Return the escrows that no known approval excludes, and that have not declined."""

@@ -22,6 +22,7 @@ from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator
 from consentry.runs.listing import create_recipient_records
 from consentry.runs.open_runs import RUN_GROUP
+from consentry.runtime.pacing import Pacer
 
 RUN_TOPIC = "run"
 REFUSAL_COUNT_MAX = 100  # Per idempotency key, since each request reads all earlier refusals
@@ -41,6 +42,7 @@ class Submissions:
         self._resources = resources
         self._contracts = contracts
         self._coordinator = coordinator
+        self._pacer = Pacer()
 
     async def start_run(
         self, submission: Submission, get_contract: Callable[[], Awaitable[SignedContract]]
@@ -74,6 +76,7 @@ class Submissions:
                         await stack.enter_async_context(
                             self._coordinator.admit_run(submission.user.name)
                         )
+                        await self._pacer.wait_for_turn(submission.user.name)
                         proposal = await _create_proposal(submission, get_contract)
                     record, is_new = await self._decide_run(
                         submission, run_id, proposal, get_time() - started_at

@@ -43,7 +43,10 @@ def configure_socket(tcp_socket: socket.socket) -> None:
 
 
 class Connection(ABC):
-    """Queues frames from its creation, and sends those of one loop iteration in one write."""
+    """Queues frames from its creation, and sends those of one loop iteration in one write.
+
+    An urgent frame does not wait for others.
+    """
 
     _socket: socket.socket
     _tls: ssl.SSLObject
@@ -76,7 +79,11 @@ class Connection(ABC):
             return
         (self._urgent_frames if is_urgent else self._frames).append(frame)
         self.backlog_bytes += len(frame)
-        if not self._is_flush_pending:
+        if self._is_flush_pending:
+            return
+        if is_urgent:  # An iteration of a busy event loop takes far longer than a write.
+            self.flush()
+        else:
             self._is_flush_pending = True
             self._loop.call_soon(self.flush)
 

@@ -40,8 +40,8 @@ MUTATIONS = {
         fence_reads_local_releases=[
             Edit(
                 f"{_RELEASES}.fence_attempts",
-                "senders = await",
-                "records = [r for r in records if ledger.get_local(r.key)]; senders = await",
+                "releases = {",
+                "records = [r for r in records if ledger.get_local(r.key)]; releases = {",
             )
         ],
         sender_confirms_without_abort=[

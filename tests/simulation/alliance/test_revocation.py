@@ -7,8 +7,9 @@ from unittest import mock
 import pytest
 
 from consentry.consent.attempts import Attempts
+from consentry.consent.closing import PermitCloser
 from consentry.consent.issued import SWEEP_INTERVAL_SECONDS
-from consentry.consent.messages import StopAttempts
+from consentry.consent.messages import FenceAttempts, StopAttempts
 from consentry.consent.open_permits import PERMIT_GROUP, decode_permit
 from consentry.model.errors import RevocationPendingError, UnavailableError
 from consentry.model.records import ScopeGeneration
@@ -39,6 +40,64 @@ def test_permits_share_their_calls(is_holder_silent, monkeypatch):
             await world.wait_for(workload.officers[OWNERS[0]].revoke(SCOPE), 1, "the revocation")
             assert holder_counts["StopAttempts"] == 1
             assert owner_counts["FenceAttempts"] == is_holder_silent
+
+    run_simulation(run_scenario())
+
+
+def test_fences_do_not_wait_one_loop_iteration_per_contract(monkeypatch):
+    run_count = 40
+    slow_computations(monkeypatch, 30)
+    fence_executions, iteration_counts = PermitCloser._fence_executions, []
+
+    async def count_iterations(closer, executions):
+        task, iteration_count = asyncio.create_task(fence_executions(closer, executions)), 0
+        while not task.done():
+            await asyncio.sleep(0)
+            iteration_count += 1
+        iteration_counts.append((len(executions), iteration_count))
+        return task.result()
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.world.slow_work_probability = 0.0
+            for _ in range(run_count):
+                await submit_draft(workload)
+            await asyncio.sleep(1)
+            delay_requests(workload, StopAttempts, seconds=2.0)
+            monkeypatch.setattr(PermitCloser, "_fence_executions", count_iterations)
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+            execution_count, iteration_count = iteration_counts[0]
+            assert execution_count >= 8
+            assert iteration_count == 1
+
+    run_simulation(run_scenario())
+
+
+def test_repeated_call_joins_the_running_request(monkeypatch):
+    slow_computations(monkeypatch, 30)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await submit_draft(workload)
+            await asyncio.sleep(1)
+            delay_requests(workload, StopAttempts, FenceAttempts, seconds=2.0)
+            [owner] = workload.world.list_machines(OWNERS[0])
+
+            async def revoke(timeout_seconds):
+                call = owner.services.revocations.revoke(OFFICER, SCOPE, "", timeout_seconds, "key")
+                return await owner.process.create_task(call)
+
+            with pytest.raises(RevocationPendingError) as error_info:
+                await revoke(1.0)
+            assert error_info.value.recorded
+            # The second call must need no ledger read to report what the first has recorded.
+            with (
+                mock.patch.object(owner.ledger, "read_last", side_effect=UnavailableError("")),
+                pytest.raises(RevocationPendingError) as error_info,
+            ):
+                await revoke(0.2)
+            assert error_info.value.recorded
+            assert (await revoke(5.0)).state == "acknowledged"
 
     run_simulation(run_scenario())
 

@@ -95,6 +95,7 @@ class StubNode:
         self.member = member
         self.ledger = StubLedger(member.records)
         self.submit_count = 0
+        self.is_impaired = False
         self._resumed = threading.Event()
         directory = member.directory / str(index)
         key_pair = issue_node_certificate(member.authority, index, ["127.0.0.1"])
@@ -123,7 +124,9 @@ class StubNode:
             ),
             engine=SimpleNamespace(get_sandbox_error=lambda: None),
             ledger=self.ledger,
-            transport=SimpleNamespace(is_suspected=lambda node: False, is_impaired=lambda: False),
+            transport=SimpleNamespace(
+                is_suspected=lambda node: False, is_impaired=lambda: self.is_impaired
+            ),
             services=SimpleNamespace(
                 gateway=self,
                 deliveries=self,

@@ -56,6 +56,17 @@ def test_slow_node_is_not_abandoned(member, client):
     assert client.submit(CONTRACT, idempotency_key="slow").run_id == "slow"
 
 
+def test_request_is_hedged_only_once_while_all_nodes_are_impaired(member, client):
+    async def delay(node):
+        await asyncio.sleep(2.0)
+
+    for node in member.nodes:
+        node.is_impaired = True
+    member.before_submit = delay
+    client.submit(CONTRACT)
+    assert [node.submit_count for node in member.nodes] == [1, 1, 0]
+
+
 @pytest.mark.parametrize("fault", ["pause", "stop", "recovering", "no_quorum"])
 def test_only_healthy_node_serves_the_whole_flow(member, client, fault):
     for node in member.nodes[:2]:
