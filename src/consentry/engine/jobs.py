@@ -35,7 +35,6 @@ from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
 from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
 from consentry.engine.workers import (
-    BULK_NICENESS,
     WORKER_FAILURE_COUNT_MAX,
     Worker,
     WorkerFailedError,
@@ -336,7 +335,7 @@ class JobRunner:
 
     async def _create_large_worker(self) -> Worker:
         worker = await self._create_compute_worker()
-        worker.set_niceness(BULK_NICENESS)
+        worker.move_to_background()
         return worker
 
     def _get_private_paths(self) -> list[str]:

@@ -13,7 +13,6 @@ from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, list_scan_tasks
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
 from consentry.engine.workers import (
-    BULK_NICENESS,
     WORKER_FAILURE_COUNT_MAX,
     Worker,
     WorkerFailedError,
@@ -160,7 +159,7 @@ class Scanners:
 
     async def _create_bulk_worker(self) -> Worker:
         worker = await self._create_worker()
-        worker.set_niceness(BULK_NICENESS)
+        worker.move_to_background()
         return worker
 
     async def _create_worker(self) -> Worker:

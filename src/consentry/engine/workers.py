@@ -20,8 +20,6 @@ from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 ResultT = TypeVar("ResultT")
 
 WORKER_FAILURE_COUNT_MAX = 3  # Of one job. A further attempt would probably fail too
-BULK_NICENESS = 15  # A tenth of the CPU share of other workers
-_DEMOTED_NICENESS = 19
 
 _logger = logging.getLogger(__name__)
 
@@ -105,17 +103,21 @@ class Worker:
         return byte_count
 
     def demote(self) -> None:
-        """Give all threads the lowest CPU priority. Only a privileged process could undo this."""
+        """Run in the background until the current call ends, and then exit."""
         if self.is_alive and not self.is_demoted:
             self.is_demoted = True
-            self.set_niceness(_DEMOTED_NICENESS)
+            self.move_to_background()
 
-    def set_niceness(self, niceness: int) -> None:
-        """Does nothing to a thread whose niceness is higher, unless the node is privileged."""
+    def move_to_background(self) -> None:
+        """Let all threads yield to every other process. Only a privileged one could undo this.
+
+        A high niceness is not enough: the kernel then leaves a quarter of the cores to such threads
+        while others wait (journal/scheduling.md).
+        """
         with contextlib.suppress(FileNotFoundError):
             for thread_id in os.listdir(f"/proc/{self.process_id}/task"):
-                with contextlib.suppress(ProcessLookupError, PermissionError):
-                    os.setpriority(os.PRIO_PROCESS, int(thread_id), niceness)
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setscheduler(int(thread_id), os.SCHED_IDLE, os.sched_param(0))
 
     def get_cpu_seconds(self) -> float:
         return sum(self._read_statistics()[13:15]) / os.sysconf("SC_CLK_TCK")

@@ -199,6 +199,10 @@ def run_pooled(owners, sql, parameters=None):
         return connection.sql(sql, params=parameters).to_arrow_table()
 
 
+def is_in_background(process):
+    return os.sched_getscheduler(process.pid) == os.SCHED_IDLE
+
+
 async def wait_until(predicate, timeout_seconds=30):
     async with asyncio.timeout(timeout_seconds):
         while not predicate():

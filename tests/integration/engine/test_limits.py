@@ -12,6 +12,7 @@ from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.plan import PlanRequest
 from tests.integration.engine.harness import (
     create_scan,
+    is_in_background,
     open_workspace,
     run_analysis,
     stage_job,
@@ -131,7 +132,7 @@ def test_endless_jobs_of_one_analyst_yield_to_a_colleague(run_scenario, list_wor
             )
             await wait_until(lambda: len(list_busy_workers(list_workers, "compute")) == 2)
             workers = list_busy_workers(list_workers, "compute")
-            while any(worker.nice() < 19 for worker in workers):
+            while not all(map(is_in_background, workers)):
                 table = await run_analysis(
                     escrow, [owner], "FROM alliance.t", requester="bank_01/second"
                 )
@@ -166,7 +167,7 @@ def test_large_jobs_have_their_own_workers_at_a_lower_priority(run_scenario, lis
             endless_jobs = asyncio.gather(
                 *map(workspace.compute, [job] * 3), return_exceptions=True
             )
-            await wait_until(lambda: any(item.nice() >= 15 for item in list_workers("compute")))
+            await wait_until(lambda: any(map(is_in_background, list_workers("compute"))))
             assert (await run_analysis(escrow, [owner], "FROM alliance.t")).num_rows == 2000
             medium_job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
             medium_bytes = 2 * get_small_input_bytes(escrow.config.memory_bytes, 1)

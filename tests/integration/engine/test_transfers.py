@@ -13,6 +13,7 @@ from consentry.model.plan import Plan, Query
 from tests.integration.engine.harness import (
     create_part_scan,
     create_scan,
+    is_in_background,
     open_workspace,
     read_result,
     wait_until,
@@ -92,7 +93,7 @@ def test_small_scan_finishes_while_endless_bulk_scans_wait(run_scenario, list_wo
         async with open_workspace(escrow) as workspace:
             pulls = [asyncio.create_task(workspace.pull(owner.node, request)) for _ in range(8)]
             await wait_until(lambda: len(list_busy_scanners(list_workers)) == 4)
-            assert [worker.nice() for worker in list_busy_scanners(list_workers)] == [15] * 4
+            assert all(map(is_in_background, list_busy_scanners(list_workers)))
             assert (await workspace.pull(owner.node, encode([SMALL_SCAN]))).parts
             assert not any(pull.done() for pull in pulls)
         await asyncio.gather(*pulls, return_exceptions=True)
