@@ -144,10 +144,10 @@ Eleven differed. Two showed defects of DuckDB 2.0.1 that gave wrong rows in the 
 | 20642740 | `statistics_propagation` removes a `LIMIT` above an outer join or a correlated subquery whose other side it proves empty. `EXISTS` is planned as `count(*) = 1` over `LIMIT 1`, so it became false. The reference was wrong, and right with that optimizer disabled | An escrow, and the reference, disable that optimizer for a statement with `LIMIT` or `EXISTS`. The cost was not measured; Arrow inputs have no statistics |
 | 20630786 | `lag(x ORDER BY k IGNORE NULLS)` over 0, NULL, 20, 30, NULL gives NULL, 0, 20, 30, NULL. The optimizer hides it only if it can drop the argument's order | Refused, with `lead` |
 | 20443366, 20462199, 20572292 | An owner's partial aggregate had no verified SQL form, which the planner noticed after it had chosen the split | The aggregate is not split |
-| 20564083, 20633045 | A task's partial sum exceeded `DECIMAL(38)`, although the total did not | Above 28 digits, tasks exchange the sum's 128-bit state, as DuckDB's threads do, and a DISTINCT sum is not split. An owner's partial sum can still overflow and fail the run: its type is part of the approved flow |
+| 20564083, 20633045 | A task's partial sum exceeded `DECIMAL(38)`, although the total did not | Above 28 digits, tasks exchange the sum's 128-bit state, as DuckDB's threads do, and a DISTINCT sum is not split. |
 | 20482949, 20601989 | No crash. Without the optimizer, the reference's window aggregate is too slow: `sum(DISTINCT x ORDER BY x) OVER ()` takes 0.3 s for 1,000 rows and 0.9 s for 2,000 | That mode is interrupted after 30 s and skipped. The product's result is still compared |
 | 20542924 | No crash. Pooled DuckDB alone takes over 25 s for `sum(DISTINCT x)` over a frame with `EXCLUDE GROUP`, and the check runs it in every mode | Open. `limits.job_timeout_seconds` bounds such a job |
-| 20622971 | In `WHERE a AND b` above a NEAREST join, `b` overflows on rows that `a` excludes. The stages evaluate `b` first. Pooled DuckDB fails on `b` alone | Open: the run fails, and SQL does not define the order. The checker still reports it |
+| 20622971 | In `WHERE a AND b` above a NEAREST join, `b` overflows on rows that `a` excludes. The stages evaluate `b` first. Pooled DuckDB fails on `b` alone | See [below](#expressions-that-fail-on-a-row) |
 
 ### Wrong guesses
 
@@ -157,10 +157,28 @@ Eleven differed. Two showed defects of DuckDB 2.0.1 that gave wrong rows in the 
 
 ## The third run
 
-100,800 new queries on 2768a71: 98,986 compared, 1,748 refused, 62 undefined and 4 differing. None returned a wrong row. All four are open.
+100,800 new queries on 2768a71: 98,986 compared, 1,748 refused, 62 undefined and 4 differing. None returned a wrong row.
 
-| Seed | Difference |
-|---|---|
-| 30410654 | The run fails with "Period must be greater than 0", and the reference does not |
-| 30443260, 30562320 | The run fails with an overflow in a `HUGEINT` or `DECIMAL(38)` addition, and the reference does not |
-| 30643976 | Other bytes were released after the unapproved cells changed. Only the sign bit of three approved NaN values differs. The guess is that the checker's rewrite of the Parquet file changes it |
+| Seed | Cause | Outcome |
+|---|---|---|
+| 30410654 | `time_bucket(a.span, b.k)` became a filter of `a` through `a.k = b.k`, and failed on a row without a match | A derived filter passes the rows on which it fails. `time_bucket` with a variable width stays in the escrow: of 632 functions on boundary values, only its error escapes `TRY` |
+| 30443260 | A task's running sum exceeded 128 bits. So does the reference's, in 7 of 8 row orders | The checker tries row orders for this error too |
+| 30562320 | A constant that is false reached only the left table of a join. The right one's filter overflowed | A constant reaches both, as the first term. The checker had also let DuckDB optimize `count(x + y IS NOT NULL)` away |
+| 30643976 | DuckDB's Parquet writer gives every NaN of a dictionary the sign of the first, which was a changed cell | The checker writes without dictionaries |
+
+## Expressions that fail on a row
+
+These were about 3 in 100,000 queries, too rare to find their kinds. A temporary variant of the generator put one
+term that overflows for some values into every query, and kept those that the reference answers. Of its first 3,000,
+7 were failures of the product alone, and about 25 more passed as failures of an owner's filter. About half of those were
+filters that the planner had derived, which pooled DuckDB never evaluates on that table.
+
+| Kind | Options | Choice |
+|---|---|---|
+| A derived filter | Deriving only total filters; `TRY`, which drops the row; passing the row | Passing it. The first releases a whole table where `k + 1 > 5` selected a few rows. The second returns a result without a row on which the query must fail. The escrow still evaluates the author's term, so no further column leaves. The flow's text changes, so a stored contract with such a filter is refused. None of the 41 reference analyses has one |
+| `a AND b` on one table, where `a` has a lambda or a collation and stays in the escrow | Keeping `b` there too; passing the row | Passing it, which releases fewer rows |
+| An owner's sum of decimals above 28 digits exceeds 38, and the total does not | No partial aggregate; two columns; the 128-bit state | The state. It discloses only the sum, and the flow's text is unchanged |
+| A stage evaluates a term early, or an operand that DuckDB drops | Guarding each term with `CASE`; repeating the run as one job | Repeating it. The causes had nothing in common, and a guard keeps a range condition out of its join. Nearly every failure recurs, so only an input that fits a node's memory is released again |
+
+A filter that the author wrote for one table can still fail on a row that pooled DuckDB skips, mostly because the
+other side of its join is empty. Passing such rows would release the filter's columns for every filter with arithmetic.

@@ -14,11 +14,17 @@ from consentry.planner.database import format_query, parse_statements
 from tests.differential.datasets import describe_tables, write_parts
 from tests.differential.flows import write_changed_parts
 from tests.differential.queries import QueryGenerator, Statement
-from tests.differential.reference import QUERY_ERRORS, Reference, find_difference, select_parameters
+from tests.differential.reference import (
+    ORDER_COUNT,
+    QUERY_ERRORS,
+    SUM_OVERFLOW_MESSAGE,
+    Reference,
+    find_difference,
+    select_parameters,
+)
 from tests.differential.sources import RejectedQueryError
 
 SEEDS_PER_DATASET = 100
-_ORDER_COUNT = 8
 _VECTOR_SIZE = 2048
 _REFERENCE_TIMEOUT_SECONDS = 30  # Without the optimizer, a window aggregate can be quadratic
 _SQL_LENGTH_LIMITS = [600, 900, 900, 1400, 3000]  # A short query finds as much, for less time
@@ -141,7 +147,7 @@ class Checker:
             runs = self._run_target(mode, statement, run_mode, *arguments)
             for run in runs:
                 self._compare(mode, statement, run.table, expected)
-                outcome.modes.append(mode if run.is_mode_used else "plain")
+                outcome.modes.append(run.mode or (mode if run.is_mode_used else "plain"))
 
         check_mode("plain", target.run_plain, statement)
         self._check_reference(statement, expected, outcome)
@@ -180,8 +186,10 @@ class Checker:
             if "no exact form" in str(error):
                 raise _VerdictError("refused", str(error)) from None
             statements = [statement, arguments[0]] if mode == "reuse" else [statement]
-            if mode == "reuse" and self.reference.has_data_error(_select_step(*arguments[:2])):
-                return []  # A saved step is computed in full, even where the query needs less
+            if mode == "reuse":  # A saved step is computed in full, even if the query needs less
+                statements.append(_select_step(*arguments[:2]))
+                if self.reference.has_data_error(statements[-1]):
+                    return []
             if any(map(self.reference.can_fail, statements)):
                 raise _VerdictError(
                     "undefined", "a failure depends on the evaluation order"
@@ -191,20 +199,26 @@ class Checker:
             cause = error
             while isinstance(cause, RefusedError) and cause.__context__ is not None:
                 cause = cause.__context__
+            if SUM_OVERFLOW_MESSAGE in str(cause) and any(
+                map(self.reference.can_overflow_sum, statements)
+            ):
+                raise _VerdictError("undefined", "a sum overflows in some row orders") from None
             raise _VerdictError("differing", f"{mode}: the run failed: {cause!s:.300}") from None
 
     def _has_failing_filter(self, statement, owner):
         """An owner evaluates the approved filter on rows that only other owners' data excludes."""
-        for table, term in self._target.list_filter_terms(statement, owner):
-            sql = f"SELECT count({term}) FROM (SELECT *, '{owner}' AS _owner FROM {owner}.{table})"
+        for table, terms in self._target.list_filter_terms(statement, owner):
+            # Each term reads only the rows that pass the terms before it.
+            value = "".join(f"CASE WHEN {term} THEN " for term in terms) + "1" + " END" * len(terms)
+            sql = f"SELECT sum({value}) FROM (SELECT *, '{owner}' AS _owner FROM {owner}.{table})"
             values = select_parameters(sql, statement.parameters)
-            if self.reference.has_data_error(Statement(sql, sql, values)):
+            if self.reference.has_data_error(Statement(sql, sql, values), is_optimized=False):
                 return True
         return False
 
     def _compare(self, mode, statement, actual, expected):
         if difference := find_difference(actual, expected, statement.is_ordered):
-            for order in range(1, _ORDER_COUNT):
+            for order in range(1, ORDER_COUNT):
                 try:
                     other = self.reference.run(statement, order=order)
                 except QUERY_ERRORS:

@@ -22,6 +22,7 @@ class Run(NamedTuple):
     flows: list[Flow] = ()
     releases: list = ()  # Equal if the same bytes left the owners
     is_mode_used: bool = True  # False if the product chose a plain run instead
+    mode: str = ""  # If it is reported under another mode than the requested one
 
 
 def write_changed_parts(connection, table, paths, other_paths, flows, parameters, directory):
@@ -40,7 +41,9 @@ def write_changed_parts(connection, table, paths, other_paths, flows, parameters
                 f"POSITIONAL JOIN (SELECT other FROM '{other_path}' AS other)"
             )
             values = select_parameters(sql, parameters | {"_owner": owner})
-            connection.execute(f"COPY ({sql}) TO '{changed_path}'", values)
+            # In a dictionary, every NaN gets the sign of the first, which may be a changed cell.
+            options = "DICTIONARY_SIZE_LIMIT 0"
+            connection.execute(f"COPY ({sql}) TO '{changed_path}' ({options})", values)
             changed_paths[owner].append(changed_path)
     return changed_paths
 

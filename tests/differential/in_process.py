@@ -19,6 +19,8 @@ from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, Seg
 from consentry.engine.worker import compute
 from consentry.engine.worker.scans import collect_keys, iter_segments
 from consentry.model.contract import Conditions
+from consentry.model.description import is_data_failure
+from consentry.model.errors import RefusedError
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import (
     FormRequest,
@@ -32,6 +34,7 @@ from consentry.model.plan import (
 from consentry.planner import api
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
+from tests.differential.reference import is_value_error
 from tests.differential.stages import StageRunner
 from tests.integration.engine.harness import create_part_files, describe_part
 from tests.unit.planner.stage_execution import plan_stages
@@ -86,9 +89,9 @@ class InProcessTarget:
         return [Run(table, flows, releases)]
 
     def list_filter_terms(self, statement, owner):
-        """Return each term of a filter that `owner` approves, with its table."""
+        """Return the terms of each filter that `owner` approves, with its table."""
         fragments = _create_plan(self._create_request(statement)[0]).get_fragments(owner)
-        return [(item.table, term.text) for item in fragments for term in item.filter_terms]
+        return [(item.table, [term.text for term in item.filter_terms]) for item in fragments]
 
     def trace_flows(self, statement):
         """Return a plain run that has its flows and releases."""
@@ -102,18 +105,26 @@ class InProcessTarget:
             sizes = {fragment: random.choice(byte_counts) for fragment in plan.fragments}
             if (stage_plan := plan_stages(request, plan, sizes.get)) is None:
                 continue
-            with self._files:
-                runner = StageRunner(stage_plan, parameters, self._files, random)
-                all_keys = api.find_hash_keys(request)
-                for item, *hash_keys in zip(
-                    plan.fragments, all_keys, stage_plan.layouts, strict=True
-                ):
-                    table = self._columns[item.table], self._parts[item.table]
-                    runner.release_fragment(item, *hash_keys, *table)
-                inputs, relations = runner.run_stages()
-                job = _create_job(stage_plan.final, parameters, inputs, relations=relations)
-                runs.append(Run(self._compute_result(job)))
+            try:
+                runs.append(self._run_stages(request, parameters, stage_plan, random))
+            except RefusedError as error:
+                # An escrow repeats the run as one job. Only an error of a value is accepted here,
+                # since that would also hide a stage with invalid SQL.
+                if not is_data_failure(error) or not is_value_error(error.__context__):
+                    raise
+                runs.append(Run(self.run_plain(statement)[0].table, mode="repeated as one job"))
         return runs
+
+    def _run_stages(self, request, parameters, stage_plan, random):
+        fragments, all_keys = _create_plan(request).fragments, api.find_hash_keys(request)
+        with self._files:
+            runner = StageRunner(stage_plan, parameters, self._files, random)
+            for item, *hash_keys in zip(fragments, all_keys, stage_plan.layouts, strict=True):
+                table = self._columns[item.table], self._parts[item.table]
+                runner.release_fragment(item, *hash_keys, *table)
+            inputs, relations = runner.run_stages()
+            job = _create_job(stage_plan.final, parameters, inputs, relations=relations)
+            return Run(self._compute_result(job))
 
     def run_with_keys(self, statement, key_name):
         request, parameters = self._create_request(statement, shared_join_keys=(key_name,))

@@ -13,7 +13,13 @@ from tests.differential.datasets import OWNERS
 
 # Arrow reports an error of a streamed result as its own.
 QUERY_ERRORS = (duckdb.Error, pyarrow.ArrowException, OSError)
-_DATA_ERROR_PATTERN = re.compile(r"(Out of Range|Conversion|Invalid Input) Error")
+_DATA_ERROR_PATTERN = re.compile(
+    r"(Out of Range|Conversion|Invalid Input) Error|Not implemented Error: .*(Period|Month interv)"
+)
+ORDER_COUNT = 8
+SUM_OVERFLOW_MESSAGE = "Overflow in HUGEINT addition"
+# These give the largest running sums of the one column that can reach 128 bits.
+_SORTED_ORDERS = {ORDER_COUNT: "decimal38", ORDER_COUNT + 1: "decimal38 DESC"}
 _LIMIT_PATTERN = re.compile(r"\b(LIMIT|EXISTS)\b", re.IGNORECASE)
 _INTERVAL_PATTERN = re.compile(r"(?:(-?\d+) months )?(?:(-?\d+) days )?(-?)(\d+)(:.*)")
 
@@ -70,13 +76,23 @@ class Reference:
         except QUERY_ERRORS:
             return True
         names = self.connection.execute("FROM duckdb_optimizers()").fetchall()
-        return any(self.has_data_error(statement, [name]) for (name,) in names)
+        return any(self.has_data_error(statement, disabled_optimizers=name) for name in names)
 
-    def has_data_error(self, statement, disabled_optimizers=()):
+    def can_overflow_sum(self, statement):
+        """Return whether a running sum exceeds 128 bits for some order of the rows."""
+        for order in (*range(1, ORDER_COUNT), *_SORTED_ORDERS):
+            try:
+                self.run(statement, order=order)
+            except QUERY_ERRORS as error:
+                if SUM_OVERFLOW_MESSAGE in str(error):
+                    return True
+        return False
+
+    def has_data_error(self, statement, **settings):
         try:
-            self.run(statement, disabled_optimizers=disabled_optimizers)
+            self.run(statement, **settings)
         except QUERY_ERRORS as error:
-            return bool(_DATA_ERROR_PATTERN.match(str(error)))
+            return is_value_error(error)
         return False
 
     def use_order(self, order):
@@ -91,18 +107,24 @@ class Reference:
             )
             for schema in (*OWNERS, "alliance"):
                 self.connection.execute(f"CREATE SCHEMA {schema}")
-            sort_key = ["id", "id DESC"][order] if order < 2 else f"hash(id, {order})"
+            sort_key = ({1: "id DESC"} | _SORTED_ORDERS).get(order, f"hash(id, {order})")
             for table, paths in self.parts.items():
                 reads = {o: f"read_parquet({list(map(str, paths[o]))})" for o in OWNERS}
+                names = self.connection.sql(f"FROM {reads[OWNERS[0]]}").columns
+                is_sorted = order and (order not in _SORTED_ORDERS or "decimal38" in names)
                 union = " UNION ALL ".join(
                     f"SELECT *, '{o}' AS _owner FROM {reads[o]}" for o in OWNERS
                 )
                 for schema, sql in (reads | {"alliance": f"({union})"}).items():
-                    order_clause = f"ORDER BY {sort_key}" if order else ""
+                    order_clause = f"ORDER BY {sort_key}" if is_sorted else ""
                     self.connection.execute(
                         f"CREATE TABLE {schema}.{table} AS FROM {sql} {order_clause}"
                     )
         self.connection.execute(f"USE {catalog}")
+
+
+def is_value_error(error):
+    return bool(_DATA_ERROR_PATTERN.match(str(error)))
 
 
 def select_parameters(sql, values):

@@ -21,8 +21,8 @@ class StubTarget:
 
     flow_check_period = 2
 
-    def __init__(self, sql):
-        self._sql, self._parts = sql, {}
+    def __init__(self, sql, message="Conversion Error"):
+        self._sql, self._message, self._parts = sql, message, {}
 
     def load_table(self, table, paths):
         self._parts[table] = paths
@@ -31,11 +31,11 @@ class StubTarget:
         del self._parts[table]
 
     def list_filter_terms(self, statement, owner):
-        return [("facts_11702", "id > 0")]
+        return [(next(iter(self._parts)), ["id > 0"])]
 
     def run_plain(self, statement):
         if self._sql is None:
-            raise RefusedError(RefusalReason.EXECUTION_FAILED, "bank_01", "Conversion Error")
+            raise RefusedError(RefusalReason.EXECUTION_FAILED, "bank_01", self._message)
         with closing(Reference(self._parts)) as reference:
             return [Run(reference.run(Statement(self._sql, self._sql, {})))]
 
@@ -72,3 +72,22 @@ def test_unordered_rows_are_matched_by_all_digits():
     table = pyarrow.table({"x": [16777216.0, 16777216.25]})
     assert find_difference(table, table.take([1, 0]), is_ordered=False) is None
     assert find_difference(table, table.take([0, 0]), is_ordered=False) is not None
+
+
+@pytest.mark.parametrize(
+    ("summand_sql", "expected_verdict"),
+    [
+        pytest.param(
+            f"(1 - id % 2 * 2)::DECIMAL(1) * '{'9' * 38}'::DECIMAL(38)", "undefined", id="wide"
+        ),
+        pytest.param("amount", "differing", id="narrow"),
+    ],
+)
+def test_overflow_of_a_sum_is_accepted_only_if_a_row_order_has_it(
+    tmp_path, summand_sql, expected_verdict
+):
+    target = StubTarget(None, "Out of Range Error: Overflow in HUGEINT addition")
+    sql = f"SELECT avg({summand_sql}) FROM alliance.facts_0"
+    with closing(Checker(target, {}, tmp_path)) as checker:
+        outcome = checker.check_case(Case(0, Statement(sql, sql, {})))
+    assert outcome.verdict == expected_verdict

@@ -13,6 +13,8 @@ PARAMETERS = {"text": "K1", "number": 2}
 EMPTY_LEFT_JOIN = """
     alliance.facts_0 a LEFT JOIN (
         FROM (SELECT 1 AS id FROM alliance.lookups_0 LIMIT 2) WHERE id > 100) b ON a.id = b.id"""
+LARGEST_DECIMAL = f"{'9' * 28}.{'9' * 10}"
+OVERFLOW = f"+ {2**63 - 1 - 5}"  # For a value above 5
 QUERIES = {
     "collated_parameter": "SELECT id FROM alliance.facts_0 WHERE name = $text COLLATE NOCASE",
     "parameter_in_a_struct": "SELECT {'a': $number, 'b': name}.a + id FROM alliance.facts_0",
@@ -64,6 +66,31 @@ QUERIES = {
         f"WHEN 2 THEN '{'9' * 38}'::DECIMAL(38) ELSE id END) AS total, avg(id) "
         "FROM alliance.facts_0"
     ),
+    "sum_of_one_owner_that_exceeds_38_digits": f"""
+        SELECT sum(
+            CASE WHEN id = 1 THEN '{LARGEST_DECIMAL}'::DECIMAL(38,10)
+            WHEN id = 113 THEN '-{LARGEST_DECIMAL}'::DECIMAL(38,10) ELSE amount END) AS total,
+            sum(amount::DECIMAL(38,2)) FILTER (id < 0) AS no_total
+        FROM alliance.facts_0""",
+    "key_filter_that_fails_on_the_other_table": f"""
+        SELECT f.id FROM range(3) AS r(n) SEMI JOIN alliance.lookups_0 l
+            ON n = l.id AND (n {OVERFLOW}) % 2 = 0, alliance.facts_0 f WHERE f.id = n""",
+    "filter_of_two_tables_that_fails_on_one": f"""
+        SELECT f.id FROM alliance.facts_0 f JOIN unnest([1, 2, 3]) AS r(n) ON f.id = n
+        WHERE (f.id - n + n {OVERFLOW}) % 2 = 0""",
+    "bucket_width_from_a_row_that_a_join_drops": """
+        SELECT f.id FROM (SELECT id, booked, to_days(id::INTEGER) AS width FROM alliance.facts_0) f
+        JOIN (SELECT booked AS start FROM alliance.facts_0 WHERE id = 4) ON booked = start
+        WHERE time_bucket(width, start) > '1970-01-02'""",
+    "filter_after_a_term_that_stays_in_the_escrow": f"""
+        SELECT name FROM alliance.facts_0
+        WHERE list_filter([id], lambda x: x < 5) <> [] AND (id {OVERFLOW}) % 2 = 0""",
+    "cast_after_a_term_that_stays_in_the_escrow": """
+        SELECT id FROM alliance.facts_0
+        WHERE name COLLATE NOCASE = 'k1' AND replace(lower(name), 'k', '')::INTEGER > 0""",
+    "failing_filter_below_a_false_constant": f"""
+        SELECT a.id FROM alliance.lookups_0 a JOIN alliance.facts_0 b USING (account)
+        WHERE (b.id {OVERFLOW}) % 2 = 0 AND $number < 0""",
 }
 REFUSED_QUERIES = {
     "several tables are named 'facts_0'": """

@@ -23,7 +23,8 @@ from consentry.escrow.stages.scheme import Scheme, create_scheme
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.staging import Stager
 from consentry.escrow.stripes import OwnerEstimate
-from consentry.model.errors import ConflictError
+from consentry.model.description import is_data_failure
+from consentry.model.errors import ConflictError, RefusedError
 from consentry.model.flows import Flows
 from consentry.model.plan import Plan
 from consentry.model.runs import ResultReference
@@ -35,6 +36,10 @@ from consentry.runtime.timings import enter_phase
 _PLACEMENT_BYTES_MIN = 512 << 20
 
 _logger = logging.getLogger(__name__)
+
+
+class _StageFailureError(Exception):
+    """Stages evaluate expressions in another order than the author's SQL, and on more rows."""
 
 
 class Jobs:
@@ -63,7 +68,7 @@ class Jobs:
     ) -> ResultReference:
         try:
             return await self._run_attempt(entry, request, reuse, history, may_use_stages=True)
-        except ConflictError as error:  # Some node runs another version
+        except (ConflictError, _StageFailureError) as error:  # A conflict is of DuckDB versions
             _logger.warning("cannot use stages: %s", error, extra={"run_id": request.run_id})
             return await self._run_attempt(entry, request, reuse, history, may_use_stages=False)
 
@@ -86,14 +91,20 @@ class Jobs:
             )
             if scheme is None:
                 return await self._finish_job(execution, reservation, plan, inputs, reuse=reuse)
-            inputs = await compute_stages(
-                self._resources, self._sessions, execution, request, scheme, inputs
-            )
             stages = map(scheme.plan.get_stage, scheme.plan.final_inputs)
             relations = [Relation(stage.name, stage.columns) for stage in stages]
-            return await self._finish_job(
-                execution, reservation, scheme.plan.final, inputs, relations
-            )
+            try:
+                inputs = await compute_stages(
+                    self._resources, self._sessions, execution, request, scheme, inputs
+                )
+                return await self._finish_job(
+                    execution, reservation, scheme.plan.final, inputs, relations
+                )
+            except RefusedError as error:
+                # Most such failures recur in one job, which is too slow for a larger input.
+                if is_data_failure(error) and scheme.byte_count <= self._admission.large_bytes:
+                    raise _StageFailureError("an expression failed on a row") from error
+                raise
 
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
         with self._admission.create_reservation(format_requester(entry.contract)) as reservation:

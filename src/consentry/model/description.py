@@ -7,6 +7,7 @@ from typing import Any
 
 from consentry.model.contract import Contract
 from consentry.model.durations import format_duration
+from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.flows import FragmentFlow, JoinKeyFlow
 from consentry.model.hashes import get_function_hash
 from consentry.model.parameters import get_python_value
@@ -62,6 +63,11 @@ def describe_terms(contract: Contract, owner: str, terms: Iterable[RetentionTerm
                 f"Where {escrows} already keeps cells of {cells}, {owner} sends their keys "
                 "instead. This contract adds nothing to what it keeps."
             )
+
+
+def is_data_failure(error: RefusedError) -> bool:
+    """Return whether an expression failed on a row, in a fragment or in an escrow's SQL."""
+    return error.reason is RefusalReason.EXECUTION_FAILED and "failed on the data" in str(error)
 
 
 def describe_fragment_failure(fragment: Fragment, owner: str) -> str:

@@ -21,6 +21,8 @@ _SUMMABLE_INTEGER_TYPES = INTEGER_TYPES[:-2]
 _SELF_MERGING_AGGREGATES = ("min", "max", "any_value", "bool_and", "bool_or", "bit_and", "bit_or")
 # The sum of such decimals, times 10^scale, fits in 38 digits.
 _AVERAGE_WIDTH_MAX, _AVERAGE_SCALE_MAX = 18, 6
+_SUMMABLE_WIDTH_MAX = 28  # 38 digits hold the sum of 10^10 such decimals
+_DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
 
 def is_distinct_call(call: Expression) -> bool:
@@ -40,7 +42,7 @@ def split_exactly(call: Expression, store: PartialStore) -> Expression:
     if call.name in ("min", "max") and has_exact_equality(call.type):
         return create_generated(call.type, f"{call.name}({{}})", store(call))
     if call.name == "sum" and call.type.startswith("DECIMAL"):
-        return create_generated(call.type, "sum({})", store(call))
+        return _merge_decimal_sums(call, store)
     if call.name == "sum" and arguments[0].type in _SUMMABLE_INTEGER_TYPES:
         return _merge_integer_sums(call, store)
     # Floating-point sums, and the division in an average, would round differently.
@@ -75,11 +77,29 @@ def _merge_integer_sums(call: Expression, store: PartialStore) -> Expression:
     return create_generated(call.type, f"CAST(sum({{}}) AS {call.type})", store(partial))
 
 
+def is_wide_sum(call: Expression) -> bool:
+    """Return whether a partial sum can exceed 38 digits although the total does not."""
+    arguments = call.children[CallClause.ARGUMENTS].children
+    match = _DECIMAL_PATTERN.fullmatch(arguments[0].type)
+    return call.name == "sum" and match is not None and int(match[1]) > _SUMMABLE_WIDTH_MAX
+
+
+def _merge_decimal_sums(call: Expression, store: PartialStore) -> Expression:
+    if not is_wide_sum(call):
+        return create_generated(call.type, "sum({})", store(call))
+    # The state is the unscaled sum in 128 bits, which DuckDB's threads exchange too.
+    partial = create_generated("HUGEINT", "CAST({} EXPORT_STATE AS HUGEINT)", call)
+    unit = f"CAST('1e-{call.type[:-1].partition(',')[2]}' AS {call.type})"
+    return create_generated(
+        call.type, f"(CAST(sum({{}}) AS DECIMAL(38,0)) * {unit})", store(partial)
+    )
+
+
 def _split_average(call: Expression, store: PartialStore) -> Expression:
     """Divide the unscaled sum once, so that a value such as 0.3 is the nearest DOUBLE."""
     arguments, _, condition = call.children
     argument_type, scale = arguments.children[0].type, 0
-    if match := re.fullmatch(r"DECIMAL\((\d+),(\d+)\)", argument_type):
+    if match := _DECIMAL_PATTERN.fullmatch(argument_type):
         width, scale = map(int, match.groups())
         is_supported = width <= _AVERAGE_WIDTH_MAX and scale <= _AVERAGE_SCALE_MAX
     else:

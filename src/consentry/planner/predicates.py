@@ -35,6 +35,8 @@ def can_fail(expression: Expression) -> bool:
     is_function, name = expression.kind == "function", expression.name
     if is_function and name in _DIVISIONS and get_column_indexes(expression.children[1]):
         return True
+    if is_function and name == "time_bucket" and get_column_indexes(expression.children[0]):
+        return True  # Not even TRY catches the error for an invalid width
     is_partial = (
         is_function and (name in _PARTIAL_FUNCTIONS or name.startswith(("json", "->")))
     ) or (name == "CAST" and _is_narrowing(expression.children[0].type, expression.type))

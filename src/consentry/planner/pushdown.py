@@ -3,6 +3,9 @@
 Passing predicates to a relation permits it to add or drop rows that fail them. A predicate that
 reaches the scans along every path, without being weakened, is enforced there, so its conjunct is
 removed from the statement. Any other conjunct stays, and the scans apply only its consequences.
+
+A scan evaluates a predicate on rows that the statement may never reach. Unless the author wrote it
+for those rows, a row on which it fails therefore passes, and the statement decides.
 """
 
 from collections import Counter, defaultdict
@@ -53,10 +56,13 @@ from consentry.planner.relations import (
     list_scans,
     rewrite_relations,
 )
+from consentry.planner.total_expressions import pass_failing_rows
 
 # Each predicate, with the indexes of the statement's conjuncts that rely on its enforcement.
 Predicates = dict[Expression, frozenset[int]]
 
+# Among those indexes, it marks a predicate that the author wrote, unlike a derived one.
+_AUTHORED = frozenset([-1])
 _DERIVED_PREDICATE_COUNT_MAX = 256  # Per relation; bounds the work for large joins
 _DISJUNCTION_SIZE_MAX = 1000  # Nodes; a chain of shared CTEs doubles the size at each level
 _SUBSTITUTION_DEPTH_MAX = 32  # A chain of CTEs can deepen every predicate at each level
@@ -138,15 +144,12 @@ class _Pushdown:
             terms = (combine_predicates("AND", items) for items in alternatives)
             disjunction = combine_predicates("OR", terms)
             if not exceeds_size(disjunction, _DISJUNCTION_SIZE_MAX):
-                _add_predicates(merged, [disjunction])
+                _add_predicates(merged, [disjunction], _AUTHORED)
         return merged
 
     def _visit(self, relation: Relation, predicates: Predicates) -> None:
         if isinstance(relation, Scan):
-            # One fragment serves all copies that the binder made of a table reference.
-            is_only_copy = self._read_counts[relation.read_index] == 1
-            accepted = self._select(predicates, lambda p: is_only_copy and has_sql_form(p))
-            self.scan_filters[relation] = tuple(accepted)
+            self.scan_filters[relation] = self._select_scan_filters(relation, predicates)
             return
         if isinstance(relation, Domain):  # The join decides which rows of this input matter
             self._select(predicates, lambda _: False)
@@ -162,6 +165,22 @@ class _Pushdown:
         for child in relation.inputs:
             self._received[child].append(predicates)
 
+    def _select_scan_filters(self, scan: Scan, predicates: Predicates) -> tuple[Expression, ...]:
+        # One fragment serves all copies that the binder made of a table reference.
+        is_only_copy = self._read_counts[scan.read_index] == 1
+        accepted = self._select(predicates, lambda p: is_only_copy and has_sql_form(p))
+        filters, follows_retained_term = [], False
+        for predicate, conjuncts in predicates.items():
+            if predicate not in accepted:
+                follows_retained_term = True  # It may exclude the rows on which a later one fails
+            elif conjuncts >= _AUTHORED and not follows_retained_term:
+                filters.append(predicate)
+            else:
+                filters.append(pass_failing_rows(predicate))
+                if filters[-1] != predicate:
+                    self.retained |= conjuncts
+        return tuple(sorted(filters, key=lambda p: bool(get_column_indexes(p))))  # Constants first
+
     def _pass_through(self, relation: Relation, predicates: Predicates) -> Predicates:
         """Return the predicates for each input of `relation`."""
         if isinstance(relation, Filter):
@@ -169,7 +188,7 @@ class _Pushdown:
             for predicate, index in zip(
                 relation.predicates, relation.conjunct_indexes, strict=True
             ):
-                _add_predicates(own, [predicate], frozenset([] if index is None else [index]))
+                _add_predicates(own, [predicate], _AUTHORED.union([] if index is None else [index]))
             self.visit_counts.update({i for i in relation.conjunct_indexes if i is not None})
             for predicate, conjuncts in predicates.items():
                 _add_predicates(own, [predicate], conjuncts)
@@ -197,6 +216,9 @@ class _Pushdown:
         )
         to_left = {p: c for p, c in accepted.items() if is_within(p, left_columns)}
         to_right = {p: c for p, c in accepted.items() if p not in to_left}
+        # If a constant is false, no row of either input matters.
+        _add_predicates(to_right, [p for p in accepted if not get_column_indexes(p)])
+        authored = {*join.conditions, *(p for p, c in predicates.items() if c >= _AUTHORED)}
         outer = [p for p in predicates if join.outputs_right or is_within(p, left_columns)]
         if _requires_match(join, list(predicates), right_columns):
             right_facts = [shift_columns(fact, width) for fact in self._facts[right]]
@@ -216,6 +238,8 @@ class _Pushdown:
                 facts = [*to_left, *self._facts[left]]
                 keys = [c for c in join.conditions if is_exact_equality(c)]
                 _add_predicates(to_right, derive_predicates(facts, facts + keys, right_columns))
+        for target in (to_left, to_right):
+            _add_predicates(target, [p for p in target if p in authored], _AUTHORED)
         self._received[left].append(to_left)
         self._received[right].append({shift_columns(p, -width): c for p, c in to_right.items()})
 

@@ -19,6 +19,9 @@ _FUNCTIONS = frozenset(
     year quarter month week day hour minute dayofweek dayofmonth dayofyear isodow isoyear
     yearweek""".split()  # noqa: SIM905
 ).union(COMPARISONS)
+# Also total, and common in a filter on a join key. A safe form admits none of them.
+_KEY_FUNCTIONS = ("hash", "md5", "sha256", "concat", "||")
+_PATTERN_FUNCTIONS = ("regexp_matches", "regexp_full_match")  # With a constant pattern
 _DOUBLE_FUNCTIONS = ("/", "floor", "ceil")
 _SMALL_INTEGER = re.compile(r"[1-9]\d{0,8}")
 _TIME_UNIT = re.compile(r"'(year|quarter|month|week|day|hour|minute)'", re.IGNORECASE)
@@ -48,6 +51,30 @@ def find_partial_operation(expression: Expression, digit_count_max: int = 39) ->
         return expression
     parts = (find_partial_operation(child, digit_count_max) for child in expression.children)
     return next(filter(None, parts), None)
+
+
+def pass_failing_rows(predicate: Expression) -> Expression:
+    """Return a predicate that is true where `predicate` is true or fails."""
+    if not _has_partial_operation(predicate):
+        return predicate
+    true, false = (Expression("constant", "BOOLEAN", name) for name in ("true", "false"))
+    test = Expression("operator", "BOOLEAN", "COALESCE", (predicate, false))
+    attempt = Expression("operator", "BOOLEAN", "TRY", (test,))
+    return Expression("operator", "BOOLEAN", "COALESCE", (attempt, true))
+
+
+def _has_partial_operation(expression: Expression) -> bool:
+    name, children = expression.name, expression.children
+    if expression.kind == "column" or name in ("TRY", "TRY_CAST") or not children:
+        return name == "TRY_CAST" and _has_partial_operation(children[0])
+    if not get_column_indexes(expression):
+        return False
+    is_total = (
+        _is_total_operation(expression, 39)
+        or name in _KEY_FUNCTIONS
+        or (name in _PATTERN_FUNCTIONS and not get_column_indexes(*children[1:]))
+    )
+    return not is_total or any(map(_has_partial_operation, children))
 
 
 def list_constants(expression: Expression) -> list[Expression]:

@@ -129,6 +129,17 @@ def test_group_size_counts_the_rows_of_all_buckets(alliance, analyst, pooled):
     assert_refused(refused, "postcondition_failed")
 
 
+def test_run_whose_stage_fails_on_a_row_is_repeated_as_one_job(alliance, analyst, pooled):
+    # DuckDB drops this sort key, but a stage computes the operands of each aggregate.
+    key = f"t.transaction_id + {2**63 - 1}"
+    aggregate = f"histogram(t.channel ORDER BY {key})::VARCHAR"
+    sql = ACCOUNT_JOIN_SQL.replace("avg(t.amount * a.risk_score)", aggregate)
+    run = assert_pooled_result(analyst, pooled, create_contract(sql=sql))
+
+    releases = list_releases(alliance, run)
+    assert {"buckets" in item.details for item in releases} == {True, False}
+
+
 def test_buckets_of_a_dead_node_run_elsewhere(alliance, analyst, pooled):
     alliance.kill_node("bank_04", 1)
     try:

@@ -1,4 +1,4 @@
-"""An owner's filter on a join key converts rows that the join would drop."""
+"""An owner's filter converts rows that a join would drop."""
 
 import datetime
 
@@ -10,7 +10,7 @@ from tests.integration.consent.helpers import TIMEOUT_SECONDS, assert_refused, c
 YEARS = {"bank_01": [2026], "bank_02": [2026, 2999]}
 SQL = """
     SELECT count(*) AS row_count FROM bank_01.events a JOIN bank_02.events b USING (event_time)
-    WHERE a.event_time > '2020-01-01 00:00:00'::{type}
+    WHERE {table}.event_time > '2020-01-01 00:00:00'::{type}
 """
 
 
@@ -21,18 +21,19 @@ def load_events(alliance):
         alliance.connect(bank, "admin").load_table("events", table)
 
 
-def submit_comparison(analyst, type_name):
-    sql = SQL.format(type=type_name)
+def submit_comparison(analyst, table, type_name):
+    sql = SQL.format(table=table, type=type_name)
     return analyst.submit(create_contract(owners=list(YEARS), sql=sql, parameters={}))
 
 
 def test_refusal_names_the_range_of_nanosecond_timestamps(analyst):
-    run = submit_comparison(analyst, "TIMESTAMP_NS")
+    run = submit_comparison(analyst, "b", "TIMESTAMP_NS")
     message = str(assert_refused(run, "execution_failed", "bank_02"))
     assert "filter on events compares with a TIMESTAMP_NS" in message
     assert "2999" not in message
 
 
-def test_suggested_comparison_is_delivered(analyst):
-    result = submit_comparison(analyst, "TIMESTAMP").fetch_result(TIMEOUT_SECONDS)
+@pytest.mark.parametrize(("table", "type_name"), [("b", "TIMESTAMP"), ("a", "TIMESTAMP_NS")])
+def test_comparison_within_the_range_of_its_own_table_is_delivered(analyst, table, type_name):
+    result = submit_comparison(analyst, table, type_name).fetch_result(TIMEOUT_SECONDS)
     assert result.to_pylist() == [{"row_count": 1}]

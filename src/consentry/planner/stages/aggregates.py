@@ -1,6 +1,5 @@
 """Brings aggregates into one form, and splits their calls into partial and merging calls."""
 
-import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
@@ -9,7 +8,7 @@ from msgspec import structs
 
 from consentry.planner.bound_plans import convert_plan
 from consentry.planner.database import RESERVED_PREFIX, SqlError, bind_query
-from consentry.planner.decomposition import is_distinct_call
+from consentry.planner.decomposition import is_distinct_call, is_wide_sum
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
     CallClause,
@@ -34,7 +33,6 @@ _SELF_MERGING_AGGREGATES = frozenset(
     "any_value bit_and bit_or bit_xor bool_and bool_or max min sum".split()  # noqa: SIM905
 )
 _ROW_FIELD_PREFIX = f"{RESERVED_PREFIX}_field_"  # Of a struct of hashable values
-_SUMMABLE_WIDTH_MAX = 28  # 38 digits hold the sum of 10^10 such decimals
 _DISTINCT_AGGREGATES = ("count", "sum")  # These add up over disjoint sets of values
 
 
@@ -142,12 +140,6 @@ def get_arguments(call: Expression) -> tuple[Expression, ...]:
     return call.children[CallClause.ARGUMENTS].children
 
 
-def _is_wide_sum(call: Expression) -> bool:
-    """Return whether a partial sum can exceed 38 digits although the total does not."""
-    match = re.fullmatch(r"DECIMAL\((\d+),\d+\)", get_arguments(call)[0].type)
-    return call.name == "sum" and match is not None and int(match[1]) > _SUMMABLE_WIDTH_MAX
-
-
 def split_call(call: Expression) -> SplitCall | None:
     """Split a plain call. Return None if its partial values would grow with the input."""
     if call.kind != "aggregate" or call.children[CallClause.ARGUMENT_ORDER].children:
@@ -161,7 +153,7 @@ def split_call(call: Expression) -> SplitCall | None:
     if call.name in ("count", "count_star"):
         template = "CAST(coalesce(sum({}), 0) AS BIGINT)"
         return SplitCall(call, template, template, distinct_argument)
-    if call.name in _SELF_MERGING_AGGREGATES and len(arguments) == 1 and not _is_wide_sum(call):
+    if call.name in _SELF_MERGING_AGGREGATES and len(arguments) == 1 and not is_wide_sum(call):
         template = f"CAST({call.name}({{}}) AS {call.type})"
         return SplitCall(call, template, template, distinct_argument)
     if (form := find_state_form(call)) is None:
