@@ -26,6 +26,8 @@ _OPTIONAL_REWRITES = (
     "partial_aggregate_pushdown,distinct_aggregate_rewrite,aggregate_reuse,self_join_aggregate,"
     "unnest_rewriter,late_materialization,compressed_materialization,statistics_propagation"
 )
+# It joins one aggregation per DISTINCT argument, in 1.3 to 1.5 times the CPU time of one operator.
+_SLOW_REWRITE = "distinct_aggregate_rewrite"
 _LIMIT_PATTERN = re.compile(r"\b(LIMIT|FETCH|EXISTS)\b", re.IGNORECASE)  # EXISTS implies a limit
 
 _applied_settings: dict[str, object] = {}
@@ -42,6 +44,7 @@ def _get_database() -> Cursor:
             "autoload_known_extensions": False,
             "python_enable_replacements": False,
             "temp_directory": "",
+            "disabled_optimizers": _SLOW_REWRITE,
             # An internal error in one scan must not fail the other streams of a sender.
             "disable_database_invalidation": True,
         }
@@ -131,11 +134,11 @@ def preserve_limits(sql: str) -> Iterator[None]:
     and then removes a limit above it. A correlated subquery is such a join too.
     """
     if _LIMIT_PATTERN.search(sql):
-        apply_settings(disabled_optimizers="statistics_propagation")
+        apply_settings(disabled_optimizers=f"{_SLOW_REWRITE},statistics_propagation")
     try:
         yield
     finally:
-        apply_settings(disabled_optimizers="")
+        apply_settings(disabled_optimizers=_SLOW_REWRITE)
 
 
 def retry_internal_error(execute: Callable[[], ResultT]) -> ResultT:
@@ -147,7 +150,7 @@ def retry_internal_error(execute: Callable[[], ResultT]) -> ResultT:
         try:
             return execute()
         finally:
-            apply_settings(disabled_optimizers="")
+            apply_settings(disabled_optimizers=_SLOW_REWRITE)
 
 
 @lru_cache(maxsize=256)

@@ -36,12 +36,18 @@ from consentry.planner.group_checks import (
     omit_small_groups,
     rewrite_sums,
 )
+from consentry.planner.group_filters import filter_small_groups
 from consentry.planner.group_sizes import append_size, create_size_query, measure_groups
 from consentry.planner.inference.reductions import reduce_fragments
 from consentry.planner.join_order import has_many_cross_products
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
-from consentry.planner.relation_sql import add_measured_sql, can_format_relation, format_relation
+from consentry.planner.relation_sql import (
+    add_measured_sql,
+    can_format_relation,
+    format_relation,
+    list_iterated_reads,
+)
 from consentry.planner.relations import (
     Aggregate,
     Relation,
@@ -192,7 +198,11 @@ class Planner:
 
         root = unshare_scans(rewrite_relations(draft.root, store_step))
         columns = draft.query.bound.columns
-        if draft.is_generated:
+        is_generated = draft.is_generated
+        if draft.can_be_generated:
+            unfiltered, root = root, filter_small_groups(root)
+            is_generated |= root is not unfiltered or bool(list_iterated_reads(root))
+        if is_generated:
             sql = format_relation(root, [column.name for column in columns], format_scan)
         else:
             sql = self._format_statement(draft, step_queries)

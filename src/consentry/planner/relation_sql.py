@@ -74,6 +74,15 @@ def can_format_relation(root: Relation, column_count: int) -> bool:
     return True
 
 
+def list_iterated_reads(root: Relation) -> list[Relation]:
+    """Return the tables in recursive terms, which are written as materialized CTEs.
+
+    DuckDB keeps a join's hash table across iterations for a CTE, but not for an Arrow stream.
+    """
+    terms = (item.inputs[1] for item in list_relations([root]) if isinstance(item, Recursion))
+    return [item for item in list_relations(terms) if isinstance(item, Scan | Stored)]
+
+
 class _Formatter:
     def __init__(self, root: Relation, column_count: int, format_scan: ScanFormatter) -> None:
         self.root = root = order_joins(root) if has_many_cross_products(root) else root
@@ -86,6 +95,7 @@ class _Formatter:
             raise UnsupportedError("a part of a recursive term has no rows of its own")
         self._demands = trace_columns({root: demand_columns(range(column_count))})
         consumer_counts = Counter(child for relation in relations for child in relation.inputs)
+        iterated_reads = list_iterated_reads(root)
         depths: dict[Relation, int] = {}
         open_recursions: dict[Relation, set[int]] = {}  # Whose working tables a relation reads
         for relation in relations:
@@ -102,7 +112,7 @@ class _Formatter:
             if isinstance(relation, Recursion):
                 recursions.discard(relation.cte_index)
                 name = f"_recursion_{relation.cte_index}"
-            elif consumer_counts[relation] < 2:
+            elif consumer_counts[relation] < 2 and relation not in iterated_reads:
                 self.sources[relation] = f"({sql})"
                 continue
             if recursions:

@@ -2,7 +2,12 @@
 
 from collections.abc import Sequence
 
-from consentry.planner.expressions import CallClause, Expression, has_exact_equality
+from consentry.planner.expressions import (
+    CallClause,
+    Expression,
+    get_column_indexes,
+    has_exact_equality,
+)
 from consentry.planner.lineage import SUMMARIZING_AGGREGATES
 from consentry.planner.relations import (
     Aggregate,
@@ -30,11 +35,15 @@ def find_ordered_relations(roots: Sequence[Relation]) -> set[Relation]:
     return ordered
 
 
+def ignores_input_order(aggregate: Aggregate) -> bool:
+    has_exact_keys = all(has_exact_equality(key.type) for key in aggregate.keys)
+    return has_exact_keys and all(map(_ignores_order, aggregate.aggregates))
+
+
 def _list_ordered_inputs(relation: Relation, is_ordered: bool) -> Sequence[Relation]:
     match relation:
         case Aggregate():
-            has_exact_keys = all(has_exact_equality(key.type) for key in relation.keys)
-            is_ordered = not (has_exact_keys and all(map(_ignores_order, relation.aggregates)))
+            is_ordered = not ignores_input_order(relation)
         case Join() if relation.kind != "POSITIONAL" and not relation.is_asof:
             if not relation.outputs_right:
                 return relation.inputs[:is_ordered]
@@ -48,7 +57,8 @@ def _list_ordered_inputs(relation: Relation, is_ordered: bool) -> Sequence[Relat
 def _ignores_order(call: Expression) -> bool:
     """The last digit of a floating-point sum may differ, as it does between thread counts."""
     if call.kind != "aggregate":
-        return call.kind == "clause"  # It measures a group's size
+        # The planner's own calls measure groups or merge partial aggregates.
+        return call.kind == "clause" or not get_column_indexes(call)
     arguments = call.children[CallClause.ARGUMENTS].children
     return call.name in _COMMUTATIVE_AGGREGATES or (
         call.name in _SELECTING_AGGREGATES and has_exact_equality(arguments[0].type)

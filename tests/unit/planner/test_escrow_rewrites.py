@@ -1,0 +1,44 @@
+import pytest
+
+from tests.unit.planner.join_queries import create_alliance
+
+TRACE = """
+WITH RECURSIVE reached(id, hop) AS (
+  SELECT 1::BIGINT, 0 UNION ALL
+  SELECT p.id + 1, hop + 1 FROM reached r JOIN alliance.payments p USING (id) WHERE hop < 5)
+FROM reached
+"""
+
+
+@pytest.fixture(scope="module")
+def banks():
+    return create_alliance("integer")
+
+
+@pytest.mark.parametrize(
+    ("items", "clauses", "is_filtered"),
+    [
+        ("account, sum(amount)", "GROUP BY 1 HAVING count(DISTINCT _owner) >= 2", True),
+        ("account, avg(id)", "GROUP BY 1 HAVING count(DISTINCT name) > 2", True),
+        ("account, id % 2", "GROUP BY 1, 2 HAVING count(DISTINCT amount) >= 2 OR true", False),
+        ("account, id % 2", "GROUP BY 1, 2 HAVING count(DISTINCT amount) >= 2", True),
+        ("account", "GROUP BY 1 HAVING count(DISTINCT name) FILTER (id > 9) >= 2", True),
+        ("account", "GROUP BY 1 HAVING count(DISTINCT name) < 2", False),
+        ("account", "GROUP BY 1 HAVING sum(DISTINCT id) >= 20", False),
+        ("account", "GROUP BY 1 HAVING count(DISTINCT name) >= count(*)", False),
+        ("account", "GROUP BY ROLLUP (account) HAVING count(DISTINCT name) >= 3", False),
+        ("account, list(id ORDER BY id)", "GROUP BY 1 HAVING count(DISTINCT name) >= 2", False),
+    ],
+)
+def test_groups_are_counted_before_their_distinct_values(banks, items, clauses, is_filtered):
+    sql = f"SELECT {items} FROM alliance.payments {clauses}"
+    plan = banks.plan(sql)
+    assert ("SEMI JOIN" in plan.queries[0].sql) == is_filtered
+    banks.assert_matches_pooled(plan, sql)
+    banks.assert_matches_pooled(plan.apply_unmeasured_sql(), sql)
+
+
+def test_recursive_term_reads_a_materialized_fragment(banks):
+    plan = banks.plan(TRACE)
+    assert "_shared_0 AS MATERIALIZED" in plan.queries[0].sql
+    banks.assert_matches_pooled(plan, TRACE)
