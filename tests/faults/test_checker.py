@@ -255,7 +255,9 @@ VIOLATIONS = {
         "without_a_term": add_cells_without_a_term,
         "of_another_column": lambda s: add_cells(s, "filling", 100).update(columns=["batch"]),
         "keys_without_cells": lambda s: add_cells(s, "opening", 100, ["account_id"]),
-        "keys_for_another_node": lambda s: add_reuse_of_cells(s)["details"].update(receiver="e/1"),
+        "keys_for_another_escrow": lambda s: add_reuse_of_cells(s)["details"].update(
+            receiver="f/0"
+        ),
         "keys_after_the_expiry": lambda s: add_reuse_of_cells(s, retained_until=120),
         "cells_while_revoked": lambda s: (
             s.add_revocation(90, RETENTION_SCOPE),

@@ -132,12 +132,13 @@ class AnnounceResult(Request[None], frozen=True):
 
 
 class Stripe(Struct, frozen=True, array_like=True):
-    """A range of the parts of a snapshot. Its other fields only rank the stream at the owner."""
+    """A range of the parts of a snapshot. `count` and `size_class` only rank the stream."""
 
     start: Annotated[int, Meta(ge=0)] = 0
     end: Annotated[int, Meta(ge=0)] | None = None
     count: Annotated[int, Meta(ge=1, le=64)] = 1  # Of the input's stripes
     size_class: Annotated[int, Meta(ge=0)] | None = None  # From the owner's `InputEstimate`
+    part_ids: tuple[str, ...] = ()  # From that estimate too. If there are any, the range is ignored
 
 
 class InputRequest(Struct, frozen=True):
@@ -146,6 +147,7 @@ class InputRequest(Struct, frozen=True):
     keys: JoinKeys | None = None  # For the target of a `KeyFlow`
     is_first_hop: bool = False  # With `keys`: asks for `KeyFlow.first_hop_sql`
     is_matched: bool = False  # For the target of a `LocalJoin`, whose check has passed
+    is_repeatable: bool = False  # Asks for the same rows from any replica, so for no local join
     # Asks for a selection of cells instead of rows, and lists those that the node holds
     cells: Annotated[tuple[CellSet, ...], Meta(max_length=CELL_SET_COUNT_MAX)] | None = None
 

@@ -8,33 +8,42 @@ from collections.abc import Sequence
 import msgspec
 from msgspec import Struct
 
+from consentry.engine.interface import SetRead
 from consentry.engine.messages import Segment, SegmentFile
 from consentry.model.plan import Column
 from consentry.model.retention import StoredCellSet
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _FOOTER = struct.Struct("<II")  # Size of the index, format version
-
-
-class OpenCellSet(Struct, frozen=True, array_like=True):
-    file_index: int  # In `LoadRequest.files`
-    stored: StoredCellSet
 
 
 class LoadRequest(Struct, frozen=True, kw_only=True):
     data: SegmentFile  # The owner's answer
     columns: tuple[Column, ...]
-    files: list[io.FileIO]
-    retained: list[OpenCellSet]  # In the order of the request to the owner
+    retained: list[tuple[str, StoredCellSet]]  # As in `CellLoad`
+    files: dict[str, io.FileIO]  # This node's objects, by id
+    copies: list[tuple[list[int], SegmentFile]]  # As in `CellLoad`
     output: io.FileIO  # An empty file for the selected rows
     target: io.FileIO  # An empty file for the cells to retain
     target_bytes_max: int
 
 
+class CopyRequest(Struct, frozen=True):
+    """Asks for the selected cells of this node's sets, for another node."""
+
+    columns: tuple[Column, ...]
+    reads: list[SetRead]
+    files: dict[str, io.FileIO]  # By object id
+    output: io.FileIO
+
+
 class LoadOutput(Struct, frozen=True):
-    segments: list[Segment] | None  # None if the one set in `set_indexes` is missing or damaged
-    set_indexes: list[int]  # The retained sets that were read
-    stored: list[StoredCellSet]
+    """Its fields are those of `LoadedCells`."""
+
+    segments: list[Segment] | None = None
+    object_ids: list[str] = []
+    reads: list[SetRead] = []
+    stored: list[StoredCellSet] = []
     object_bytes: int = 0
 
 

@@ -6,17 +6,22 @@ import io
 import os
 import shutil
 import tempfile
+from collections.abc import Sequence
+from typing import cast
 
-from consentry.engine.cell_messages import LoadOutput, LoadRequest, OpenCellSet, read_index
+from consentry.engine.cell_messages import CopyRequest, LoadOutput, LoadRequest, read_index
 from consentry.engine.config import DISK_RESERVE_BYTES, EngineConfig
-from consentry.engine.interface import CellLoad
+from consentry.engine.interface import CellLoad, OutgoingStream, SetRead
 from consentry.engine.messages import LimitError, SegmentFile
+from consentry.engine.outgoing import Stream
 from consentry.engine.pools import ExclusivePool
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor
 from consentry.engine.workers import Worker
 from consentry.model.errors import UnavailableError
+from consentry.model.plan import Column
 from consentry.model.retention import StoredCellSet
+from consentry.model.tasks import wait_for_first
 from consentry.runtime.priority import Priority
 
 
@@ -50,33 +55,69 @@ class FileCellStore:
         except OSError as error:
             raise UnavailableError(f"cannot stage the cells: {error.strerror}") from None
 
-    async def load_cells(self, data: SegmentFile, load: CellLoad, output: io.FileIO) -> LoadOutput:
+    async def load_cells(
+        self,
+        load: CellLoad,
+        data: SegmentFile,
+        copies: list[tuple[list[int], SegmentFile]],
+        output: io.FileIO,
+    ) -> LoadOutput:
         with contextlib.ExitStack() as stack:
-            object_ids = dict.fromkeys(object_id for object_id, _ in load.retained)
-            file_indexes = {object_id: index for index, object_id in enumerate(object_ids)}
             target, target_bytes_max = self._create_target(load)
             request = LoadRequest(
                 data=data,
                 columns=load.columns,
+                retained=load.retained,
+                files={key: stack.enter_context(self._open_object(key)) for key in load.local_ids},
+                copies=copies,
                 output=output,
                 target=stack.enter_context(target),
                 target_bytes_max=target_bytes_max,
-                files=[stack.enter_context(self._open_object(item)) for item in object_ids],
-                retained=[OpenCellSet(file_indexes[key], stored) for key, stored in load.retained],
             )
-            priority = Priority(load.requester, data.byte_count)
-            async with self._pool.acquire(priority=priority) as worker:
-                activity = Activity(
-                    requester=load.requester,
-                    worker=worker,
-                    files=[output],
-                    memory_bytes_max=self._config.scanner_memory_bytes,
-                )
-                try:
-                    async with self._supervisor.supervise(activity):
-                        return await worker.call("loader:load_cells", (request,), LoadOutput)
-                except LimitError as error:
-                    raise UnavailableError(f"the loader exceeded {error}") from None
+            priority = Priority(load.requester, load.run_bytes)
+            return await self._call_loader("loader:load_cells", request, priority)
+
+    async def send_cells(
+        self,
+        stream: OutgoingStream,
+        columns: tuple[Column, ...],
+        reads: Sequence[SetRead],
+        priority: Priority,
+    ) -> Sequence[str]:
+        connection = cast("Stream", stream)
+
+        async def wait_for_reset() -> LoadOutput:
+            await asyncio.wait([connection.finished])
+            raise UnavailableError("the stream was aborted")
+
+        with contextlib.ExitStack() as stack:
+            object_ids = {read.object_id for read in reads}
+            files = {key: stack.enter_context(self._open_object(key)) for key in object_ids}
+            file = stack.enter_context(self.create_output_file())
+            request = CopyRequest(columns, list(reads), files, file)
+            # The keys are those of another node's attempt, whose end resets the stream.
+            copying = self._call_loader("loader:copy_cells", request, priority)
+            output = await wait_for_first([wait_for_reset(), copying])
+            if output.segments is None:
+                return output.object_ids
+            await connection.send_files([[SegmentFile(file, output.segments)]], priority)
+        return ()
+
+    async def _call_loader(
+        self, function: str, request: LoadRequest | CopyRequest, priority: Priority
+    ) -> LoadOutput:
+        async with self._pool.acquire(priority=priority) as worker:
+            activity = Activity(
+                requester=priority.requester,
+                worker=worker,
+                files=[request.output],
+                memory_bytes_max=self._config.scanner_memory_bytes,
+            )
+            try:
+                async with self._supervisor.supervise(activity):
+                    return await worker.call(function, (request,), LoadOutput)
+            except LimitError as error:
+                raise UnavailableError(f"the loader exceeded {error}") from None
 
     def _open_object(self, object_id: str) -> io.FileIO:
         """A missing object reads as an empty one, which is damaged."""
@@ -92,7 +133,7 @@ class FileCellStore:
             # Twice the reserve, so that retained cells never take the space that jobs need to start
             free_bytes = shutil.disk_usage(self._directory).free - 2 * DISK_RESERVE_BYTES
             if (byte_count := min(load.object_bytes_max, free_bytes)) > 0:
-                return io.FileIO(self._directory / load.object_id, "x"), byte_count
+                return io.FileIO(self._directory / load.object_id, "w"), byte_count
         return io.FileIO(os.devnull), 0
 
     async def _create_worker(self) -> Worker:

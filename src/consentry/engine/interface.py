@@ -64,7 +64,9 @@ class ScanEstimate(Struct, frozen=True):
 class CellScan(Struct, frozen=True, kw_only=True):
     """Makes a scan output a selection, keys and missing cells, for `Workspace.load_cells`."""
 
-    projection: str  # From `find_projection`
+    filter_sql: str  # Counts the selected rows, like `Fragment.count_sql`
+    condition_sql: str | None  # Of a `LocalJoin` that narrows them
+    derivation: str  # From `find_derivation`
     secret: bytes  # From which the keys of this table and escrow derive
     contract_id: str
     retained: dict[int, CellSet]  # Those whose keys may be sent, by index in the request
@@ -99,6 +101,8 @@ class InputEstimate(Struct, frozen=True):
     size_class: int  # The expected Arrow size, as a power of two
     # The part indexes at which the second and later stripes start. They have similar row counts.
     stripe_starts: tuple[int, ...]
+    # If the owner would answer with cells: the parts whose bounds do not exclude the row filter
+    part_ids: tuple[str, ...] = ()
 
 
 class StagedPart(Struct, frozen=True):
@@ -106,6 +110,7 @@ class StagedPart(Struct, frozen=True):
 
     part_id: str
     byte_count: int  # Uncompressed Arrow size
+    has_cells: bool = False  # Only `Workspace.load_cells` can read it
 
 
 class StagedStream(Struct, frozen=True):
@@ -115,20 +120,35 @@ class StagedStream(Struct, frozen=True):
     estimates: tuple[InputEstimate, ...] = ()
 
 
+class SetRead(Struct, frozen=True, array_like=True):
+    """Asks another node of the escrow for the selected cells of one of its sets."""
+
+    set_index: int  # In `CellLoad.retained`
+    object_id: str
+    stored: StoredCellSet
+    selection: bytes
+    keys: dict[str, bytes]  # By column
+
+
 class CellLoad(Struct, frozen=True, kw_only=True):
     part: StagedPart  # The output of a scan with a `CellScan`
     columns: tuple[Column, ...]
     retained: list[tuple[str, StoredCellSet]]  # As in the request, with the id of each one's object
+    local_ids: tuple[str, ...]  # Those of the objects that are on this node
+    # For each node that has answered `LoadedCells.reads`: their set indexes, and its answer
+    copies: list[tuple[list[int], StagedPart]] = []
     object_id: str  # For the new cells that have a term
     object_bytes_max: int  # Past this size, or on a full disk, no new cell is kept
     requester: str
+    run_bytes: int  # The load queues by this size
 
 
 class LoadedCells(Struct, frozen=True):
-    part: StagedPart | None  # None if the sets in `set_indexes` are missing or damaged
-    set_indexes: list[int]  # Those of `CellLoad.retained` that were read
-    stored: list[StoredCellSet]  # The contents of the new object
-    object_bytes: int
+    part: StagedPart | None  # None if there are `reads`, or if `object_ids` are damaged
+    object_ids: list[str] = []  # Those that were read
+    reads: list[SetRead] = []  # The load must be repeated with the answers to these
+    stored: list[StoredCellSet] = []  # The contents of the new object
+    object_bytes: int = 0
 
 
 class StagedInput(Struct, frozen=True):
@@ -252,6 +272,9 @@ class Workspace(Protocol):
     ) -> None:
         """Send each group as one input of `stream`, which `stop` resets."""
 
+    def divide_part(self, part: StagedPart, byte_count_max: int) -> list[StagedPart]:
+        """Replace `part` with consecutive parts of about that Arrow size. No row is copied."""
+
     def delete_parts(self, parts: Iterable[StagedPart]) -> None:
         """Free the disk space of `parts`. An operation that is reading one may fail."""
 
@@ -272,7 +295,7 @@ class Workspace(Protocol):
 
 
 class CellStore(Protocol):
-    """The objects of retained cells on this node's disk. It holds none of their keys."""
+    """The objects of retained cells on this node's disk. It stores none of their keys."""
 
     def list_objects(self) -> list[str]: ...
 
@@ -280,6 +303,15 @@ class CellStore(Protocol):
         """Return no set if the object is missing or its index is damaged."""
 
     async def delete_object(self, object_id: str) -> None: ...
+
+    async def send_cells(
+        self,
+        stream: OutgoingStream,
+        columns: tuple[Column, ...],
+        reads: Sequence[SetRead],
+        priority: Priority,
+    ) -> Sequence[str]:
+        """Answer `reads` with one input, or return the ids of missing or damaged objects."""
 
 
 class Engine(Protocol):

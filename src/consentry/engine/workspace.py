@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import math
 from collections import Counter
 from collections.abc import Coroutine, Iterable, Sequence
 from itertools import count
@@ -22,7 +23,7 @@ from consentry.engine.interface import (
     StageTask,
 )
 from consentry.engine.jobs import JobRunner
-from consentry.engine.messages import InputPart, SegmentFile
+from consentry.engine.messages import BucketSegment, InputPart, SegmentFile, group_by_bucket
 from consentry.engine.outgoing import Stream
 from consentry.engine.supervisor import Activity, Supervisor
 from consentry.model.errors import UnavailableError
@@ -77,6 +78,17 @@ class AttemptWorkspace:
         sending = cast("Stream", stream).send_files(files, priority)
         await self._run_operation(sending, is_stream=True)
 
+    def divide_part(self, part: StagedPart, byte_count_max: int) -> list[StagedPart]:
+        data, items, arrow_bytes = self._get_part(part), [], 0
+        group_bytes = part.byte_count / max(math.ceil(part.byte_count / byte_count_max), 1)
+        for segment, offset in data.iter_segments():
+            items.append(BucketSegment(int(arrow_bytes / group_bytes), segment, offset))
+            arrow_bytes += segment.arrow_byte_count
+        parts = list(map(self._add_part, group_by_bucket(data.file, items).values()))
+        self._staged_bytes += data.byte_count
+        self.delete_parts([part])
+        return parts
+
     def delete_parts(self, parts: Iterable[StagedPart]) -> None:
         self._delete_parts([part.part_id for part in parts if part.part_id in self._parts])
 
@@ -108,14 +120,15 @@ class AttemptWorkspace:
     async def _stage_cells(self, load: CellLoad) -> LoadedCells:
         with contextlib.ExitStack() as cleanup:
             file = cleanup.enter_context(self._cells.create_output_file())
-            output = await self._cells.load_cells(self._get_part(load.part), load, file)
+            copies = [(indexes, self._get_part(part)) for indexes, part in load.copies]
+            output = await self._cells.load_cells(load, self._get_part(load.part), copies, file)
             if output.segments is None:
-                return LoadedCells(None, output.set_indexes, [], 0)
+                return LoadedCells(None, output.object_ids, output.reads)
             cleanup.pop_all()
         data = SegmentFile(file, output.segments)
         self._staged_bytes += data.byte_count
         part = self._add_part(data)
-        return LoadedCells(part, output.set_indexes, output.stored, output.object_bytes)
+        return LoadedCells(part, output.object_ids, [], output.stored, output.object_bytes)
 
     async def _stage_task(
         self, job: Job, inputs: list[InputPart], task: StageTask
@@ -158,7 +171,8 @@ class AttemptWorkspace:
         part_id = str(next(self._part_ids))
         self._part_counts[data.file] += 1
         self._parts[part_id] = data
-        return StagedPart(part_id, sum(segment.arrow_byte_count for segment in data.segments))
+        byte_count = sum(segment.arrow_byte_count for segment in data.segments)
+        return StagedPart(part_id, byte_count, any(item.piece_count for item in data.segments))
 
     def _get_part(self, part: StagedPart) -> SegmentFile:
         if part.part_id not in self._parts:

@@ -1,31 +1,39 @@
 """Pulls a stream as a selection of cells, where the owner's permit states a retention term."""
 
+import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from consentry.consent.messages import CELL_SET_COUNT_MAX, InputRequest
 from consentry.consent.resources import Resources
-from consentry.engine.interface import CellLoad, LoadedCells, StagedPart, StagedStream
+from consentry.engine.interface import CellLoad, LoadedCells, SetRead, StagedPart, StagedStream
 from consentry.escrow.admission import format_requester
 from consentry.escrow.attempts import Execution
+from consentry.escrow.cell_index import HeldSet
 from consentry.escrow.objects import RetainedCells
-from consentry.escrow.retained_inputs import RetainedInputs
+from consentry.escrow.retained_inputs import FetchCells, RetainedInputs
+from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
 from consentry.model.plan import Fragment
-from consentry.model.retention import CellSet, RetentionTerm, StoredCellSet
+from consentry.model.retention import CellSet, RetentionTerm, find_derivation, has_derivation
 from consentry.model.storage import Blob
-from consentry.model.tasks import gather_or_cancel
+from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.protocol.retaining import is_unexpired, list_usable_columns, select_column_terms
 
 # Sizes of the descriptors in one request. The first request of a run may be for a few rows.
 _FIRST_OFFER_BYTES_MAX = 128 << 10
-_OFFER_BYTES_MAX = 3 << 20
+_OFFER_BYTES_MAX = 8 << 20
 _DESCRIPTOR_OVERHEAD_BYTES = 200
+_UNOFFERED_BYTES_MAX = 1 << 20  # Of the rows that answer a first request which omits descriptors
 _OFFERED_OBJECT_COUNT_MAX = 256  # Each is an open file, and may be a key of the owner's guard
 _PULL_COUNT_MAX = 2  # Of cells. After these, the stream is pulled as rows
+_LARGE_COPY_BYTES_MIN = 64 << 20  # Of the input's Arrow size
 
 # Receives the inputs and `ReleaseRequest.unannounced_bytes_max`.
 StreamPull = Callable[[Sequence[InputRequest], int | None], Awaitable[StagedStream]]
@@ -39,11 +47,12 @@ class _Offer:
 
     fragment: Fragment
     terms: Mapping[str, RetentionTerm]  # By column
-    sets: list[tuple[str, StoredCellSet]]  # With the id of each one's object
+    sets: list[HeldSet]
     omitted_bytes: int  # Of the descriptors that exceed the request's limit
+    input_bytes: int  # The expected Arrow size of all stripes, or 0 if the owner has not stated it
 
     def list_cells(self) -> tuple[CellSet, ...]:
-        return tuple(stored.cells for _, stored in self.sets)
+        return tuple(item.stored.cells for item in self.sets)
 
 
 class CellPuller:
@@ -54,6 +63,7 @@ class CellPuller:
         self._retained = retained
         self._execution = execution
         self._owner = owner
+        self._avoided_nodes: set[NodeId] = set()  # They have failed to send their cells
 
     async def pull_stream(
         self, inputs: Sequence[InputRequest], unannounced_bytes_max: int | None, pull: StreamPull
@@ -64,16 +74,20 @@ class CellPuller:
         for _ in range(
             _PULL_COUNT_MAX if self._execution.held.permits[self._owner].retention else 0
         ):
-            offers = [self._create_offer(item, offer_bytes) for item in inputs]
+            # An estimate without parts says that the owner sends the rows afresh.
+            offers = [
+                self._create_offer(item, offer_bytes) if is_first or item.stripe.part_ids else None
+                for item in inputs
+            ]
             requests = [
                 item if offer is None else replace(item, cells=offer.list_cells())
                 for item, offer in zip(inputs, offers, strict=True)
             ]
-            # Rows that outweigh the omitted descriptors merit a second request, with all of them.
+            # Rows that outweigh the omitted descriptors merit a second request, which lists them.
             omitted_bytes = sum(offer.omitted_bytes for offer in offers if offer is not None)
-            limit_bytes = unannounced_bytes_max and min(
-                unannounced_bytes_max, omitted_bytes or unannounced_bytes_max
-            )
+            limit_bytes = unannounced_bytes_max
+            if limit_bytes and omitted_bytes:
+                limit_bytes = min(limit_bytes, omitted_bytes, _UNOFFERED_BYTES_MAX)
             stream = await pull(requests, limit_bytes)
             if stream.estimates:
                 return stream
@@ -86,58 +100,95 @@ class CellPuller:
 
     def _create_offer(self, request: InputRequest, byte_count_max: int) -> _Offer | None:
         """Return None if the input should be sent as rows."""
-        execution, now = self._execution, self._resources.environment.get_time()
-        name, permit = request.fragment_name, execution.held.permits[self._owner]
+        execution, name = self._execution, request.fragment_name
         fragment = next((item for item in execution.plan.plan.fragments if item.name == name), None)
         if fragment is None:
             return None
+        permit = execution.held.permits[self._owner]
         terms = select_column_terms(permit.retention, fragment, request.keys is not None)
-        sets: list[tuple[str, StoredCellSet]] = []
+        sets: list[HeldSet] = []
         object_ids: set[str] = set()
         omitted_bytes = 0
-        objects = self._retained.iter_objects(self._owner, fragment.table) if terms else ()
-        # The owner takes each row from the first set that has it, so duplicates fall out of use.
-        for item in sorted(objects, key=lambda item: -item.record.blob.byte_count):
-            for stored in item.sets:
-                if not (
-                    is_unexpired(stored.cells, now) and list_usable_columns(stored.cells, terms)
-                ):
-                    continue
-                byte_count = len(stored.cells.rows) + _DESCRIPTOR_OVERHEAD_BYTES
-                if byte_count > byte_count_max or len(sets) >= CELL_SET_COUNT_MAX:
-                    omitted_bytes += byte_count
-                else:
-                    byte_count_max -= byte_count
-                    sets.append((item.record.blob.blob_id, stored))
-                    object_ids.add(item.record.blob.blob_id)
-            if len(object_ids) >= _OFFERED_OBJECT_COUNT_MAX:
-                break
+        for item in self._iter_sets(fragment, terms, request.stripe.part_ids) if terms else ():
+            byte_count = len(item.stored.cells.rows) + _DESCRIPTOR_OVERHEAD_BYTES
+            object_count = len(object_ids) + (item.object_id not in object_ids)
+            if (
+                byte_count > byte_count_max
+                or len(sets) >= CELL_SET_COUNT_MAX
+                or object_count > _OFFERED_OBJECT_COUNT_MAX
+            ):
+                omitted_bytes += byte_count
+            else:
+                byte_count_max -= byte_count
+                sets.append(item)
+                object_ids.add(item.object_id)
         is_useful = terms and (sets or omitted_bytes or execution.entry.contract.retain_inputs)
-        return _Offer(fragment, terms, sets, omitted_bytes) if is_useful else None
+        input_bytes = request.stripe.size_class or 0
+        return _Offer(fragment, terms, sets, omitted_bytes, input_bytes) if is_useful else None
+
+    def _iter_sets(
+        self, fragment: Fragment, terms: Mapping[str, RetentionTerm], part_ids: Sequence[str]
+    ) -> Iterator[HeldSet]:
+        """Yield the usable sets. Those that a complete one makes redundant fall out of use."""
+        resources, derivation = self._resources, find_derivation(fragment) or ""
+        now, nodes = resources.environment.get_time(), self._list_usable_nodes()
+        for sets in self._retained.index.iter_sets_by_part(self._owner, fragment.table, part_ids):
+            complete: set[tuple[str, str]] = set()  # Derivations and columns
+            for item in sets:
+                cells = item.stored.cells
+                if (
+                    item.node in nodes
+                    and is_unexpired(cells, now)
+                    and has_derivation(cells, derivation)
+                ):
+                    columns = {(cells.derivation, n) for n in list_usable_columns(cells, terms)}
+                    if not columns <= complete:
+                        yield item
+                    if cells.is_complete:
+                        complete |= columns
+                if not derivation and len(complete) == len(terms):
+                    break
+
+    def _list_usable_nodes(self) -> set[NodeId]:
+        resources = self._resources
+        return {resources.environment.node} | {
+            node
+            for node in resources.transport.rank_nodes(resources.member)
+            if not (
+                node in self._avoided_nodes
+                or resources.transport.is_suspected(node)
+                or resources.engine.is_path_stalled(node)
+            )
+        }
 
     async def _load_cells(self, offer: _Offer | None, part: StagedPart) -> StagedPart | None:
         """Return the rows of the owner's answer `part`, or None if they must be pulled again."""
-        if offer is None or not part.byte_count:
+        if offer is None or not part.has_cells:
             return part
         resources, workspace = self._resources, self._execution.workspace
         contract, is_recorded = self._execution.entry.contract, False
+        local_sets = (item for item in offer.sets if item.node == resources.environment.node)
         load = CellLoad(
             part=part,
             columns=offer.fragment.columns,
-            retained=offer.sets,
+            retained=[(item.object_id, item.stored) for item in offer.sets],
+            local_ids=tuple(dict.fromkeys(item.object_id for item in local_sets)),
             object_id=resources.environment.create_id(),
             # One object must not evict all others.
             object_bytes_max=self._retained.quota_bytes // 2 if contract.retain_inputs else 0,
             requester=format_requester(contract),
+            run_bytes=offer.input_bytes,
         )
+        copies: list[tuple[list[int], StagedPart]] = []
         try:
             loaded = await workspace.load_cells(load)
-            for object_id in dict.fromkeys(offer.sets[index][0] for index in loaded.set_indexes):
-                if loaded.part is None:
-                    _logger.warning("the retained object %s is missing or damaged", object_id)
-                    self._retained.delete_object(object_id)
-                else:
-                    self._retained.record_use(object_id)
+            if loaded.reads:
+                await self._fetch_copies(offer, loaded.reads, copies)
+                loaded = await workspace.load_cells(replace(load, copies=copies))
+            if loaded.part is None:
+                self._retained.delete_damaged_objects(loaded.object_ids)
+            else:
+                self._retained.record_uses(loaded.object_ids)
             if record := self._create_record(offer, load, loaded):
                 is_recorded = True
                 await self._retained.add_object(record, loaded.stored)
@@ -145,26 +196,53 @@ class CellPuller:
             _logger.warning("cannot load the cells of %s: %s", self._owner, error)
             return None
         finally:
-            workspace.delete_parts([part])
+            workspace.delete_parts([part, *(copy for _, copy in copies)])
             if not is_recorded:
                 resources.tasks.start(resources.engine.cells.delete_object(load.object_id))
         return loaded.part
+
+    async def _fetch_copies(
+        self, offer: _Offer, reads: Sequence[SetRead], copies: list[tuple[list[int], StagedPart]]
+    ) -> None:
+        """Have the other nodes select from their own sets, and add their answers to `copies`."""
+        requester = format_requester(self._execution.entry.contract)
+        is_large = offer.input_bytes >= _LARGE_COPY_BYTES_MIN
+        reads_by_node: defaultdict[NodeId, list[SetRead]] = defaultdict(list)
+        for read in reads:
+            reads_by_node[offer.sets[read.set_index].node].append(read)
+
+        async def fetch_copy(node: NodeId, node_reads: list[SetRead]) -> None:
+            request = FetchCells(offer.fragment.columns, node_reads, requester, offer.input_bytes)
+            stalled = asyncio.Event()
+
+            async def fail_on_stall() -> NoReturn:
+                await stalled.wait()
+                raise UnavailableError(f"{node} does not send its cells")
+
+            pull = self._execution.workspace.pull(node, encode(request), 1, is_large, stalled)
+            try:
+                stream = await wait_for_first([pull, fail_on_stall()])
+            except UnavailableError:
+                self._avoided_nodes.add(node)
+                raise
+            copies.extend(([read.set_index for read in node_reads], part) for part in stream.parts)
+
+        await gather_or_cancel(fetch_copy(*item) for item in reads_by_node.items())
 
     def _create_record(
         self, offer: _Offer, load: CellLoad, loaded: LoadedCells
     ) -> RetainedCells | None:
         """Return None if there is nothing to keep, or if the permit's terms do not cover it all."""
-        sets, entry, table = (
-            [item.cells for item in loaded.stored],
-            self._execution.entry,
-            offer.fragment.table,
-        )
+        sets, entry = [item.cells for item in loaded.stored], self._execution.entry
         if not sets or any(list_usable_columns(item, offer.terms) != item.columns for item in sets):
             return None
         columns = list(dict.fromkeys(name for item in sets for name in item.columns))
+        table, label = offer.fragment.table, f"Cells of {', '.join(columns)}"
+        if find_derivation(offer.fragment):
+            label = f"Partial aggregates of {', '.join(offer.fragment.source_columns)}"
         return RetainedCells(
             blob=Blob(load.object_id, loaded.object_bytes, ""),
-            label=f"Cells of {', '.join(columns)}",
+            label=label,
             contract_id=entry.contract_id,
             approvers=entry.contract.approvers,
             snapshots={self._owner: {table: self._execution.snapshots[self._owner][table]}},

@@ -143,9 +143,7 @@ class Jobs:
             await reservation.reserve_disk(sum(fragment_bytes.values()))
             if scheme is not None or sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
                 await history.record_placement()
-            return (
-                {(item.owner, item.fragment_name) for item in scheme.sources} if scheme else set()
-            )
+            return scheme.list_pulled_inputs() if scheme else set()
 
         if flows := list_key_flows(execution, plan):
             # The audit trail needs the contract behind a release, even if no result follows.

@@ -104,7 +104,7 @@ class LoadReports:
         return (
             probe.saves_steps
             or self._saved_steps.has_steps(requester, probe.approvers)
-            or self._retained.has_cells(probe.approvers)
+            or any(map(self._retained.index.has_cells, probe.approvers))
         )
 
     def _count_offers(self, node: NodeId) -> int:

@@ -36,7 +36,7 @@ def start_escrow(
     stager = Stager(resources, attempts, key_sender, retained, admission.partition_bytes)
     saved_steps = SavedSteps(resources, contracts.plans, limits.saved_step_bytes)
     retention = Retention(resources, saved_steps)
-    sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner)
+    sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner, retained)
     jobs = Jobs(resources, contracts, admission, runner, stager, sessions, saved_steps, retention)
     executions = Executions(resources, contracts, policies, cancellations, jobs, saved_steps)
     executions.start()

@@ -4,16 +4,21 @@ import re
 
 from msgspec import Struct
 
+from consentry.model.encoding import compute_digest
 from consentry.model.plan import Fragment
 from consentry.model.sql import quote_identifier
 
 ROW_INDEX_COLUMN = "file_row_number"  # DuckDB's name for the index of a row in its Parquet file
+# Of a sparser selection, sending the rows costs less than decoding the cells around them.
+ROWS_PER_SELECTED_ROW_MAX = 64
 
 _COUNT_PREFIX = "SELECT count(*) "
+_PARAMETER = re.compile(r"\$(?!_owner\b)")
+_LIMIT = re.compile(r"\bLIMIT\b")
 # Arrow can filter and reorder these without carrying values of other rows in shared buffers.
 _CELL_TYPE = re.compile(
-    r"BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|FLOAT|DOUBLE|DECIMAL\([\d, ]+\)|VARCHAR|UUID|DATE"
-    r"|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?"
+    r"BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d, ]+\)|VARCHAR|UUID"
+    r"|DATE|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?"
 )
 
 
@@ -35,18 +40,23 @@ class CellSet(Struct, frozen=True, array_like=True):
     The key of a column derives from all other fields, so a forged descriptor opens nothing.
     """
 
-    term_id: str  # Empty if the escrow may use the cells only in this attempt
+    term_id: str
     contract_id: str  # Under which the cells were sent
     part_id: str
     rows: bytes  # A compressed bitmap
     expires_at: float
     nonce: bytes
     columns: tuple[str, ...]
+    is_complete: bool = False  # `rows` has every row
+    # Empty for the part's own rows. Otherwise the rows are its partial aggregates, and this is the
+    # result of `find_derivation`, followed by a digest of the filter on that part.
+    derivation: str = ""
 
 
 class StoredCellSet(Struct, frozen=True, array_like=True):
     cells: CellSet
-    extents: dict[str, tuple[int, int]]  # By column: offset and size in the object's file
+    # By column: the offset in the object's file, and the size of each chunk's ciphertext
+    extents: dict[str, tuple[int, tuple[int, ...]]]
 
 
 class RetainedInput(Struct, frozen=True):
@@ -63,19 +73,55 @@ class RetainedInput(Struct, frozen=True):
         return self.terms[0].table if self.terms else None
 
 
-def find_projection(fragment: Fragment) -> str | None:
-    """Return the SELECT clause of `fragment.sql`, if each output row is cells of one table row."""
-    names = [column.name for column in fragment.columns]
-    if (
-        fragment.is_grouped
-        or fragment.unmeasured_sql is not None
-        or not fragment.count_sql.startswith(_COUNT_PREFIX)
-        or sorted(names) != sorted(fragment.source_columns)
-        or not all(_CELL_TYPE.fullmatch(column.type) for column in fragment.columns)
+def find_derivation(fragment: Fragment) -> str | None:
+    """Return how the `CellSet.derivation` of its cells starts, or None if it retains nothing."""
+    if not fragment.count_sql.startswith(_COUNT_PREFIX) or not all(
+        _CELL_TYPE.fullmatch(column.type) for column in fragment.columns
     ):
+        return None
+    if not (fragment.aggregates or fragment.group_by):
+        is_limited = _LIMIT.search(fragment.unmeasured_sql or "")
+        return None if is_limited or _find_selection(fragment) is None else ""
+    source = fragment.count_sql.removeprefix(_COUNT_PREFIX)
+    before, is_found, after = fragment.sql.rpartition(source)
+    if not is_found or has_parameter(before + after):
+        return None
+    return compute_digest((before, after, fragment.columns))[:32]
+
+
+def has_derivation(cells: CellSet, derivation: str) -> bool:
+    """`derivation` is from `find_derivation`."""
+    return cells.derivation.startswith(derivation) if derivation else not cells.derivation
+
+
+def has_parameter(sql: str) -> bool:
+    """Return True if the value of `sql` may depend on a contract's parameters."""
+    return _PARAMETER.search(sql) is not None
+
+
+def format_cell_filter(fragment: Fragment) -> str:
+    """Return a `count_sql` of the rows whose cells an owner selects for `fragment`.
+
+    Inferred NULL tests are left to the escrow. A part's selection is then more often complete.
+    """
+    are_null_tests = all(term.text.endswith(" IS NOT NULL") for term in fragment.inferred_terms)
+    return fragment.count_sql if are_null_tests else fragment.pruning_sql or fragment.count_sql
+
+
+def format_remaining_sql(fragment: Fragment) -> str:
+    """Return a query over the selected cells `source`, for the rows of a fresh release."""
+    selection = _find_selection(fragment)
+    if selection is None or "$_owner" in fragment.sql.replace(selection, ""):
+        return "FROM source"
+    return fragment.sql.replace(selection, "FROM source")
+
+
+def _find_selection(fragment: Fragment) -> str | None:
+    """Return the statement in `fragment.sql` that filters the table, if it only selects columns."""
+    names = [column.name for column in fragment.columns]
+    if not names or sorted(names) != sorted(fragment.source_columns):
         return None
     items = ", ".join(f"(?:{re.escape(n)}|{re.escape(quote_identifier(n))})" for n in names)
     source = re.escape(fragment.count_sql.removeprefix(_COUNT_PREFIX))
-    # `format_filtered_sql` encloses the statement in parentheses, and adds nothing after it.
-    match = re.search(rf"(SELECT {items} ){source}\)*\Z", fragment.sql)
-    return match[1] if match and fragment.sql.count(match[1] + "FROM source") == 1 else None
+    matches = re.findall(rf"SELECT {items} {source}(?=\)|\Z)", fragment.sql)
+    return str(matches[0]) if len(matches) == 1 else None

@@ -1,5 +1,6 @@
 """Turns the scan of a fragment into a selection of cells, for an escrow that retains them."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -10,10 +11,21 @@ from consentry.engine.interface import CellScan, Scan
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import encode
-from consentry.model.errors import InvalidRequestError
+from consentry.model.plan import Plan
 from consentry.model.records import RetentionNote
-from consentry.model.retention import find_projection
+from consentry.model.retention import (
+    ROWS_PER_SELECTED_ROW_MAX,
+    RetentionTerm,
+    find_derivation,
+    format_cell_filter,
+    has_derivation,
+)
 from consentry.protocol.retaining import OwnerState, grant_cells, select_column_terms
+
+_VALUE_BYTES = 8
+# If DISTINCT would leave fewer rows, releasing those is cheaper than loading the cells of all.
+_ROWS_PER_DISTINCT_ROW_MAX = 4
+_SELECTION_ROW_BYTES = 1 / 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,36 +35,77 @@ class CellRelease:
     note: RetentionNote
 
 
+def select_cell_terms(
+    permit: Permit, request: InputRequest, scan: Scan
+) -> dict[str, RetentionTerm]:
+    """Return no term if the rows should be sent afresh. `permit` is this member's own."""
+    fragment, estimate = scan.fragment, scan.estimate
+    if request.cells is None:
+        return {}
+    if fragment.aggregates or fragment.group_by:
+        is_suitable = scan.key_filter is None
+    elif estimate is None:
+        is_suitable = not fragment.is_grouped
+    else:
+        factor = _ROWS_PER_DISTINCT_ROW_MAX if fragment.is_grouped else ROWS_PER_SELECTED_ROW_MAX
+        is_suitable = factor * estimate.output_row_bytes >= _VALUE_BYTES * len(fragment.columns)
+    has_join_keys = request.keys is not None
+    return select_column_terms(permit.retention, fragment, has_join_keys) if is_suitable else {}
+
+
 def create_cell_release(
     resources: Resources,
     state: OwnerState,
     contract: Contract,
+    plan: Plan,
     attempt: Attempt,
-    permit: Permit,
+    terms: Mapping[str, RetentionTerm],
     request: InputRequest,
     scan: Scan,
 ) -> CellRelease:
-    """`permit` is this member's own, and `scan` is what a fresh release would evaluate."""
-    terms = select_column_terms(permit.retention, scan.fragment, request.keys is not None)
-    projection = find_projection(scan.fragment)
-    if not terms or projection is None:
-        raise InvalidRequestError(f"no retention term covers the flow {request.fragment_name!r}")
+    """`scan` is what a fresh release would evaluate, and `terms` are from `select_cell_terms`."""
+    fragment, part_ids = scan.fragment, {part.blob_id for part in scan.parts}
+    derivation = find_derivation(fragment) or ""
     grant = grant_cells(terms, request.cells or (), state)
-    part_ids = {part.blob_id for part in scan.parts}
     fills = {
         name: (term.term_id, state.now + term.retention_seconds)
         for name, term in grant.terms.items()
         if contract.retain_inputs
     }
+    conditions = (j.condition_sql for j in plan.local_joins if j.target_fragment == fragment.name)
     cells = CellScan(
-        projection=projection,
-        secret=resources.signer.derive_key(encode(("cells", attempt.escrow, scan.fragment.table))),
+        filter_sql=fragment.count_sql if derivation else format_cell_filter(fragment),
+        condition_sql=next(conditions) if scan.key_filter and not request.keys else None,
+        derivation=derivation,
+        secret=resources.signer.derive_key(encode(("cells", attempt.escrow, fragment.table))),
         contract_id=attempt.contract_id,
-        retained={index: item for index, item in grant.usable.items() if item.part_id in part_ids},
+        retained={
+            index: item
+            for index, item in grant.usable.items()
+            if item.part_id in part_ids and has_derivation(item, derivation)
+        },
         fills=fills,
     )
-    note = RetentionNote(
-        tuple(dict.fromkeys(name for item in cells.retained.values() for name in item.columns)),
-        {name: expires_at for name, (_, expires_at) in fills.items()},
+    reused = tuple(dict.fromkeys(name for item in cells.retained.values() for name in item.columns))
+    expiries = {name: expires_at for name, (_, expires_at) in fills.items()}
+    if derivation:  # The audit trail names the table's columns.
+        reused = fragment.source_columns if reused else ()
+        expiries = {name: time for time in expiries.values() for name in fragment.source_columns}
+    scan = _discount_retained_rows(replace(scan, cells=cells))
+    return CellRelease(scan, list(grant.guard), RetentionNote(reused, expiries))
+
+
+def _discount_retained_rows(scan: Scan) -> Scan:
+    """A stream that sends few cells should not queue like one that sends them all."""
+    if (estimate := scan.estimate) is None or scan.cells is None or scan.cells.derivation:
+        return scan
+    retained = scan.cells.retained.values()
+    complete = {(item.part_id, n) for item in retained if item.is_complete for n in item.columns}
+    columns = scan.fragment.columns
+    missing_count = sum(
+        row_count * sum((part.blob_id, column.name) not in complete for column in columns)
+        for part, row_count in zip(scan.parts, estimate.row_counts, strict=True)
     )
-    return CellRelease(replace(scan, cells=cells), list(grant.guard), note)
+    share = missing_count / max(sum(estimate.row_counts) * len(columns), 1)
+    row_bytes = share * estimate.output_row_bytes + _SELECTION_ROW_BYTES
+    return replace(scan, estimate=replace(estimate, output_row_bytes=row_bytes))

@@ -15,7 +15,7 @@ from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord, RetentionNote
 from consentry.model.tasks import gather_or_cancel
-from consentry.owner.cells import create_cell_release
+from consentry.owner.cells import create_cell_release, select_cell_terms
 from consentry.owner.scans import add_bucket_hash, create_release_scan
 from consentry.owner.stripes import estimate_inputs
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
@@ -62,7 +62,7 @@ class FragmentSender:
                 released,
                 snapshots,
                 item,
-                is_repeatable=request.buckets is not None,
+                is_repeatable=item.is_repeatable or request.buckets is not None,
             )
             for item in request.inputs
         )
@@ -71,16 +71,21 @@ class FragmentSender:
                 scans = await gather_or_cancel(map(resources.engine.estimate_scan, scans))
             else:
                 scans = [await add_bucket_hash(resources, contract, scans[0], buckets)]
-            estimates = None
+            estimates, own = None, permits[resources.member]
+            terms = {
+                index: column_terms
+                for index, item in enumerate(request.inputs)
+                if (column_terms := select_cell_terms(own, item, scans[index]))
+            }
             if request.unannounced_bytes_max is not None:
                 node_count = len(resources.environment.roster.get_member(resources.member).nodes)
-                estimates = estimate_inputs(scans, node_count, request.unannounced_bytes_max)
+                estimates = estimate_inputs(scans, node_count, request.unannounced_bytes_max, terms)
             notes: list[RetentionNote | None] = [None] * len(scans)
             for index, item in enumerate(request.inputs):
-                if item.cells is not None and not (estimates or buckets):
-                    state, own = self._terms.get_state(), permits[resources.member]
+                if index in terms and not (estimates or buckets):
+                    state, scan = self._terms.get_state(), scans[index]
                     cells = create_cell_release(
-                        resources, state, contract, attempt, own, item, scans[index]
+                        resources, state, contract, released, attempt, terms[index], item, scan
                     )
                     scans[index], notes[index] = cells.scan, cells.note
                     guard = list(dict.fromkeys(guard + cells.guard))

@@ -1,7 +1,9 @@
 """Decides whether an owner answers a request at once, or stripes it over its replicas."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
+
+from msgspec.structs import replace
 
 from consentry.engine.interface import InputEstimate, Scan
 
@@ -13,10 +15,20 @@ _FILTERED_BYTES_PER_KEY_BYTE = 100
 
 
 def estimate_inputs(
-    scans: Sequence[Scan], node_count: int, unannounced_bytes_max: int
+    scans: Sequence[Scan],
+    node_count: int,
+    unannounced_bytes_max: int,
+    cell_indexes: Container[int] = (),
 ) -> list[InputEstimate] | None:
-    """Return None if this node should send all rows in the stream that asked for them."""
-    estimates = [_estimate_input(scan, node_count) for scan in scans]
+    """Return None if this node should send all rows in the stream that asked for them.
+
+    The answer to each scan in `cell_indexes` would be a selection of cells.
+    """
+    estimates = [
+        replace(estimate, part_ids=_list_candidates(scan)) if index in cell_indexes else estimate
+        for index, scan in enumerate(scans)
+        for estimate in [_estimate_input(scan, node_count)]
+    ]
     is_small = sum(scan.estimate_output_bytes() for scan in scans) <= unannounced_bytes_max
     return None if is_small and not any(item.stripe_starts for item in estimates) else estimates
 
@@ -35,6 +47,12 @@ def _estimate_input(scan: Scan, node_count: int) -> InputEstimate:
         count = min(count, filtered_bytes / (_FILTERED_BYTES_PER_KEY_BYTE * key_bytes))
     count = min(math.ceil(count), node_count)
     return InputEstimate(size_class, _list_stripe_starts(scan.estimate.row_counts, count))
+
+
+def _list_candidates(scan: Scan) -> tuple[str, ...]:
+    row_counts = scan.estimate.row_counts if scan.estimate else (1,) * len(scan.parts)
+    pairs = zip(scan.parts, row_counts, strict=True)
+    return tuple(dict.fromkeys(part.blob_id for part, row_count in pairs if row_count))
 
 
 def _list_stripe_starts(row_counts: Sequence[int], stripe_count: int) -> tuple[int, ...]:

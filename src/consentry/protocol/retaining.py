@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from consentry.model.consent import Attempt, Scope
 from consentry.model.plan import Fragment
 from consentry.model.records import POLICY_PREFIX, DecisionRecord, ScopeGeneration, get_sequence_key
-from consentry.model.retention import CellSet, RetentionTerm, find_projection
+from consentry.model.retention import CellSet, RetentionTerm, find_derivation
 from consentry.protocol.approving import get_guard_keys
 
 
@@ -58,11 +58,16 @@ def select_column_terms(
 ) -> dict[str, RetentionTerm]:
     """Return the first term of each column of `fragment`. Owner and escrow both apply this.
 
-    Rows that another member's keys have selected would keep those keys beyond the attempt.
+    Rows that another member's keys have selected would keep those keys beyond the attempt. Partial
+    aggregates need one term that covers all the table's columns behind them.
     """
     terms = [term for term in terms if term.table == fragment.table]
-    if not terms or has_join_keys or find_projection(fragment) is None:
+    if not terms or has_join_keys or (derivation := find_derivation(fragment)) is None:
         return {}
+    if derivation:
+        names = {name.lower() for name in fragment.source_columns}
+        covering = [term for term in terms if names and names.issubset(term.columns)]
+        return {column.name: term for column in fragment.columns for term in covering[:1]}
     return {
         column.name: term
         for column in fragment.columns

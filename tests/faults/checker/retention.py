@@ -10,7 +10,7 @@ def check_retention(history):
     policies = history.list_effective("apply_policy")
     retaining_banks = {entry["bank"] for entry in policies if entry.get("retains_inputs")}
     records = [r for r in history.list_audit_records("release") if "retention" in r["details"]]
-    fills = defaultdict(list)  # By bank, table, column and receiver: the records that add cells
+    fills = defaultdict(list)  # By bank, table, column and escrow: the records that add cells
     for record in records:
         for column in record["details"]["retention"]["retained_until"]:
             fills[_get_cell_key(record, column)].append(record)
@@ -41,7 +41,7 @@ def check_retention(history):
 
 
 def _get_cell_key(record, column):
-    return record["bank"], record["table"], column, record["details"]["receiver"]
+    return record["bank"], record["table"], column, record["details"]["receiver"].partition("/")[0]
 
 
 def _list_earlier_revocations(history, record):

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from consentry.engine.interface import LoadedCells
+from consentry.engine.interface import LoadedCells, SetRead
 from consentry.model.retention import CellSet, StoredCellSet
 from tests.simulation.alliance.data import Rows
 
@@ -21,10 +21,11 @@ def select_cells(scan, attempt, slices, random):
     cells, part_ids = scan.cells, [part.blob_id for part in scan.parts]
     indexes = {item.part_id: index for index, item in reversed(cells.retained.items())}
     new_sets = tuple(
-        CellSet(term_id, cells.contract_id, part_id, b"", expires_at, random.randbytes(12), (name,))
+        CellSet(term_id, cells.contract_id, part_id, b"", expires_at, nonce, (name,), True)
         for part_id in part_ids
         if part_id not in indexes
         for name, (term_id, expires_at) in cells.fills.items()
+        for nonce in [random.randbytes(12)]
     )
     reused = {index: cells.retained[index] for index in indexes.values()}
     return CellRows(attempt, tuple(slices), reused, new_sets)
@@ -50,15 +51,35 @@ class FakeCellStore:
         await self._world.sleep_in_worker()
         self.objects.pop(object_id, None)
 
+    async def send_cells(self, stream, columns, reads, priority):
+        await self._world.sleep_in_worker()
+        if damaged_ids := self._list_damaged_objects(read.object_id for read in reads):
+            return damaged_ids
+        self._world.counts["cell sets read for another node"] += len(reads)
+        await stream.send_parts([[]])
+        return []
+
+    def _list_damaged_objects(self, object_ids):
+        damaged_ids = [i for i in object_ids if i not in self.objects or i in self.corrupt_ids]
+        self._world.counts["damaged cell sets"] += len(damaged_ids)
+        return damaged_ids
+
     def load_cells(self, load, answer, stage_part):
-        for index in answer.reused:
-            object_id, _ = load.retained[index]
-            if object_id not in self.objects or object_id in self.corrupt_ids:
-                self._world.counts["damaged cell sets"] += 1
-                return LoadedCells(None, [index], [], 0)
+        used = {index: load.retained[index] for index in answer.reused}
+        copied = {index for indexes, _ in load.copies for index in indexes}
+        reads = [
+            SetRead(index, object_id, stored, b"", {})
+            for index, (object_id, stored) in used.items()
+            if object_id not in load.local_ids and index not in copied
+        ]
+        if reads:
+            return LoadedCells(None, reads=reads)
+        object_ids = [object_id for object_id, _ in used.values() if object_id in load.local_ids]
+        if damaged_ids := self._list_damaged_objects(object_ids):
+            return LoadedCells(None, damaged_ids)
         has_space = not self.is_full and load.object_bytes_max >= OBJECT_BYTES
         stored = [StoredCellSet(item, {}) for item in answer.new_sets if has_space]
         if stored:
             self.objects[load.object_id] = stored
         part = stage_part([Rows(answer.attempt, answer.slices)])
-        return LoadedCells(part, list(answer.reused), stored, OBJECT_BYTES)
+        return LoadedCells(part, object_ids, [], stored, OBJECT_BYTES)

@@ -17,6 +17,7 @@ from consentry.model.errors import (
 )
 from consentry.model.storage import Blob
 from tests.simulation.alliance import planner
+from tests.simulation.alliance.cells import CellRows
 from tests.simulation.alliance.data import (
     FAILING_FUNCTION,
     RESULT_CHUNK_COUNT,
@@ -59,7 +60,8 @@ class FakeWorkspace:
         part_id = self.machine.environment.create_id()
         self._parts[part_id] = rows
         slices = [piece for item in rows for piece in item.slices]
-        return StagedPart(part_id, math.ceil(sum(_get_bytes(self._world, s) for s in slices)))
+        byte_count = math.ceil(sum(_get_bytes(self._world, s) for s in slices))
+        return StagedPart(part_id, byte_count, any(isinstance(item, CellRows) for item in rows))
 
     async def load_cells(self, load):
         self._world.report_event("load", self.machine)
@@ -75,6 +77,9 @@ class FakeWorkspace:
         self._verify_open()
         self.streams.append(stream)
         await stream.send_parts([self._list_rows(group) for group in groups])
+
+    def divide_part(self, part, byte_count_max):
+        return [part]
 
     def delete_parts(self, parts):
         for part in parts:

@@ -155,6 +155,28 @@ def encode_segment(
     return Segment(row_count, len(data), None, unpacked_byte_count), data
 
 
+def join_segments(
+    segments: Sequence[EncodedSegment], schema: pyarrow.Schema
+) -> EncodedSegment | None:
+    """Return one segment with the single column of each of `segments`, without decoding any.
+
+    Returns None unless all are packed. Raises `ValueError` or `OSError` if one is malformed.
+    """
+    row_count, columns = segments[0][0].row_count, []
+    for (segment, data), column_type in zip(segments, schema.types, strict=True):
+        if segment.unpacked_byte_count is None or segment.row_count != row_count:
+            return None
+        (column,) = decode_checked_segment(segment, data, [column_type]).columns
+        if not isinstance(column, EncodedColumn):
+            return None
+        columns.append(column)
+    if (unpacked_byte_count := sum(item.byte_count for item in columns)) > _SEGMENT_BYTES_TARGET:
+        return None
+    packed = _PackedBatch(schema.serialize().to_pybytes(), columns, 0, memoryview(b""))
+    data = memoryview(msgspec.msgpack.encode(packed))
+    return Segment(row_count, len(data), None, unpacked_byte_count), data
+
+
 def _write_stream(batch: pyarrow.RecordBatch) -> memoryview:
     sink = pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, batch.schema, options=_WRITE_OPTIONS) as writer:

@@ -10,7 +10,13 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from consentry.escrow.stages.messages import Location, Task, TaskOutput
-from consentry.escrow.stages.scheme import STAGED_ROWS, Scheme, is_read_by_bucket, list_final_inputs
+from consentry.escrow.stages.scheme import (
+    FIRST_SHARE,
+    STAGED_ROWS,
+    Scheme,
+    is_read_by_bucket,
+    list_final_inputs,
+)
 from consentry.model.stages import Stage, StageInput
 from consentry.protocol.merging import has_conflict
 
@@ -132,12 +138,22 @@ class TaskGraph:
 
     def _iter_assignments(self, needed: dict[str, set[int]]) -> Iterator[Assignment]:
         for fragment in self._scheme.fragments:
-            if STAGED_ROWS in self._list_pending(fragment.name, needed):
-                yield self._home, Task(fragment.name, (STAGED_ROWS,))
+            for bucket in self._list_pending(fragment.name, needed):
+                if bucket == STAGED_ROWS:
+                    yield self._home, Task(fragment.name, (bucket,))
+                elif bucket <= FIRST_SHARE:
+                    yield (
+                        self._find_share_home(FIRST_SHARE - bucket),
+                        Task(fragment.name, (bucket,)),
+                    )
         for stage in self._scheme.plan.stages:
             if pending := self._list_pending(stage.name, needed):
                 yield from self._iter_loads(stage, pending, needed)
                 yield from self._iter_stage_tasks(stage, pending)
+
+    def _find_share_home(self, node_index: int) -> Location:
+        homes = (item for item in self._workers if item.node.index == node_index)
+        return next(homes, self._workers[node_index % len(self._workers)])
 
     def _list_pending(self, name: str, needed: dict[str, set[int]]) -> list[int]:
         return sorted(needed[name] - self._outputs[name].keys() - self._running[name])
@@ -150,7 +166,7 @@ class TaskGraph:
             name = item.source_name
             if self._scheme.find_stage(name) is not None:
                 continue
-            buckets = set(self._scheme.list_producer_buckets(item, pending)) - {STAGED_ROWS}
+            buckets = {b for b in self._scheme.list_producer_buckets(item, pending) if b >= 0}
             is_bounded = item.distribution != "broadcast"
             held = buckets | self._running[stage.name] if is_bounded else set()
             staged_counts = Counter(self._locations[b] for b in held & self._outputs[name].keys())

@@ -1,6 +1,7 @@
 """Decides whether a run has stages, into how many buckets its rows go, and who sends them."""
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
@@ -10,7 +11,7 @@ from consentry.consent.resources import Resources
 from consentry.engine.interface import Relation
 from consentry.escrow.admission import Admission
 from consentry.escrow.attempts import Execution
-from consentry.escrow.stripes import OwnerEstimate, get_stream_count_max, list_stripes
+from consentry.escrow.stripes import OwnerEstimate, get_stream_count_max, list_shares, list_stripes
 from consentry.model.consent import Snapshots
 from consentry.model.encoding import compute_digest
 from consentry.model.plan import Fragment
@@ -18,6 +19,8 @@ from consentry.model.stages import FragmentLayout, Stage, StageInput, StagePlan,
 
 # The one "bucket" of the task that divides the rows which the coordinating node has staged
 STAGED_ROWS = -1
+# The "bucket" of the task that loads the share of node 0. Those of the others count down from it.
+FIRST_SHARE = -2
 
 _BUCKET_BYTES_MIN, _BUCKET_BYTES_MAX = 32 << 10, 64 << 20
 _PARALLEL_BUCKET_BYTES_MIN = 16 << 20  # A smaller bucket is not halved to occupy more threads
@@ -30,7 +33,7 @@ _SOURCES_PER_BUCKET_MAX = 32
 
 
 class Source(Struct, frozen=True):
-    """A stripe of an owner's fragment, from which each node pulls its own buckets."""
+    """A stripe of an owner's fragment. Each node pulls its own buckets of it, or one loads it."""
 
     fragment_name: str
     owner: str
@@ -51,10 +54,17 @@ class Scheme(Struct, frozen=True):
     bucket_count: int
     bucket_bytes: int  # The size up to which one task takes several buckets
     byte_count: int  # Estimated, of all fragments
-    sources: tuple[Source, ...]  # The coordinating node stages all other rows
+    sources: tuple[Source, ...]  # The coordinating node stages all other rows but the shares
+    # By fragment name and node index: the parts whose cells that node loads, and divides itself
+    shares: dict[str, tuple[tuple[Source, ...], ...]] = {}
 
     def compute_id(self) -> str:
         return compute_digest(self)
+
+    def list_pulled_inputs(self) -> set[tuple[str, str]]:
+        """Return the (owner, fragment name) pairs that the tasks pull themselves."""
+        shared = (item for shares in self.shares.values() for share in shares for item in share)
+        return {(item.owner, item.fragment_name) for item in (*self.sources, *shared)}
 
     def find_stage(self, name: str) -> Stage | None:
         return next((stage for stage in self.plan.stages if stage.name == name), None)
@@ -75,7 +85,8 @@ class Scheme(Struct, frozen=True):
         if (stage := self.find_stage(name)) is not None:
             return range(1 if stage.is_single else self.bucket_count)
         has_sources = any(source.fragment_name == name for source in self.sources)
-        return range(STAGED_ROWS, self.bucket_count if has_sources else 0)
+        first = STAGED_ROWS - len(self.shares.get(name, ()))
+        return range(first, self.bucket_count if has_sources else 0)
 
     def list_producer_buckets(self, item: StageInput, buckets: Sequence[int]) -> Sequence[int]:
         """Return the task buckets of `item`'s source whose outputs can have rows of `buckets`."""
@@ -85,7 +96,7 @@ class Scheme(Struct, frozen=True):
         )
         if item.distribution == "broadcast" or (stage is not None and stage.hash_sql is not None):
             return candidates
-        return [bucket for bucket in (STAGED_ROWS, *buckets) if bucket in candidates]
+        return [bucket for bucket in (*range(candidates[0], 0), *buckets) if bucket in candidates]
 
     def is_deterministic(self, name: str) -> bool:
         if (stage := self.find_stage(name)) is not None:
@@ -93,7 +104,9 @@ class Scheme(Struct, frozen=True):
         # Another scan may group the table's parts differently.
         fragment = self.get_fragment(name)
         is_reduced = fragment.aggregates or fragment.unmeasured_sql
-        return not (is_reduced or name in self.plan.numbered_fragments)
+        # A share without a hash key is divided by the sizes of its segments.
+        is_unhashed = name in self.shares and not self.get_layout(name).key_indexes
+        return not (is_reduced or is_unhashed or name in self.plan.numbered_fragments)
 
 
 def list_final_inputs(plan: StagePlan) -> list[StageInput]:
@@ -149,6 +162,9 @@ async def create_scheme(
         return None
     get_fragment = execution.plan.plan.get_fragment
     run_id, sources = execution.held.attempt.run_id, []
+    shares: defaultdict[str, defaultdict[int, list[Source]]] = defaultdict(
+        lambda: defaultdict(list)
+    )
     for answer in estimates:
         replica_count = len(roster.get_member(answer.owner).nodes)
         # Runs and fragments with few stripes must not all meet on the same replicas.
@@ -162,6 +178,12 @@ async def create_scheme(
                 or is_small
                 or not _is_distributed(plan, get_fragment(name))
             ):
+                continue
+            if estimate.part_ids:
+                for index, stripe in list_shares(estimate, node_count).items():
+                    node_index, share_bytes = (node_index + 1) % replica_count, size // stripe.count
+                    source = Source(name, answer.owner, stripe, share_bytes, node_index)
+                    shares[name][index].append(source)
                 continue
             stripes = list_stripes(estimate, get_stream_count_max(size, byte_count))
             for stripe in stripes:
@@ -178,6 +200,7 @@ async def create_scheme(
         bucket_bytes,
         byte_count,
         tuple(sources),
+        {name: tuple(tuple(item[i]) for i in range(node_count)) for name, item in shares.items()},
     )
 
 

@@ -4,18 +4,23 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
 
+from msgspec.structs import replace
+
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Job, Relation, StagedInput, StagedPart, StageTask
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import Execution
+from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.stages.graph import format_task_key
 from consentry.escrow.stages.loading import BucketLoader
 from consentry.escrow.stages.messages import Location, Task, TaskOutput
 from consentry.escrow.stages.pieces import PieceParts, PieceStore
-from consentry.escrow.stages.scheme import STAGED_ROWS, Scheme, is_read_by_bucket
+from consentry.escrow.stages.scheme import FIRST_SHARE, STAGED_ROWS, Scheme, is_read_by_bucket
+from consentry.escrow.stages.shares import ShareLoader
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
 from consentry.model.plan import Plan
+from consentry.model.retention import format_remaining_sql
 from consentry.model.sql import quote_identifier
 from consentry.model.stages import Stage, StageInput, format_fragment_hash
 from consentry.model.tasks import TaskSet, gather_or_cancel
@@ -25,7 +30,8 @@ from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.timings import Stopwatch
 
 _FETCHING_TASK_COUNT = 3  # So that one task computes while the inputs of the next arrive
-_ROW_POSITION_BITS = 40
+_ROW_POSITION_BITS = 37
+_TASK_BITS = 3  # Tell apart the tasks that output pieces of one bucket and owner
 
 
 class Session:
@@ -33,6 +39,7 @@ class Session:
         self,
         resources: Resources,
         admission: Admission,
+        retained: RetainedInputs,
         execution: Execution,
         scheme: Scheme,
         location: Location,
@@ -50,6 +57,7 @@ class Session:
         self._staged_inputs = staged_inputs
         self._tasks = TaskSet()
         self._loader = BucketLoader(resources, execution, scheme, self._tasks)
+        self._share_loader = ShareLoader(resources, retained, execution, scheme)
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
         self._computations = TaskIndex[TaskOutput](self._tasks)
         self._stage_outputs: dict[Hashable, TaskOutput] = {}
@@ -92,18 +100,22 @@ class Session:
             self.store.collect_pieces(item_outputs, item.distribution == "broadcast", copies)
             for item, item_outputs in zip(items, outputs, strict=True)
         )
+        task_buckets = {item.output_id: item.buckets[0] for items in outputs for item in items}
         return [
             StagedInput(item.name, owner or self._resources.member, part, None if index else row_id)
             for item, item_pieces in zip(items, pieces, strict=True)
-            for (_, bucket, owner), parts in item_pieces
-            for row_id in [self._get_first_row_id(bucket, owner)]
+            for (output_id, bucket, owner), parts in item_pieces
+            for row_id in [self._get_first_row_id(task_buckets[output_id], bucket, owner)]
             for index, part in enumerate(parts)
         ]
 
-    def _get_first_row_id(self, bucket: int, owner: str) -> int:
-        """A fragment has at most one piece for each bucket and owner."""
+    def _get_first_row_id(self, task_bucket: int, bucket: int, owner: str) -> int:
+        """Each task of a fragment outputs at most one piece for each bucket and owner."""
+        if not owner:
+            return 0
         owners = self._execution.entry.contract.owners
-        return (bucket * len(owners) + owners.index(owner)) << _ROW_POSITION_BITS if owner else 0
+        piece_index = (bucket * len(owners) + owners.index(owner)) << _TASK_BITS
+        return (piece_index + max(-task_bucket, 0)) << _ROW_POSITION_BITS
 
     async def _compute_output(
         self, task: Task, key: Hashable, execution_ids: dict[str, str]
@@ -117,6 +129,8 @@ class Session:
                     del self.running_tasks[key]
             elif task.buckets == (STAGED_ROWS,):
                 parts = await self._divide_staged_rows(task.name)
+            elif task.buckets[0] <= FIRST_SHARE:
+                parts = await self._load_share(task.name, FIRST_SHARE - task.buckets[0])
             else:
                 parts = await self._load_bucket(task)
         output_id = self._resources.environment.create_id()
@@ -135,6 +149,28 @@ class Session:
         for owner, part in await self._loader.load_bucket(task):
             parts[task.buckets[0], owner].append(part)
         return parts
+
+    async def _load_share(self, name: str, share_index: int) -> PieceParts:
+        """Also drop the rows that a fresh release would have omitted."""
+        fragment = self._scheme.get_fragment(name)
+        if self._execution.conditions.allows_single_values:
+            fragment = replace(fragment, sql=fragment.unmeasured_sql or fragment.sql)
+        sql = replace(fragment, sql=format_remaining_sql(fragment)).truncated_sql
+        sql = f"WITH source AS (FROM {quote_identifier(name)}) SELECT * FROM ({sql})"
+        stage = await self._create_hash_stage(name, sql)
+        relations = (Relation(name, stage.columns),)
+        return await self._share_loader.load_share(
+            name, share_index, lambda item: self._run_stage(stage, 0, relations, [item])
+        )
+
+    async def _create_hash_stage(self, name: str, sql: str) -> Stage:
+        """Return a stage that hashes the output of `sql` as the fragment's owners would."""
+        computation = self._execution.entry.contract.computation
+        all_keys = await self._resources.engine.find_hash_keys(computation)
+        keys = next(item for item in all_keys if item.fragment_name == name)
+        hash_sql = format_fragment_hash(keys, self._scheme.get_layout(name))
+        columns = self._scheme.get_fragment(name).columns
+        return Stage(name, (StageInput(name, name, "split"),), sql, columns, hash_sql)
 
     async def _compute_stage(self, stage: Stage, task: Task) -> PieceParts:
         copies: list[StagedPart] = []
@@ -155,18 +191,8 @@ class Session:
                 by_owner[item.owner].append(item)
         if not is_read_by_bucket(self._scheme.plan, name):
             return {(0, owner): [item.part for item in items] for owner, items in by_owner.items()}
-        computation = self._execution.entry.contract.computation
-        all_keys = await self._resources.engine.find_hash_keys(computation)
-        keys = next(item for item in all_keys if item.fragment_name == name)
-        columns = self._scheme.get_fragment(name).columns
-        stage = Stage(
-            name,
-            (StageInput(name, name, "split"),),
-            f"FROM {quote_identifier(name)}",
-            columns,
-            format_fragment_hash(keys, self._scheme.get_layout(name)),
-        )
-        relations = (Relation(name, columns),)
+        stage = await self._create_hash_stage(name, f"FROM {quote_identifier(name)}")
+        relations = (Relation(name, stage.columns),)
         outputs = await gather_or_cancel(
             self._run_stage(stage, 0, relations, items) for items in by_owner.values()
         )

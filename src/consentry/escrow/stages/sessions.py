@@ -13,6 +13,7 @@ from consentry.engine.interface import OutgoingStream, StagedInput
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.cancellations import Cancellations
+from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.stages.messages import (
     DeleteOutputs,
     EndSession,
@@ -57,6 +58,7 @@ class Sessions:
         admission: Admission,
         cancellations: Cancellations,
         runner: AttemptRunner,
+        retained: RetainedInputs,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
@@ -64,6 +66,7 @@ class Sessions:
         self._admission = admission
         self._cancellations = cancellations
         self._runner = runner
+        self._retained = retained
         self._sessions: dict[str, Session] = {}  # By session id
         self._leases: dict[str, _Lease] = {}  # By scheme id
 
@@ -92,7 +95,13 @@ class Sessions:
     ) -> AsyncIterator[Session]:
         location = location or self._create_location()
         session = Session(
-            self._resources, self._admission, execution, scheme, location, staged_inputs
+            self._resources,
+            self._admission,
+            self._retained,
+            execution,
+            scheme,
+            location,
+            staged_inputs,
         )
         self._sessions[location.session_id] = session
         try:

@@ -1,0 +1,79 @@
+"""Loads a node's share of a fragment whose cells the escrow retains, and divides it into buckets.
+
+A share is the parts that have this node as their *home*. Every run gives a part the same home, so
+its cells are on that node's disk, and the owner neither reads nor hashes them again.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+
+from consentry.consent.messages import InputRequest, ReleaseRequest
+from consentry.consent.resources import Resources
+from consentry.engine.interface import StagedInput, StagedPart, StagedStream
+from consentry.escrow.attempts import Execution
+from consentry.escrow.cell_pulls import CellPuller
+from consentry.escrow.retained_inputs import RetainedInputs
+from consentry.escrow.stages.pieces import PieceParts
+from consentry.escrow.stages.scheme import Scheme, Source
+from consentry.escrow.staging import pull_from_owner
+from consentry.model.encoding import encode
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.tasks import gather_or_cancel
+
+# Hashes rows of a fragment, and returns them by bucket.
+RowDivider = Callable[[StagedInput], Awaitable[dict[int, StagedPart]]]
+
+
+class ShareLoader:
+    def __init__(
+        self, resources: Resources, retained: RetainedInputs, execution: Execution, scheme: Scheme
+    ) -> None:
+        self._resources = resources
+        self._retained = retained
+        self._execution = execution
+        self._scheme = scheme
+
+    async def load_share(self, name: str, share_index: int, divide_rows: RowDivider) -> PieceParts:
+        scheme, workspace = self._scheme, self._execution.workspace
+        shares, pieces = scheme.shares[name], defaultdict(list)
+        own_buckets = itertools.cycle(range(share_index, scheme.bucket_count, len(shares)))
+
+        async def add_rows(owner: str, part: StagedPart) -> None:
+            if not scheme.get_layout(
+                name
+            ).key_indexes:  # Any bucket will do, so the rows stay here.
+                pieces[next(own_buckets), owner].append(part)
+                return
+            for bucket, rows in (await divide_rows(StagedInput(name, owner, part))).items():
+                pieces[bucket, owner].append(rows)
+            workspace.delete_parts([part])
+
+        async def load_source(source: Source) -> None:
+            parts = workspace.divide_part(await self._pull_source(source), scheme.bucket_bytes)
+            await gather_or_cancel(add_rows(source.owner, part) for part in parts)
+
+        await gather_or_cancel(map(load_source, shares[share_index]))
+        return pieces
+
+    async def _pull_source(self, source: Source) -> StagedPart:
+        resources, execution = self._resources, self._execution
+        nodes = resources.transport.rank_nodes(source.owner)
+        nodes = sorted(nodes, key=lambda node: (node.index - source.node_index) % len(nodes))
+
+        async def pull_inputs(inputs: Sequence[InputRequest], _: int | None) -> StagedStream:
+            payload = encode(ReleaseRequest(encode(execution.held.permit_set), tuple(inputs)))
+
+            async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
+                stream = await execution.workspace.pull(node, payload, 1, True, stalled)
+                if stream.estimates:
+                    raise UnavailableError(f"{node} sent an estimate instead of a share")
+                return stream
+
+            return await pull_from_owner(resources, nodes, pull_from_node)
+
+        request = InputRequest(source.fragment_name, source.stripe, is_repeatable=True)
+        puller = CellPuller(resources, self._retained, execution, source.owner)
+        return (await puller.pull_stream([request], None, pull_inputs)).parts[0]
