@@ -6,6 +6,7 @@ docs/recovery.md.
 """
 
 from collections.abc import Awaitable, Callable, Iterable
+from typing import NoReturn
 
 from consentry.ledger.holds import HOLD_PREFIX
 from consentry.ledger.interface import Ledger, Record
@@ -34,6 +35,8 @@ class Hold:
         self.latest: HoldRecord | None = None
         # Set while peers remain to be asked whether this member was rolled back.
         self.check_witnesses: Callable[[str | None], Awaitable[None]] | None = None
+        # Returns once a member has heard of the latest hold, or after a short time.
+        self.announce_to: Callable[[str], Awaitable[None]] | None = None
         self.peer_holds: dict[bytes, HoldId] = {}  # By the `verify_key` of a member that was held
         self.closed_epoch = 0  # Every attempt from before this hold is known to have stopped
         self._ended_epoch = 0
@@ -81,7 +84,7 @@ class Hold:
         if not self._is_named_by(contract):
             await self.refresh()  # A refusal is final, and the local replica may lag.
             if not self._is_named_by(contract):
-                raise self._create_void_error()
+                await self._refuse_as_void(contract.requester)
         if self.epoch:
             await self.check_not_held()
 
@@ -89,7 +92,7 @@ class Hold:
         """Refuse a record from an earlier `epoch`. The default stands for one that is missing."""
         await self.wait_for_witnesses(caller)
         if epoch < self.epoch:
-            raise self._create_void_error()
+            await self._refuse_as_void(caller)
 
     async def check_not_held(self) -> None:
         await self.wait_for_witnesses()
@@ -127,9 +130,11 @@ class Hold:
         member = self._environment.member
         return contract.hold_nonces.get(member, "") == self.get_hold_id(member).nonce
 
-    def _create_void_error(self) -> RefusedError:
+    async def _refuse_as_void(self, requester: str) -> NoReturn:
+        if self.announce_to is not None:  # So that the requester's next contract names the hold
+            await self.announce_to(requester)
         member = self._environment.member
-        return RefusedError(
+        raise RefusedError(
             RefusalReason.REVOKED,
             member,
             f"{member} was restored from an older state, which voids every earlier contract. "

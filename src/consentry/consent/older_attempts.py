@@ -53,6 +53,7 @@ class OlderAttempts:
         resources = self._resources
         for record in resources.ledger.list_open_local(_PEER_HOLD_GROUP):
             self._observe_peer_hold(record)
+        resources.hold.announce_to = self.announce_hold
         resources.transport.register(StopOlderAttempts, self._handle_stop)
         resources.ledger.add_listener(HOLD_PREFIX, lambda _: self._schedule_closing())
         if resources.hold.epoch:
@@ -73,11 +74,12 @@ class OlderAttempts:
             await asyncio.wait([self._start_closing(hold.latest, member) for member in members])
         hold.closed_epoch = hold.epoch
 
-    async def announce_hold(self) -> None:
-        """Wait briefly for the confirmations, after which new contracts name the hold."""
-        await asyncio.wait(
-            [self._resources.tasks.start(self.wait_until_closed())], timeout=_ANNOUNCEMENT_SECONDS
-        )
+    async def announce_hold(self, member: str | None = None) -> None:
+        """Wait briefly until `member`, by default every member, names the hold in its contracts."""
+        if (hold := self._resources.hold.latest) is not None:
+            members = self._list_unconfirmed_members(hold.epoch)
+            if tasks := [self._start_closing(hold, m) for m in members if member in (None, m)]:
+                await asyncio.wait(tasks, timeout=_ANNOUNCEMENT_SECONDS)
 
     def fix_members(self, epoch: int) -> Record:
         """Return the record that exempts members who join later. It goes with the hold's end."""

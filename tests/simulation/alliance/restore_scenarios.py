@@ -119,6 +119,7 @@ async def restore_one_backup_twice(seed):
         for machine in snapshot:
             machine.jump_clock(seed % 2 * -600)
         await force_recovery(snapshot)
+        await world.boot_all()
         await end_hold(world, OWNER)
         await workload.repeat_run(scope.name)
         await _require_delivery(workload, "liveness")
