@@ -7,7 +7,8 @@ import asyncio
 from collections.abc import Iterable
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.decisions import Decisions, get_decision_prefix, get_origin_key
@@ -15,7 +16,7 @@ from consentry.consent.policies import Policies, PolicyVersion
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Ledger
 from consentry.model.api import PAGE_SIZE_MAX
-from consentry.model.contract import Contract
+from consentry.model.contract import Conditions, Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import ErrorInfo, RefusedError
 from consentry.model.records import DecisionRecord
@@ -31,8 +32,15 @@ from consentry.protocol.approving import (
 from consentry.transport.interface import Peer, Request
 
 
-class ListRefusals(Request[dict[int, ErrorInfo]], frozen=True):
-    """Gateway to approver: which results would it refuse to deliver now, by index in `results`."""
+class DeliveryPreview(Struct, frozen=True):
+    """An approver's answer if it were asked for a delivery permit now."""
+
+    refusal: ErrorInfo | None = None
+    conditions: Conditions = Conditions()  # The output conditions of that permit
+
+
+class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
+    """Gateway to approver. The reply is by index in `results`, and may omit a result."""
 
     # The contract id and the origin ids of each result
     results: Annotated[tuple[tuple[str, tuple[str, ...]], ...], Meta(max_length=PAGE_SIZE_MAX)]
@@ -59,7 +67,7 @@ class Validity:
         self._decisions = decisions
 
     def start(self) -> None:
-        self._resources.transport.register(ListRefusals, self._handle_request)
+        self._resources.transport.register(PreviewDeliveries, self._handle_request)
 
     async def preview_renewal(
         self, contract: Contract, approval: DecisionRecord, policy: Policy
@@ -75,6 +83,7 @@ class Validity:
             policy_version=approval.policy_version,
             message=evaluation.message,
             reason=evaluation.reason,
+            conditions=evaluation.conditions,
             escrows=evaluation.escrows,
         )
         return renew_approval(member, approval, proposal, None)
@@ -89,7 +98,9 @@ class Validity:
         entry = await self._contracts.get_contract(contract_id)
         return await self.preview_renewal(entry.contract, approval, current.policy)
 
-    async def _handle_request(self, peer: Peer, request: ListRefusals) -> dict[int, ErrorInfo]:
+    async def _handle_request(
+        self, peer: Peer, request: PreviewDeliveries
+    ) -> dict[int, DeliveryPreview]:
         resources, member = self._resources, self._resources.member
         lineages = [self._read_lineage(*result) for result in request.results]
         keys = {
@@ -100,24 +111,28 @@ class Validity:
         }
         stored_keys = list(await resources.ledger.read(list(keys)))
         current = await self._policies.get_policy()
-        refusals = {}
+        previews = {}
         for index, lineage in enumerate(lineages):
             if not lineage:
                 continue
             contract = (await self._contracts.get_contract(request.results[index][0])).contract
             if peer.member not in (contract.requester, *contract.recipient_members):
                 continue
+            conditions = Conditions()
             try:
                 for contract_id, decision in lineage.items():
                     check_approved(member, decision)
                     check_unrevoked(member, decision, stored_keys)
                     renewal = await self.apply_current_policy(contract_id, decision, current)
                     check_approved(member, renewal)
+                    conditions = conditions.merge(replace(renewal.conditions, pre=()))
                 check_unexpired(member, resources.environment.get_time(), contract.expires_at)
             except RefusedError as error:
-                refusals[index] = error.to_info()
+                previews[index] = DeliveryPreview(error.to_info())
+            else:
+                previews[index] = DeliveryPreview(conditions=conditions)
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
-        return refusals
+        return previews
 
     def _read_lineage(
         self, contract_id: str, origin_ids: Iterable[str]

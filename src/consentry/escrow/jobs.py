@@ -231,6 +231,7 @@ class Jobs:
             tuple(held.approvers.values()),
             tuple(origin.origin_id for origin in result.origins),
             reuse.labels if reuse else (),
+            result.conditions,
         )
         notify_driver(resources, held, AnnounceResult(attempt.run_id, reference))
         await gather_or_cancel(

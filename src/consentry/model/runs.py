@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from consentry.model.contract import Conditions
 from consentry.model.errors import ErrorInfo
 from consentry.model.identity import NodeId
 from consentry.model.signing import Signed
@@ -56,6 +57,8 @@ class ResultReference(Struct, frozen=True):
     approvers: tuple[NodeId, ...]  # For each approver, the node to ask first
     origin_ids: tuple[str, ...]
     reused_labels: tuple[str, ...]
+    # Those that the result was checked against. None in records of releases up to 0.3.0
+    conditions: Conditions | None = None
 
 
 class Outcome(Struct, frozen=True, omit_defaults=True):

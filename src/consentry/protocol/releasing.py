@@ -202,12 +202,18 @@ def _check_result(escrow: str, result: ResultContent, permits: Mapping[str, Perm
         if result.deleted_at >= result.expires_at:
             raise create_expired_error(escrow)
         raise create_revoked_error(escrow, None)
-    met = replace(result.conditions, max_result_rows=result.row_count)
     for issuer, permit in permits.items():
-        if not met.implies(permit.conditions):
-            raise RefusedError(
-                RefusalReason.POLICY_VIOLATION,
-                issuer,
-                f"{issuer} has tightened its conditions since the result was computed. "
-                "Submit a new contract.",
-            )
+        check_result_conditions(issuer, permit.conditions, result.conditions, result.row_count)
+
+
+def check_result_conditions(
+    issuer: str, required: Conditions, checked: Conditions, row_count: int
+) -> None:
+    """P1: a result that was checked against `checked` meets what `issuer` requires today."""
+    if not replace(checked, max_result_rows=row_count).implies(required):
+        raise RefusedError(
+            RefusalReason.POLICY_VIOLATION,
+            issuer,
+            f"{issuer} has tightened its conditions since the result was computed. "
+            "Submit a new contract.",
+        )

@@ -17,6 +17,7 @@ from consentry.model.errors import (
     ConflictError,
     ConsentryError,
     InvalidRequestError,
+    RefusalReason,
     RefusedError,
     UnavailableError,
 )
@@ -25,6 +26,7 @@ from consentry.model.runs import ResultReference, get_requester
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator, create_not_recipient_error
+from consentry.runs.refusals import record_refusal
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import Peer, Request
 
@@ -326,8 +328,10 @@ class Deliveries:
         )
         try:
             await fetch.prefetch_chunk()
-        except BaseException:
+        except BaseException as error:
             fetch.close()
+            if isinstance(error, RefusedError) and error.reason is RefusalReason.POLICY_VIOLATION:
+                record_refusal(resources, status, error.to_info())
             raise
         return fetch
 

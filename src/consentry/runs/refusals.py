@@ -5,10 +5,12 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from consentry.consent.resources import Resources
-from consentry.consent.validity import ListRefusals
+from consentry.consent.validity import DeliveryPreview, PreviewDeliveries
 from consentry.model.encoding import decode
-from consentry.model.errors import ErrorInfo, RefusalReason
+from consentry.model.errors import ErrorInfo, RefusalReason, RefusedError
+from consentry.model.runs import ResultReference
 from consentry.model.views import RunStatus
+from consentry.protocol.releasing import check_result_conditions
 from consentry.runs.coordination import RunReport
 
 # An approver that is slower leaves the status as it is. A fetch still needs its permit.
@@ -28,10 +30,12 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
             for node in report.result.approvers:
                 result = report.status.contract_id, report.result.origin_ids
                 results.setdefault(node.member, {})[index] = result
-    requests = {member: ListRefusals(tuple(items.values())) for member, items in results.items()}
+    requests = {
+        member: PreviewDeliveries(tuple(items.values())) for member, items in results.items()
+    }
     for member, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items():
         for position, index in enumerate(results[member]):
-            refusal = reply.get(position)
+            refusal = _find_refusal(member, reply.get(position), reports[index].result)
             if refusal is None or refusal.reason is None:
                 continue
             refusal = replace(refusal, member=member)
@@ -39,12 +43,30 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
             if index not in refusals or refusal.reason is not RefusalReason.EXPIRED:
                 refusals[index] = refusal
             if refusal.reason is RefusalReason.REVOKED:  # Final, also while that approver is down
-                key = _get_refusal_key(reports[index].status)
-                resources.ledger.publish([resources.create_record(key, refusal)])
+                record_refusal(resources, reports[index].status, refusal)
     return [
         replace(item.status, fetch_refusal=refusals.get(index))
         for index, item in enumerate(reports)
     ]
+
+
+def record_refusal(resources: Resources, status: RunStatus, refusal: ErrorInfo) -> None:
+    """Keep a final refusal for later statuses. A fetch never reads it."""
+    resources.ledger.publish([resources.create_record(_get_refusal_key(status), refusal)])
+
+
+def _find_refusal(
+    member: str, preview: DeliveryPreview | None, result: ResultReference | None
+) -> ErrorInfo | None:
+    if preview is None:
+        return None
+    if result is not None and result.conditions is not None:
+        try:
+            # The row count leaves the escrow only with the result, so a fetch has to check it.
+            check_result_conditions(member, preview.conditions, result.conditions, row_count=0)
+        except RefusedError as error:
+            return error.to_info()
+    return preview.refusal
 
 
 def _get_refusal_key(status: RunStatus) -> str:

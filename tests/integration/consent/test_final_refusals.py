@@ -9,6 +9,7 @@ from tests.integration.consent.helpers import (
     create_contract,
     create_policy,
     create_purpose,
+    wait_until,
 )
 
 RULES = create_policy()["rules"]
@@ -43,6 +44,27 @@ def test_refusal_outlasts_the_policy_that_caused_it(analyst, pooled, apply_polic
     apply_policy("bank_02")
     assert_refused(run, reason, "bank_02")
     assert_pooled_result(analyst, pooled, contract)
+
+
+def test_status_reports_an_added_postcondition_before_any_fetch(analyst, apply_policy):
+    run = analyst.submit(create_contract())
+    assert run.wait(TIMEOUT_SECONDS).state == "ready"
+    conditions = {"post": ["SELECT count(*) = 0 FROM result"]}
+    apply_policy("bank_02", rules=[RULES[0] | {"conditions": conditions}])
+    status = run.get_status()
+    assert (status.current_state, status.fetch_refusal.member) == ("policy_violation", "bank_02")
+    assert_refused(run, "policy_violation", "bank_02")
+
+
+def test_status_reports_a_lower_row_limit_only_if_it_refused_a_fetch(analyst, apply_policy):
+    run = analyst.submit(create_contract())
+    row_count = run.fetch_result(TIMEOUT_SECONDS).num_rows
+    apply_policy("bank_02", rules=[RULES[0] | {"conditions": {"max_result_rows": row_count}}])
+    assert run.get_status().fetch_refusal is None
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == row_count
+    apply_policy("bank_02", rules=[RULES[0] | {"conditions": {"max_result_rows": row_count - 1}}])
+    assert_refused(run, "policy_violation", "bank_02")
+    wait_until(lambda: run.get_status().current_state == "policy_violation")
 
 
 def test_refusal_under_a_revoked_rule_outlasts_its_reinstatement(alliance, analyst, apply_policy):

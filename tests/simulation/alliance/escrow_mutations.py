@@ -78,7 +78,7 @@ MUTATIONS = {
     **group_mutations(
         scenarios.withdraw_consent_before_fetch,
         tightened_conditions_ignored=[
-            Edit(f"{_RELEASING}:_check_result", "not met.implies(permit.conditions)", "False")
+            Edit(f"{_RELEASING}:_check_result", "in permits.items()", "in ()")
         ],
     ),
     **group_mutations(

@@ -1,18 +1,23 @@
 """After a policy change, a refused fetch stays refused and a reported state is true."""
 
+import asyncio
 from dataclasses import replace
 
 import msgspec
 import pytest
 
-from consentry.consent.messages import PermitGrant, RequestPermit
+from consentry.consent.messages import AnnounceResult, PermitGrant, RequestPermit
 from consentry.consent.permits import Permits
+from consentry.escrow.messages import ExecuteRun
 from consentry.model.contract import ReuseDraft
 from consentry.transport.hedging import call_member
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.users import Analyst
 from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_seeds, run_simulation
+from tests.simulation.loop import Violation
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
 
 _REUSE = ReuseDraft(("joined",), "1h")
 _LIMITED_POLICY = replace(INITIAL_POLICY, max_result_rows=5)
@@ -67,9 +72,49 @@ def test_node_with_a_stale_policy_reads_the_current_one_before_it_refuses(monkey
     run_simulation(run_scenario())
 
 
+async def fetch_uncommitted_result(seed):
+    """An owner ceases to trust the escrow that announced a result, and the other one commits."""
+    async with start_workload(seed) as workload:
+        world, analyst = workload.world, Analyst(workload.world, REQUESTER)
+        announced = asyncio.Event()
+
+        def get_extra_delay(source, destination, request, is_reply):
+            if isinstance(request, AnnounceResult) and is_reply:
+                announced.set()
+            if isinstance(request, RequestPermit) and request.attempt.kind == "delivery":
+                world.counts["permit requests for the first result"] += (
+                    request.attempt.escrow == ESCROW
+                )
+            return 60.0 * (
+                isinstance(request, ExecuteRun)
+                and is_reply
+                and ESCROW in (source.member, destination.member)
+            )
+
+        world.network.get_extra_delay = get_extra_delay
+        await analyst.submit(workload.create_draft(escrows=(ESCROW, OWNERS[1])))
+        await announced.wait()
+        await workload.officers[OWNERS[0]].apply_policy(
+            replace(INITIAL_POLICY, trusted_escrows=(OWNERS[1],))
+        )
+        fetch = workload.start(analyst.fetch_result(REQUESTER))
+        await asyncio.wait([fetch], timeout=1)
+        assert world.counts["permit requests for the first result"]
+        world.list_machines(ESCROW)[0].crash()
+        await world.wait_for(
+            workload.start(workload.follow_run(analyst, fetch_count=1)), 60, "the run"
+        )
+        assert analyst.status.escrow == OWNERS[1]
+        assert await fetch
+        await world.boot_all()
+
+
 def test_refusal_of_an_uncommitted_result_is_not_reported():
-    """In this schedule, an owner ceases to trust the first escrow, and the second one commits."""
-    assert run_seeds("alliance", [431925]).failures == {}
+    for seed in range(4):
+        run_simulation(fetch_uncommitted_result(seed))
+    edit = Edit("runs.delivery:Fetch._start_delivery", "isinstance(error, RefusedError)", "False")
+    with apply_mutation([edit]), pytest.raises(Violation, match="a fetch succeeded after"):
+        run_simulation(fetch_uncommitted_result(0))
 
 
 def test_approval_by_a_removed_rule_is_suspended():
