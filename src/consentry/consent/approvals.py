@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
 
@@ -46,10 +47,12 @@ from consentry.protocol.approving import (
     get_guard_keys,
 )
 from consentry.runtime.cpu import CpuMeter
+from consentry.runtime.pacing import Pacer
 from consentry.transport.interface import Peer
 
 REVIEW_GROUP = "review"
-_PROPOSALS_PER_MEMBER_MAX = 4
+# In progress at once. Each waits for several ledger rounds, which a burst should share.
+_PROPOSALS_PER_MEMBER_MAX = 64
 # A `created_at` that is further ahead would extend the limit on `valid_for`.
 _CLOCK_SKEW_SECONDS_MAX = 3600.0
 
@@ -78,6 +81,7 @@ class Approvals:
         self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_PROPOSALS_PER_MEMBER_MAX)
         )
+        self._pacer = Pacer()
         self._cpu_meter = CpuMeter(resources.environment.get_cpu_time)
 
     def start(self) -> None:
@@ -86,9 +90,15 @@ class Approvals:
         self._resources.transport.register(PreviewDecision, self._handle_preview)
         self._resources.transport.register(WithdrawReview, self._handle_withdrawal)
 
+    @asynccontextmanager
+    async def _admit_proposal(self, requester: str) -> AsyncIterator[None]:
+        """A flood from one member waits here, before any work is done for it."""
+        async with self._member_slots[requester]:
+            await self._pacer.wait_for_turn(requester)
+            yield
+
     async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> ApprovalReply:
-        # A flood from one member waits here, before any work is done for it.
-        async with self._member_slots[peer.member]:
+        async with self._admit_proposal(peer.member):
             entry = await self._accept_contract(request.contract, peer.member)
             if request.slot is None and peer.member != self._resources.member:
                 raise PermissionDeniedError("only the requester's member allocates a run's slot")
@@ -107,7 +117,7 @@ class Approvals:
                 version = proposal.policy_version
                 writes.append(self._permits.start_write(entry, attempt, [proposal], version))
 
-        async with self._member_slots[signed.member]:
+        async with self._admit_proposal(signed.member):
             entry = await self._accept_contract(signed, signed.member)
             self._permits.check_attempt(peer, attempt, entry.contract)
             proposal = RequestApproval(signed, attempt.run_id, attempt.slot)

@@ -1,7 +1,7 @@
 """What a revocation scope matches, so that a misspelled one is not acknowledged."""
 
 import asyncio
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 
 from consentry.consent.approvals import REVIEW_GROUP
 from consentry.consent.contracts import Contracts, SignedContract
@@ -21,12 +21,16 @@ from consentry.model.records import (
     ScopeGeneration,
     get_scope_prefix,
 )
+from consentry.model.tasks import wait_for_first
 from consentry.model.views import RevocationPreview
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import evaluate_limits
 from consentry.policy.expressions import list_string_literals
 
 _LISTED_CONTRACT_COUNT_MAX = 100
+# How long the report may delay an acknowledgment, if it reads one page of approvals or several
+_REPORT_TIMEOUT_SECONDS = 1.0
+_LONG_REPORT_TIMEOUT_SECONDS = 0.05
 # `submit` returns before the proposal reaches the approvers. The sum is below the time after which
 # a client repeats an unrecorded revocation at another node.
 _ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.6)
@@ -58,14 +62,18 @@ class Coverage:
         )
 
     async def describe_coverage(
-        self, target: ScopeGeneration, open_permit_count: int = 0
+        self,
+        target: ScopeGeneration,
+        open_permit_count: int = 0,
+        on_page: Callable[[], object] = bool,
     ) -> RevocationPreview:
         """Return the approved and the pending contracts that a revocation of `target` ends."""
         ledger = self._resources.ledger
+        covered = await list_covered_contracts(self._resources, target, on_page)
         pending = [entry async for entry in self.iter_pending(target.scope)]
         approved = [
             item
-            for item in await list_covered_contracts(self._resources, target)
+            for item in covered
             if (decision := find_local_decision(ledger, item.contract_id)) is None
             or is_in_force(ledger, decision, ignored_key=target.revocation_key)
         ]
@@ -141,6 +149,35 @@ class Coverage:
     def _is_revoked(self, scope: Scope) -> bool:
         record = self._resources.ledger.get_last_local(get_scope_prefix(scope))
         return get_generation(scope, record)[1]
+
+
+class CoverageReport:
+    """Describes what a revocation covers, while its permits are being closed."""
+
+    def __init__(self, resources: Resources, coverage: Coverage, target: ScopeGeneration) -> None:
+        self._page_count = 0
+        self._is_long = asyncio.Event()
+
+        async def describe_coverage() -> RevocationPreview:
+            with resources.ledger.expedite_operations():
+                return await coverage.describe_coverage(target, on_page=self._count_page)
+
+        self._task = resources.tasks.start(describe_coverage())
+
+    def _count_page(self) -> None:
+        self._page_count += 1
+        if self._page_count > 1:
+            self._is_long.set()
+
+    async def wait_for_result(self) -> RevocationPreview | None:
+        """Return None instead of delaying the acknowledgment by a scan of many approvals."""
+        task = self._task
+        await asyncio.wait([task], timeout=_LONG_REPORT_TIMEOUT_SECONDS)
+        if not task.done():
+            completion = asyncio.wait([task], timeout=_REPORT_TIMEOUT_SECONDS)
+            waits: list[Awaitable[object]] = [completion, self._is_long.wait()]
+            await wait_for_first(waits)
+        return None if task.cancel() or task.exception() is not None else task.result()
 
 
 def _list_policy_names(policy: Policy, scope: Scope) -> list[str]:

@@ -1,7 +1,7 @@
 """What escrows hold of this member's data, and its deletion after a revocation."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import cycle
 
@@ -31,13 +31,17 @@ _SWEEP_INTERVAL_SECONDS = 60.0
 
 
 async def list_covered_contracts(
-    resources: Resources, target: ScopeGeneration
+    resources: Resources, target: ScopeGeneration, on_page: Callable[[], object] = bool
 ) -> list[CoverageRecord]:
-    """Return the unexpired approvals that a revocation of `target` withdraws."""
+    """Return the unexpired approvals that a revocation of `target` withdraws.
+
+    Unless `target` is one contract, this reads all of the member's unexpired approvals.
+    """
     contract_id = target.scope.name if target.scope.kind == "contract" else None
     cursor = (resources.environment.get_time(), "")
     covered: dict[str, CoverageRecord] = {}
     async for page in resources.iter_pages(COVERAGE_TOPIC, subject=contract_id, cursor=cursor):
+        on_page()
         for record in page:
             item = decode(record.value, CoverageRecord)
             if is_covered(item.scopes, target):

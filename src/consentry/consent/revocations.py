@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from consentry.consent.closing import PermitCloser
 from consentry.consent.contracts import Contracts
-from consentry.consent.coverage import Coverage
+from consentry.consent.coverage import Coverage, CoverageReport
 from consentry.consent.holdings import Holdings
 from consentry.consent.older_attempts import OlderAttempts
 from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, select_covered
@@ -37,7 +37,6 @@ from consentry.model.views import RevocationPreview, RevocationStatus
 REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
 _RESUME_DELAY_SECONDS = 1.0
-_COVERAGE_TIMEOUT_SECONDS = 1.0  # How long the report may delay an acknowledgment
 _LIST_LIMIT = 1000
 
 
@@ -155,10 +154,6 @@ class Revocations:
             key = first_target.revocation_key
             return first_target, (await resources.ledger.read([key])).get(key)
 
-        async def describe_coverage(target: ScopeGeneration) -> RevocationPreview:
-            with resources.ledger.expedite_operations():
-                return await self._coverage.describe_coverage(target)
-
         async def record_and_wait() -> RevocationStatus:
             with resources.ledger.expedite_operations():
                 target, last_record = await choose_target()
@@ -166,16 +161,16 @@ class Revocations:
                 start_revocation(target, last_record)
             record, progress = started[target]
             request.progress = progress
-            report = resources.tasks.start(describe_coverage(target))
+            report = CoverageReport(resources, self._coverage, target)
             await asyncio.shield(progress.task)
             if last_record is not None and last_record.key == record.key:
                 record = last_record  # It may be an earlier request's, which this node had missed.
             status = await self._describe(record)
-            await asyncio.wait([report], timeout=_COVERAGE_TIMEOUT_SECONDS)
-            if not report.done() or report.exception() is not None:
+            if (covered := await report.wait_for_result()) is None:
                 return status
-            covered = replace(report.result(), open_permit_count=progress.permit_count)
-            return replace(status, covered=covered)
+            return replace(
+                status, covered=replace(covered, open_permit_count=progress.permit_count)
+            )
 
         request.task = resources.tasks.start(
             retry_while_unavailable(resources.environment.random, record_and_wait)

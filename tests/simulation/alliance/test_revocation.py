@@ -102,6 +102,33 @@ def test_repeated_call_joins_the_running_request(monkeypatch):
     run_simulation(run_scenario())
 
 
+@pytest.mark.parametrize(("page_size", "is_reported"), [(1, False), (250, True)])
+def test_acknowledgment_waits_only_for_a_short_coverage_report(page_size, is_reported, monkeypatch):
+    monkeypatch.setattr("consentry.consent.resources._PAGE_SIZE", page_size)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.world.slow_work_probability = 0.0
+            for _ in range(4):
+                await workload.run_analysis(workload.create_draft(), 0)
+            [owner] = workload.world.list_machines(OWNERS[0])
+            list_records = owner.ledger.list_records
+
+            async def list_slowly(*arguments, **options):
+                await asyncio.sleep(0.2)
+                return await list_records(*arguments, **options)
+
+            started_at = workload.world.loop.time()
+            with mock.patch.object(owner.ledger, "list_records", list_slowly):
+                call = owner.services.revocations.revoke(OFFICER, SCOPE, is_in_advance=True)
+                status = await owner.process.create_task(call)
+            assert workload.world.loop.time() - started_at < 0.5
+            assert status.state == "acknowledged"
+            assert (status.covered is not None) == is_reported
+
+    run_simulation(run_scenario())
+
+
 @pytest.mark.parametrize("generation", [0, 1])
 def test_delayed_copy_at_a_lagging_node_undoes_no_reinstatement(generation):
     async def run_scenario():
