@@ -27,6 +27,7 @@ PASS_KINDS = {
     "steady": "Poisson arrivals",
     "revocation": "a wave of which the largest bank revokes two thirds, which are then replaced",
     "each": "every selected analysis alone",
+    "widest": "every selected analysis alone, over the 25 largest banks",
     "join": "the 25 largest banks' join alone, under each aggregate",
 }
 POLICY = {
@@ -37,7 +38,7 @@ POLICY = {
     ],
 }
 
-SEQUENTIAL_KINDS = ("each", "join")
+SEQUENTIAL_KINDS = ("each", "widest", "join")
 _SETTLE_SECONDS = 2.0  # A release gets its byte count when it is closed, after the delivery.
 _WARM_UP_TIMEOUT_SECONDS = 120.0
 
@@ -134,9 +135,10 @@ class _PassRunner:
                 analyses = [item for item in drawn if item.template.size_class != "large"]
             case "each":
                 analyses = list(map(workload.draw_analysis, load.templates))
-            case "join":
+            case "widest" | "join":
                 owners = self._clients.banks[:OWNER_COUNT_MAX]
-                analyses = [workload.draw_analysis(item, owners) for item in JOIN_TEMPLATES]
+                templates = JOIN_TEMPLATES if self._record.kind == "join" else load.templates
+                analyses = [workload.draw_analysis(item, owners) for item in templates]
             case _:
                 analyses = workload.draw_analyses(load.wave_size)
         return [(0.0, analysis) for analysis in analyses]

@@ -38,6 +38,7 @@ _JOIN_AGGREGATES = {
     "join_distinct": "count(DISTINCT a.account_id) AS payee_count, "
     f"count(DISTINCT t.amount * a.risk_score) AS value_count, {_LAST_DAYS}",
     "join_median": f"quantile_disc(t.amount * a.risk_score, 0.5) AS median, {_LAST_DAYS}",
+    "join_top": f"max(t.amount * a.risk_score, 5) AS largest, {_LAST_DAYS}",
 }
 
 

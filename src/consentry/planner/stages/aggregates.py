@@ -32,6 +32,7 @@ from consentry.planner.stages.states import find_state_form
 _SELF_MERGING_AGGREGATES = frozenset(
     "any_value bit_and bit_or bit_xor bool_and bool_or max min sum".split()  # noqa: SIM905
 )
+_SORT_ORDERS = {"max": "DESC", "min": "ASC"}
 _ROW_FIELD_PREFIX = f"{RESERVED_PREFIX}_field_"  # Of a struct of hashable values
 _DISTINCT_AGGREGATES = ("count", "sum")  # These add up over disjoint sets of values
 
@@ -140,6 +141,19 @@ def get_arguments(call: Expression) -> tuple[Expression, ...]:
     return call.children[CallClause.ARGUMENTS].children
 
 
+def _has_scalar_order(argument: Expression) -> bool:
+    return is_hashable(argument) and not argument.type.endswith("]")
+
+
+def _split_top_values(call: Expression) -> SplitCall | None:
+    """Split `max(x, n)` or `min(x, n)`, whose state DuckDB does not export."""
+    if get_column_indexes(count := get_arguments(call)[1]):
+        return None
+    values = f"list_sort(flatten(list({{}})), '{_SORT_ORDERS[call.name]}')"
+    template = f"CAST(nullif({values}[:{format_expression(count, str)}], []) AS {call.type})"
+    return SplitCall(call, template, template) if template.count("{}") == 1 else None
+
+
 def split_call(call: Expression) -> SplitCall | None:
     """Split a plain call. Return None if its partial values would grow with the input."""
     if call.kind != "aggregate" or call.children[CallClause.ARGUMENT_ORDER].children:
@@ -156,6 +170,8 @@ def split_call(call: Expression) -> SplitCall | None:
     if call.name in _SELF_MERGING_AGGREGATES and len(arguments) == 1 and not is_wide_sum(call):
         template = f"CAST({call.name}({{}}) AS {call.type})"
         return SplitCall(call, template, template, distinct_argument)
+    if call.name in _SORT_ORDERS and len(arguments) == 2 and _has_scalar_order(arguments[0]):
+        return _split_top_values(call)
     if (form := find_state_form(call)) is None:
         return None
     partial = create_generated(form.type, form.export_template, call)
