@@ -127,18 +127,25 @@ def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.
 
 
 @contextmanager
+def disable_optimizers(names: str) -> Iterator[None]:
+    """`names` has commas between them, and may be empty."""
+    previous = _applied_settings.setdefault("disabled_optimizers", _SLOW_REWRITE)
+    apply_settings(disabled_optimizers=f"{previous},{names}".rstrip(","))
+    try:
+        yield
+    finally:
+        apply_settings(disabled_optimizers=previous)
+
+
+@contextmanager
 def preserve_limits(sql: str) -> Iterator[None]:
     """Keep DuckDB from removing a limit of `sql`, which must be submitted in this context.
 
     DuckDB 2.0.1 bounds the row count of an outer join by 0 if statistics prove one side empty,
     and then removes a limit above it. A correlated subquery is such a join too.
     """
-    if _LIMIT_PATTERN.search(sql):
-        apply_settings(disabled_optimizers=f"{_SLOW_REWRITE},statistics_propagation")
-    try:
+    with disable_optimizers("statistics_propagation" if _LIMIT_PATTERN.search(sql) else ""):
         yield
-    finally:
-        apply_settings(disabled_optimizers=_SLOW_REWRITE)
 
 
 def retry_internal_error(execute: Callable[[], ResultT]) -> ResultT:
@@ -146,11 +153,8 @@ def retry_internal_error(execute: Callable[[], ResultT]) -> ResultT:
     try:
         return execute()
     except duckdb.InternalException:
-        apply_settings(disabled_optimizers=_OPTIONAL_REWRITES)
-        try:
+        with disable_optimizers(_OPTIONAL_REWRITES):
             return execute()
-        finally:
-            apply_settings(disabled_optimizers=_SLOW_REWRITE)
 
 
 @lru_cache(maxsize=256)

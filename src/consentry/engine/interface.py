@@ -176,6 +176,10 @@ class StageTask(Struct, frozen=True):
     first_bucket: int  # No other task of the stage has it. An output without a hash stays in it
     bucket_count: int
     engine_version: str
+    # By input name: the task's buckets, if that input's pieces also have rows of other buckets
+    input_buckets: dict[str, tuple[int, ...]] = {}
+    piece_bytes: int = 0  # Buckets share a piece of the output, up to this mean Arrow size
+    is_local: bool = False  # Only this node reads the output, so it is not compressed
 
 
 class Job(Struct, frozen=True, kw_only=True):
@@ -262,7 +266,7 @@ class Workspace(Protocol):
         """
 
     async def compute_task(self, job: Job, task: StageTask) -> dict[int, StagedPart]:
-        """Stage the output of `task`, by bucket. `job.relations` match the stage's inputs.
+        """Stage the output of `task`, by piece. `job.relations` match the stage's inputs.
 
         Raises the errors of `compute`, but only once smaller shares of the task have also failed.
         """

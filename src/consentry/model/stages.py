@@ -26,6 +26,7 @@ from consentry.model.plan import Column, Plan, PlanRequest, ReusedStep, ReuseReq
 TASK_INDEX_PARAMETER = "_task_index"
 TASK_COUNT_MAX = 1 << 22
 HASH_KEY_COUNT_MAX = 8
+RECURSION_PREFIX = "_recursion_"  # Starts the name of a recursive CTE in generated SQL
 
 # Which rows of an input a task reads. hash: those of its bucket. split: any share, provided that
 # each row reaches exactly one task. broadcast: all rows.
@@ -109,6 +110,8 @@ class StageRequest(Struct, frozen=True):
     fragment_bytes: tuple[tuple[str, int], ...]
     bucket_count: int  # Weighs the cost of a broadcast. The plan is correct for any count.
     measures_groups: bool  # If false, the queries of `StagePlan.final` measure no group
+    # (lowercase name, value) of the small integer parameters, which may bound a recursion
+    integers: tuple[tuple[str, int], ...] = ()
     reuse: ReuseRequest | None = None  # Asks for the stages of the plan that this one yields
     step_sizes: tuple[StepSize, ...] = ()  # Of each of `reuse.candidates`
 
@@ -161,6 +164,26 @@ def format_fragment_hash(keys: FragmentKeys, layout: FragmentLayout) -> str:
         return format_hash(keys.spread_columns or ["0"])
     expressions = [keys.expressions[index] for index in layout.key_indexes]
     return format_hash(expressions, keys.spread_columns if layout.spreads_nulls else ())
+
+
+def list_piece_buckets(piece_index: int, bucket_count: int) -> range:
+    """Return the buckets in a piece of a task's output. Below `bucket_count`, that is one bucket.
+
+    A small output has fewer pieces. With `bucket_count >> level` of them, a row is in the piece
+    `level * bucket_count + hash % (bucket_count >> level)`.
+    """
+    level, first_bucket = divmod(piece_index, bucket_count)
+    return range(first_bucket, bucket_count, bucket_count >> level)
+
+
+def find_piece_indexes(buckets: Sequence[int], bucket_count: int) -> set[int]:
+    """Return the pieces that have one of `buckets`."""
+    levels = range((bucket_count & -bucket_count).bit_length())
+    return {
+        level * bucket_count + bucket % (bucket_count >> level)
+        for level in levels
+        for bucket in buckets
+    }
 
 
 def format_split_filter(hash_sql: str, split_count: int, split_index: int) -> str:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from msgspec import structs
 
 from consentry.model.plan import GROUP_SIZE, Query
+from consentry.model.stages import RECURSION_PREFIX
 from consentry.planner.database import format_identifier
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
@@ -106,12 +107,12 @@ class _Formatter:
                 raise UnsupportedError(f"the plan is deeper than {_RELATION_DEPTH_MAX} relations")
             if isinstance(relation, WorkingTable):
                 recursions.add(relation.cte_index)
-                self.sources[relation] = f"_recursion_{relation.cte_index}"
+                self.sources[relation] = f"{RECURSION_PREFIX}{relation.cte_index}"
                 continue
             sql, name = self._format_query(relation), f"_shared_{len(self.ctes)}"
             if isinstance(relation, Recursion):
                 recursions.discard(relation.cte_index)
-                name = f"_recursion_{relation.cte_index}"
+                name = f"{RECURSION_PREFIX}{relation.cte_index}"
             elif consumer_counts[relation] < 2 and relation not in iterated_reads:
                 self.sources[relation] = f"({sql})"
                 continue

@@ -10,7 +10,7 @@ from consentry.model.contract import Conditions
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, RefusedError
 from consentry.model.plan import Column, Plan, Query
-from consentry.model.stages import Stage, StageInput
+from consentry.model.stages import Stage, StageInput, find_piece_indexes
 from tests.integration.engine.harness import create_scan, open_workspace, read_result
 
 VALUES = {
@@ -120,3 +120,31 @@ def test_task_that_exceeds_memory_is_divided(run_scenario, distribution):
             )
             sql = "SELECT sum(n)::BIGINT FROM r"
             assert await query_parts(escrow, workspace, parts, NUMBERS, sql) == 1_200_000
+
+
+@pytest.mark.parametrize(("piece_bytes", "piece_count"), [(0, 20), (9000, 10), (1 << 20, 5)])
+def test_small_output_has_fewer_pieces(run_scenario, piece_bytes, piece_count):
+    """A consumer of some of a piece's buckets reads only their rows."""
+    inputs, relations = (StageInput("r", "f", "hash", "hash(n)"),), (Relation("r", NUMBERS),)
+    stage = Stage("s", inputs, "FROM r", NUMBERS, "hash(n)")
+    task = StageTask(stage, 0, 20, duckdb.__version__, piece_bytes=piece_bytes)
+
+    @run_scenario()
+    async def _(escrow, owner):
+        async def compute_task(task, parts):
+            inputs = [StagedInput("r", owner.name, part) for part in parts]
+            return await workspace.compute_task(create_job(inputs, relations), task)
+
+        async with open_workspace(escrow) as workspace:
+            serve_buckets(owner, "SELECT range AS n FROM range(9000)", NUMBERS)
+            pieces = await compute_task(task, await pull_buckets(workspace, owner, [0, 1, 2, 3]))
+            assert len(pieces) == piece_count
+            parts = [pieces[index] for index in find_piece_indexes([3, 17], 20) & pieces.keys()]
+            outputs = await compute_task(replace(task, input_buckets={"r": (3, 17)}), parts)
+            sql = CHECKSUM_SQL.format(
+                "(SELECT range AS n FROM range(9000) WHERE hash(n) % 20 IN (3, 17))"
+            )
+            checksum = await query_parts(
+                escrow, workspace, outputs.values(), NUMBERS, CHECKSUM_SQL.format("r")
+            )
+            assert [(checksum,)] == duckdb.sql(sql).fetchall()

@@ -1,6 +1,6 @@
 """Simulated data has no rows: each value records where it came from."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from consentry.model.contract import Function
 
@@ -37,6 +37,7 @@ class Rows:
 
     attempt: object  # Under which they were released
     slices: tuple[Slice, ...]
+    bucket: int | None = field(default=None, kw_only=True)  # In a task's output
 
 
 @dataclass(frozen=True)

@@ -96,13 +96,19 @@ class FakeWorkspace:
             for item in stage.inputs
         }
         all_rows = [rows for items in inputs.values() for rows in items]
+        for name, buckets in task.input_buckets.items():
+            inputs[name] = [rows for rows in inputs[name] if rows.bucket in buckets]
+            world.counts["filtered pieces"] += 1
         world.checker.observe_task(self._get_attempt(job, all_rows), stage, inputs, self.machine)
-        outputs = defaultdict(list)
+        outputs, count = defaultdict(list), task.bucket_count
+        levels = range((count & -count).bit_length() if task.piece_bytes and stage.hash_sql else 1)
+        level = world.random.choice(levels)
         for item in stage.inputs:
             if item.distribution != "broadcast" or task.first_bucket == 0:
                 for rows in inputs[item.name]:
                     for bucket, piece in self._route_slices(task, rows.slices):
-                        outputs[bucket].append(Rows(rows.attempt, (piece,)))
+                        index = level * count + bucket % (count >> level)
+                        outputs[index].append(Rows(rows.attempt, (piece,), bucket=bucket))
         await world.sleep_in_worker()
         self._verify_open()
         return {bucket: self._stage_part(rows) for bucket, rows in outputs.items()}

@@ -17,9 +17,11 @@ from tests.unit.planner.execution import connect, select_parameters
 _BUCKET = "__bucket"
 
 
-def plan_stages(request, plan, get_byte_count, *, bucket_count=16, measures_groups=False):
+def plan_stages(
+    request, plan, get_byte_count, *, bucket_count=16, measures_groups=False, integers=()
+):
     sizes = tuple((fragment.name, get_byte_count(fragment)) for fragment in plan.fragments)
-    return create_stage_plan(StageRequest(request, sizes, bucket_count, measures_groups))
+    return create_stage_plan(StageRequest(request, sizes, bucket_count, measures_groups, integers))
 
 
 class StageExecutor:

@@ -26,6 +26,7 @@ from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import JOIN_KEY_COUNT_MAX, MIN_GROUP_SIZE_PARAMETER, RESULT_QUERY, Query
 from consentry.model.sql import quote_identifier
+from consentry.model.stages import RECURSION_PREFIX
 
 _SINGLE_THREAD_ROW_COUNT_MAX = 200_000
 _ROWS_PER_THREAD = 250_000
@@ -139,7 +140,11 @@ def open_job_session(
 @contextlib.contextmanager
 def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
     """Yield a session with the plan's fragments, reused steps and steps."""
-    with open_job_session(request) as session:
+    # DuckDB hashes the table that a recursion joins, and cannot spill that. So the retry after an
+    # out-of-memory error hashes the working table instead, and scans the other in each iteration.
+    has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
+    optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
+    with database.disable_optimizers(optimizers), open_job_session(request) as session:
         prefetcher, row_count = session.prefetcher, _estimate_row_count(request)
         for reused_step in request.plan.reused_steps:
             source = open_saved_step([request.saved_steps[reused_step.name]], prefetcher)

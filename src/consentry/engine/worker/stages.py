@@ -2,10 +2,13 @@
 
 import io
 from collections.abc import Iterator
+from itertools import chain
+
+import pyarrow
 
 from consentry.engine import database
 from consentry.engine.encryption import write_fully
-from consentry.engine.interface import BucketHash, Relation
+from consentry.engine.interface import BucketHash, Relation, StageTask
 from consentry.engine.messages import BucketSegment, TaskRequest, TaskShare
 from consentry.engine.worker.buckets import (
     check_engine_version,
@@ -13,11 +16,14 @@ from consentry.engine.worker.buckets import (
     format_bucket_query,
 )
 from consentry.engine.worker.compute import open_job_session
+from consentry.engine.worker.integer_codec import view_array, wrap_array
 from consentry.engine.worker.segments import EncodedSegment
-from consentry.engine.worker.session import Session
+from consentry.engine.worker.session import Batches, Session
 from consentry.engine.worker.staged import create_relation_source
 from consentry.model.sql import quote_identifier
 from consentry.model.stages import TASK_INDEX_PARAMETER, StageInput, format_split_filter
+
+_MERGED_BYTES_MAX = 16 << 20
 
 
 def compute_task(request: TaskRequest, target: io.FileIO) -> list[BucketSegment]:
@@ -50,14 +56,19 @@ def _add_input(
     source = create_relation_source(
         relation, request.job.inputs, request.job.memory_bytes, session.prefetcher, segments
     )
-    if item.hash_sql is None or share.split_count == 1:
+    task, predicates = request.task, []
+    if item.hash_sql is not None and share.split_count > 1:
+        predicates.append(format_split_filter(item.hash_sql, share.split_count, share.split_index))
+    if buckets := task.input_buckets.get(item.name):
+        bucket_sql = f"({item.hash_sql}) % {task.bucket_count}::UBIGINT"
+        predicates.append(f"{bucket_sql} IN ({', '.join(map(str, buckets))})")
+    if not predicates:
         session.add_source(item.name, source, relation.columns)
         return
     bucket_name = f"{item.name}_bucket"
     session.add_source(bucket_name, source, relation.columns)
-    predicate = format_split_filter(item.hash_sql, share.split_count, share.split_index)
     relation_sql = f"{quote_identifier(bucket_name)} AS {quote_identifier(item.name)}"
-    session.add_view(item.name, f"FROM {relation_sql} WHERE {predicate}")
+    session.add_view(item.name, f"FROM {relation_sql} WHERE {' AND '.join(predicates)}")
 
 
 def _iter_output(session: Session, request: TaskRequest) -> Iterator[tuple[int, EncodedSegment]]:
@@ -67,5 +78,28 @@ def _iter_output(session: Session, request: TaskRequest) -> Iterator[tuple[int, 
     sql = f"SELECT {database.format_casts(stage.columns)} FROM (\n{stage.sql}\n)"
     sql = format_bucket_query(sql, bucket_hash)
     with session.open_reader(sql, stage.columns, is_lossless=True) as reader:
-        for bucket, segment in encode_buckets(reader, bucket_hash, request.is_compressed):
-            yield bucket if bucket_hash else task.first_bucket, segment
+        level, batches = _merge_buckets(reader, task) if bucket_hash else (0, reader)
+        first_piece = level * task.bucket_count if bucket_hash else task.first_bucket
+        is_compressed = request.is_compressed and not task.is_local
+        for index, segment in encode_buckets(batches, bucket_hash, is_compressed):
+            yield first_piece + index, segment
+
+
+def _merge_buckets(batches: Batches, task: StageTask) -> tuple[int, Batches]:
+    """Return how often the bucket count was halved, and `batches` with those fewer buckets."""
+    batches, buffered, byte_count = iter(batches), [], 0
+    for batch in batches:
+        buffered.append(batch)
+        byte_count += batch.nbytes
+        if byte_count > min(task.piece_bytes * task.bucket_count // 2, _MERGED_BYTES_MAX):
+            return 0, chain(buffered, batches)
+    level, count = 0, task.bucket_count
+    while count % 2 == 0 and byte_count <= task.piece_bytes * count // 2:
+        level, count = level + 1, count // 2
+
+    def replace_buckets(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
+        index = batch.num_columns - 1
+        buckets = wrap_array(view_array(batch.column(index), "u1") % count, pyarrow.uint8())
+        return batch.set_column(index, batch.field(index), buckets)
+
+    return level, map(replace_buckets, buffered)

@@ -9,21 +9,20 @@ from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from consentry.escrow.stages.messages import Location, Task, TaskOutput
+from consentry.escrow.stages.grouping import group_buckets
+from consentry.escrow.stages.messages import Location, Piece, Task, TaskOutput
 from consentry.escrow.stages.scheme import (
     FIRST_SHARE,
     STAGED_ROWS,
     Scheme,
-    is_read_by_bucket,
     list_final_inputs,
 )
-from consentry.model.stages import Stage, StageInput
+from consentry.model.stages import Stage, StageInput, find_piece_indexes, list_piece_buckets
 from consentry.protocol.merging import has_conflict
 
 # For each stage and node. Few transfers at a time make the buckets arrive in order.
 _LOADING_BUCKET_COUNT_MAX = 4
 _STAGED_BUCKET_COUNT_MAX = 16  # Bounds the disk space of buckets that wait for a worker
-_GROUP_BYTES_MAX = 8 << 20  # Of the buckets that share a task. A larger group leaves threads idle
 
 Assignment = tuple[Location, Task]
 
@@ -43,6 +42,7 @@ class TaskGraph:
         self._outputs: defaultdict[str, dict[int, TaskOutput]] = defaultdict(dict)
         self._running: defaultdict[str, set[int]] = defaultdict(set)
         self._execution_ids: dict[str, str] = {}
+        self._pieces: dict[str, dict[int, list[Piece]]] = {}  # By output id and `Piece.bucket`
         self._spent: list[TaskOutput] = []
         self._final_inputs = list_final_inputs(scheme.plan)
         inputs = [item for stage in scheme.plan.stages for item in stage.inputs]
@@ -184,32 +184,33 @@ class TaskGraph:
                     yield location, Task(name, (bucket,), later_buckets=tuple(later))
 
     def _iter_stage_tasks(self, stage: Stage, pending: list[int]) -> Iterator[Assignment]:
-        # An output without a hash is in its task's bucket, which must not depend on the grouping.
-        is_fixed = stage.hash_sql is None and is_read_by_bucket(self._scheme.plan, stage.name)
-        groups: dict[Location, list[list[int]]] = defaultdict(list)
-        group_bytes: Counter[Location] = Counter()
-        ready = [b for b in pending if all(self._has_input(item, (b,)) for item in stage.inputs)]
-        bucket_bytes = self._sum_bucket_bytes(stage) if len(ready) > 1 else Counter()
-        for bucket in ready:
-            location = self._home if stage.is_single else self._locations[bucket]
-            group_bytes[location] += bucket_bytes[bucket]
-            is_full = group_bytes[location] > min(self._scheme.bucket_bytes // 2, _GROUP_BYTES_MAX)
-            if is_fixed or is_full or not groups[location]:
-                groups[location].append([])
-                group_bytes[location] = bucket_bytes[bucket]
-            groups[location][-1].append(bucket)
-        for location, bucket_lists in groups.items():
-            for buckets in bucket_lists:
-                inputs = tuple(self._select_outputs(item, buckets) for item in stage.inputs)
-                yield location, Task(stage.name, tuple(buckets), inputs)
+        scheme = self._scheme
+        if not all(self._has_input(item, ()) for item in stage.inputs):  # Every task needs these
+            return
+        ready: dict[Location, list[int]] = defaultdict(list)
+        inputs = [item for item in stage.inputs if not scheme.is_exchanged(item)]
+        for bucket in pending:
+            if all(self._has_input(item, (bucket,)) for item in inputs):
+                ready[self._home if stage.is_single else self._locations[bucket]].append(bucket)
+        may_group = not scheme.is_local(stage) and any(len(items) > 1 for items in ready.values())
+        byte_counts = self._sum_bucket_bytes(stage) if may_group else Counter()
+        bytes_max = scheme.group_bytes if may_group else -1
+        for location, buckets in ready.items():
+            for group in group_buckets(buckets, byte_counts, bytes_max, scheme.bucket_count):
+                outputs = tuple(self._select_outputs(item, group) for item in stage.inputs)
+                yield location, Task(stage.name, tuple(group), outputs)
 
     def _sum_bucket_bytes(self, stage: Stage) -> Counter[int]:
-        byte_counts: Counter[int] = Counter()
+        piece_bytes: Counter[int] = Counter()
         for item in stage.inputs:
             outputs = {o.output_id: o for o in self._outputs[item.source_name].values()}
             for output in outputs.values() if item.distribution != "broadcast" else ():
                 for piece in output.pieces:
-                    byte_counts[piece.bucket] += piece.byte_count
+                    piece_bytes[piece.bucket] += piece.byte_count
+        byte_counts: Counter[int] = Counter()
+        for index, byte_count in piece_bytes.items():
+            buckets = list_piece_buckets(index, self._scheme.bucket_count)
+            byte_counts.update(dict.fromkeys(buckets, byte_count // len(buckets)))
         return byte_counts
 
     def _has_input(self, item: StageInput, buckets: Sequence[int]) -> bool:
@@ -221,7 +222,15 @@ class TaskGraph:
         outputs = {o.output_id: o for o in (self._outputs[item.source_name][b] for b in producers)}
         if item.distribution == "broadcast":
             return tuple(outputs.values())
+        indexes = find_piece_indexes(buckets, self._scheme.bucket_count)
         return tuple(
-            replace(output, pieces=tuple(p for p in output.pieces if p.bucket in buckets))
+            replace(output, pieces=self._select_pieces(output, indexes))
             for output in outputs.values()
         )
+
+    def _select_pieces(self, output: TaskOutput, indexes: set[int]) -> tuple[Piece, ...]:
+        if (pieces := self._pieces.get(output.output_id)) is None:
+            pieces = self._pieces[output.output_id] = {}
+            for piece in output.pieces:
+                pieces.setdefault(piece.bucket, []).append(piece)
+        return tuple(piece for index in sorted(pieces.keys() & indexes) for piece in pieces[index])

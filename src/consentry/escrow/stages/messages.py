@@ -21,9 +21,9 @@ class Location(Struct, frozen=True, array_like=True):
 
 
 class Piece(Struct, frozen=True, array_like=True):
-    """An output's rows of one bucket. There is no piece without rows."""
+    """An output's rows of one bucket, or of several. There is no piece without rows."""
 
-    bucket: int
+    bucket: int  # See `list_piece_buckets`
     owner: str  # Of a fragment's rows, and otherwise empty
     byte_count: int
 

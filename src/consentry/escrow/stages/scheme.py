@@ -23,6 +23,7 @@ STAGED_ROWS = -1
 FIRST_SHARE = -2
 
 _BUCKET_BYTES_MIN, _BUCKET_BYTES_MAX = 32 << 10, 64 << 20
+_GROUP_BYTES_MAX = 16 << 20
 _PARALLEL_BUCKET_BYTES_MIN = 16 << 20  # A smaller bucket is not halved to occupy more threads
 # The planner gives a smaller relation to one task, so under a lower limit it is told larger sizes.
 _PLANNED_LIMIT_BYTES_MIN = 2 << 20
@@ -30,6 +31,7 @@ _BUCKETS_PER_LIMIT = 2
 _BUCKETS_PER_MEMORY = 16  # Several tasks run at once, each with three times its input
 # An input below this share of a bucket is pulled in one stream instead of one for each node.
 _SOURCES_PER_BUCKET_MAX = 32
+_SMALL_INTEGERS = frozenset(map(str, range(16)))  # Plans are cached across all other values
 
 
 class Source(Struct, frozen=True):
@@ -52,7 +54,7 @@ class Scheme(Struct, frozen=True):
     plan: StagePlan
     min_group_size: int | None
     bucket_count: int
-    bucket_bytes: int  # The size up to which one task takes several buckets
+    bucket_bytes: int  # The target size of a bucket
     byte_count: int  # Estimated, of all fragments
     sources: tuple[Source, ...]  # The coordinating node stages all other rows but the shares
     # By fragment name and node index: the parts whose cells that node loads, and divides itself
@@ -88,15 +90,36 @@ class Scheme(Struct, frozen=True):
         first = STAGED_ROWS - len(self.shares.get(name, ()))
         return range(first, self.bucket_count if has_sources else 0)
 
+    def is_exchanged(self, item: StageInput) -> bool:
+        """Return whether every task of `item`'s source can output rows of any bucket."""
+        stage = self.find_stage(item.source_name)
+        is_hashed = stage is not None and stage.hash_sql is not None
+        return is_hashed or item.distribution == "broadcast"
+
     def list_producer_buckets(self, item: StageInput, buckets: Sequence[int]) -> Sequence[int]:
         """Return the task buckets of `item`'s source whose outputs can have rows of `buckets`."""
-        stage, candidates = (
-            self.find_stage(item.source_name),
-            self.list_task_buckets(item.source_name),
-        )
-        if item.distribution == "broadcast" or (stage is not None and stage.hash_sql is not None):
+        candidates = self.list_task_buckets(item.source_name)
+        if self.is_exchanged(item):
             return candidates
         return [bucket for bucket in (*range(candidates[0], 0), *buckets) if bucket in candidates]
+
+    @property
+    def group_bytes(self) -> int:
+        """The size up to which one task takes several buckets. A larger one leaves threads idle."""
+        return min(self.bucket_bytes // 2, _GROUP_BYTES_MAX)
+
+    def is_local(self, stage: Stage) -> bool:
+        """Return whether the output stays in its task's bucket, so that a task has only one."""
+        return stage.hash_sql is None and is_read_by_bucket(self.plan, stage.name)
+
+    def get_piece_bytes(self, stage: Stage, buckets: Sequence[int]) -> int:
+        """Return `StageTask.piece_bytes`, at which a consumer's task can take a piece's buckets."""
+        for consumer in self.plan.stages:
+            names = [i.source_name for i in consumer.inputs if i.distribution != "broadcast"]
+            has_groups = not self.is_local(consumer) and all(map(self.find_stage, names))
+            if stage.name in names and not has_groups:
+                return 0
+        return self.group_bytes // 2 * len(buckets) // len(self.list_task_buckets(stage.name))
 
     def is_deterministic(self, name: str) -> bool:
         if (stage := self.find_stage(name)) is not None:
@@ -157,7 +180,12 @@ async def create_scheme(
     )
     measures_groups = not execution.conditions.allows_single_values
     computation = execution.entry.contract.computation
-    request = StageRequest(computation, size_classes, bucket_count, measures_groups)
+    integers = tuple(
+        (item.name.lower(), int(item.value))
+        for item in execution.entry.contract.parameters
+        if item.type in ("INTEGER", "BIGINT") and item.value in _SMALL_INTEGERS
+    )
+    request = StageRequest(computation, size_classes, bucket_count, measures_groups, integers)
     if (plan := await resources.engine.create_stage_plan(request)) is None:
         return None
     get_fragment = execution.plan.plan.get_fragment

@@ -22,7 +22,7 @@ from consentry.model.errors import UnavailableError
 from consentry.model.plan import Plan
 from consentry.model.retention import format_remaining_sql
 from consentry.model.sql import quote_identifier
-from consentry.model.stages import Stage, StageInput, format_fragment_hash
+from consentry.model.stages import Stage, StageInput, format_fragment_hash, list_piece_buckets
 from consentry.model.tasks import TaskSet, gather_or_cancel
 from consentry.protocol.merging import verify_inputs
 from consentry.runtime.priority import Priority
@@ -157,20 +157,21 @@ class Session:
             fragment = replace(fragment, sql=fragment.unmeasured_sql or fragment.sql)
         sql = replace(fragment, sql=format_remaining_sql(fragment)).truncated_sql
         sql = f"WITH source AS (FROM {quote_identifier(name)}) SELECT * FROM ({sql})"
-        stage = await self._create_hash_stage(name, sql)
-        relations = (Relation(name, stage.columns),)
+        task = await self._create_hash_task(name, sql)
+        relations = (Relation(name, task.stage.columns),)
         return await self._share_loader.load_share(
-            name, share_index, lambda item: self._run_stage(stage, 0, relations, [item])
+            name, share_index, lambda item: self._run_stage(task, relations, [item])
         )
 
-    async def _create_hash_stage(self, name: str, sql: str) -> Stage:
-        """Return a stage that hashes the output of `sql` as the fragment's owners would."""
+    async def _create_hash_task(self, name: str, sql: str) -> StageTask:
+        """Return a task that hashes the output of `sql` as the fragment's owners would."""
         computation = self._execution.entry.contract.computation
         all_keys = await self._resources.engine.find_hash_keys(computation)
         keys = next(item for item in all_keys if item.fragment_name == name)
         hash_sql = format_fragment_hash(keys, self._scheme.get_layout(name))
         columns = self._scheme.get_fragment(name).columns
-        return Stage(name, (StageInput(name, name, "split"),), sql, columns, hash_sql)
+        stage = Stage(name, (StageInput(name, name, "split"),), sql, columns, hash_sql)
+        return StageTask(stage, 0, self._scheme.bucket_count, self._scheme.plan.engine_version)
 
     async def _compute_stage(self, stage: Stage, task: Task) -> PieceParts:
         copies: list[StagedPart] = []
@@ -178,10 +179,27 @@ class Session:
             async with self._fetch_slots:
                 inputs = await self.collect_inputs(stage.inputs, task.inputs, task.buckets, copies)
             relations = tuple(map(self._scheme.get_relation, stage.inputs))
-            parts = await self._run_stage(stage, task.buckets[0], relations, inputs)
+            parts = await self._run_stage(self._describe_task(stage, task), relations, inputs)
         finally:
             self._execution.workspace.delete_parts(copies)
         return {(bucket, ""): [part] for bucket, part in parts.items()}
+
+    def _describe_task(self, stage: Stage, task: Task) -> StageTask:
+        scheme, input_buckets = self._scheme, {}
+        for item, outputs in zip(stage.inputs, task.inputs, strict=True):
+            indexes = {piece.bucket for output in outputs for piece in output.pieces}
+            buckets = {b for i in indexes for b in list_piece_buckets(i, scheme.bucket_count)}
+            if item.distribution == "hash" and not buckets.issubset(task.buckets):
+                input_buckets[item.name] = task.buckets
+        return StageTask(
+            stage,
+            task.buckets[0],
+            scheme.bucket_count,
+            scheme.plan.engine_version,
+            input_buckets,
+            scheme.get_piece_bytes(stage, task.buckets),
+            scheme.is_local(stage) and not stage.is_single,
+        )
 
     async def _divide_staged_rows(self, name: str) -> PieceParts:
         """Hash the rows as their owners would have, so that they need not be released again."""
@@ -191,10 +209,10 @@ class Session:
                 by_owner[item.owner].append(item)
         if not is_read_by_bucket(self._scheme.plan, name):
             return {(0, owner): [item.part for item in items] for owner, items in by_owner.items()}
-        stage = await self._create_hash_stage(name, f"FROM {quote_identifier(name)}")
-        relations = (Relation(name, stage.columns),)
+        task = await self._create_hash_task(name, f"FROM {quote_identifier(name)}")
+        relations = (Relation(name, task.stage.columns),)
         outputs = await gather_or_cancel(
-            self._run_stage(stage, 0, relations, items) for items in by_owner.values()
+            self._run_stage(task, relations, items) for items in by_owner.values()
         )
         return {
             (bucket, owner): [part]
@@ -204,8 +222,7 @@ class Session:
 
     async def _run_stage(
         self,
-        stage: Stage,
-        first_bucket: int,
+        task: StageTask,
         relations: tuple[Relation, ...],
         inputs: Sequence[StagedInput],
     ) -> dict[int, StagedPart]:
@@ -223,7 +240,6 @@ class Session:
                 requester=self.priority.requester,
                 relations=relations,
                 run_bytes=scheme.byte_count,
-                thread_count_max=None if stage.is_single else thread_count,
+                thread_count_max=None if task.stage.is_single else thread_count,
             )
-            task = StageTask(stage, first_bucket, scheme.bucket_count, scheme.plan.engine_version)
             return await self._execution.workspace.compute_task(job, task)

@@ -1,5 +1,6 @@
 """Rewrites operators that one task would have to evaluate as operators that many tasks can."""
 
+from collections.abc import Mapping
 from dataclasses import replace
 
 import msgspec
@@ -36,6 +37,7 @@ from consentry.planner.stages.aggregates import create_aggregate
 from consentry.planner.stages.estimates import RowEstimator
 from consentry.planner.stages.keys import get_partition_keys, list_key_pairs
 from consentry.planner.stages.quantiles import expand_quantiles
+from consentry.planner.stages.recursions import unroll_recursion
 
 
 def trace_statements(root: Relation) -> dict[Relation, Demand]:
@@ -55,7 +57,10 @@ def find_recursive_terms(root: Relation) -> set[Relation]:
     return {relation for relation, indexes in cte_indexes.items() if indexes}
 
 
-def expand_operators(root: Relation, estimator: RowEstimator) -> Relation:
+def expand_operators(
+    root: Relation, estimator: RowEstimator, integers: Mapping[str, int]
+) -> Relation:
+    """`integers` has the values of parameters that may bound a recursion."""
     demands, recursive_terms = trace_statements(root), find_recursive_terms(root)
 
     def expand(original: Relation, inputs: tuple[Relation, ...]) -> Relation:
@@ -69,6 +74,8 @@ def expand_operators(root: Relation, estimator: RowEstimator) -> Relation:
                 return _separate_windows(relation, demands[original])
             case Join(kind="MARK") if estimator.is_large(inputs[1]):
                 return _expand_membership_test(relation)
+            case Recursion() if any(map(estimator.is_large, list_relations([original]))):
+                return unroll_recursion(relation, integers)
         return relation
 
     return rewrite_relations(root, expand)

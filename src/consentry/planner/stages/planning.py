@@ -9,6 +9,7 @@ from msgspec import structs
 
 from consentry.model.plan import GROUP_SIZE, STAGED_ROW_ID, Column, Fragment, PlanRequest, Query
 from consentry.model.stages import (
+    RECURSION_PREFIX,
     FragmentKeys,
     FragmentLayout,
     StagePlan,
@@ -64,10 +65,12 @@ def find_hash_keys(request: PlanRequest) -> tuple[FragmentKeys, ...]:
 
 
 def create_stage_plan(request: StageRequest) -> StagePlan | None:
-    """Return None if one job has to run the whole plan, or if no stage would have several tasks."""
+    """Return None if one job has to run the whole plan, or if stages would gain nothing."""
     with suppress(UnsupportedError):
         stage_plan = _create_stage_plan(request)
-        if not all(stage.is_single for stage in stage_plan.stages):
+        # Only in generated SQL is the working table a join's right input, whose hash table fits.
+        has_recursion = any(RECURSION_PREFIX in query.sql for query in stage_plan.final.queries)
+        if has_recursion or not all(stage.is_single for stage in stage_plan.stages):
             return stage_plan
     return None
 
@@ -180,7 +183,9 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     fragments = sources.plan.fragments
     estimator = RowEstimator(fragments, fragment_bytes)
     root = sources.replace_scans(simplify_row_counts(Relation(tuple(statements))))
-    root = expand_operators(order_joins(root, estimator.estimate), estimator)
+    root = expand_operators(
+        order_joins(root, estimator.estimate), estimator, dict(request.integers)
+    )
     facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in fragments}
     placement = PlacementSearch(root, facts, estimator, request.bucket_count).find_placement()
     choices = placement.exchanges.choices
