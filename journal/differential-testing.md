@@ -146,7 +146,7 @@ Eleven differed. Two showed defects of DuckDB 2.0.1 that gave wrong rows in the 
 | 20443366, 20462199, 20572292 | An owner's partial aggregate had no verified SQL form, which the planner noticed after it had chosen the split | The aggregate is not split |
 | 20564083, 20633045 | A task's partial sum exceeded `DECIMAL(38)`, although the total did not | Above 28 digits, tasks exchange the sum's 128-bit state, as DuckDB's threads do, and a DISTINCT sum is not split. |
 | 20482949, 20601989 | No crash. Without the optimizer, the reference's window aggregate is too slow: `sum(DISTINCT x ORDER BY x) OVER ()` takes 0.3 s for 1,000 rows and 0.9 s for 2,000 | That mode is interrupted after 30 s and skipped. The product's result is still compared |
-| 20542924 | No crash. Pooled DuckDB alone takes over 25 s for `sum(DISTINCT x)` over a frame with `EXCLUDE GROUP`, and the check runs it in every mode | Open. `limits.job_timeout_seconds` bounds such a job |
+| 20542924 | No crash. Pooled DuckDB alone takes over 25 s for `sum(DISTINCT x)` over a frame with `EXCLUDE GROUP`, and the check runs it in every mode | A case's timeout now grows with the reference's own time. The results are equal |
 | 20622971 | In `WHERE a AND b` above a NEAREST join, `b` overflows on rows that `a` excludes. The stages evaluate `b` first. Pooled DuckDB fails on `b` alone | See [below](#expressions-that-fail-on-a-row) |
 
 ### Wrong guesses
@@ -169,9 +169,9 @@ Eleven differed. Two showed defects of DuckDB 2.0.1 that gave wrong rows in the 
 ## Expressions that fail on a row
 
 These were about 3 in 100,000 queries, too rare to find their kinds. A temporary variant of the generator put one
-term that overflows for some values into every query, and kept those that the reference answers. Of its first 3,000,
-7 were failures of the product alone, and about 25 more passed as failures of an owner's filter. About half of those were
-filters that the planner had derived, which pooled DuckDB never evaluates on that table.
+term that overflows for some values into every query, and kept those that the reference answers. Of 4,000 such queries,
+8 differed by a failure, and 14 more passed as failures of an owner's filter. Many of those were filters that the planner
+had derived, which pooled DuckDB never evaluates on that table. After the changes below, the counts were 2 and 7.
 
 | Kind | Options | Choice |
 |---|---|---|
@@ -182,3 +182,8 @@ filters that the planner had derived, which pooled DuckDB never evaluates on tha
 
 A filter that the author wrote for one table can still fail on a row that pooled DuckDB skips, mostly because the
 other side of its join is empty. Passing such rows would release the filter's columns for every filter with arithmetic.
+
+The last two failures were in the author's own SQL at the escrow. Pooled DuckDB skips the row by statistics or by a join
+filter, whichever is enabled, and the escrow's Arrow inputs have neither. The checker now also disables both.
+One query had other rows: statistics turn `TRY((x + y) % 7 < 8)` into true, although the sum overflows. That is
+`undefined` only if the product's rows equal the reference's without statistics.

@@ -227,9 +227,21 @@ class Checker:
                     ) from None
                 if find_difference(other, expected, statement.is_ordered):
                     raise _VerdictError("undefined", "the result depends on the order of the rows")
+            if self._is_try_skipped(statement, actual):
+                raise _VerdictError("undefined", "statistics remove an error that TRY would catch")
             if find_difference(actual, expected, statement.is_ordered, ignores_spelling=True):
                 raise _VerdictError("differing", f"{mode}: {difference}")
             self._outcome.has_other_spelling = True
+
+    def _is_try_skipped(self, statement, actual):
+        """In `TRY((x + y) % 7 < 8)`, the comparison becomes true, even if the sum overflows."""
+        if not re.search(r"\btry\(", statement.sql, re.IGNORECASE):
+            return False
+        try:
+            other = self.reference.run(statement, disabled_optimizers=["statistics_propagation"])
+        except QUERY_ERRORS:
+            return False
+        return find_difference(actual, other, statement.is_ordered) is None
 
     def _check_reference(self, statement, expected, outcome):
         """The product shares DuckDB's defects, which show as a dependence on its settings."""

@@ -76,6 +76,8 @@ class Reference:
         except QUERY_ERRORS:
             return True
         names = self.connection.execute("FROM duckdb_optimizers()").fetchall()
+        # Either of these may skip a row that is read from an escrow's Arrow input.
+        names.append(("statistics_propagation", "join_filter_pushdown"))
         return any(self.has_data_error(statement, disabled_optimizers=name) for name in names)
 
     def can_overflow_sum(self, statement):

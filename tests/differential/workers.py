@@ -2,6 +2,7 @@
 
 import multiprocessing
 import tempfile
+import time
 import traceback
 from contextlib import suppress
 from pathlib import Path
@@ -14,6 +15,7 @@ from tests.differential.reducer import reduce_case
 from tests.differential.running import AllianceTarget
 
 _CASE_TIMEOUT_SECONDS = 90
+_RUN_COUNT_MAX = 20  # Of a case's query, in all modes and row orders
 _REDUCTION_TIMEOUT_SECONDS = 180
 
 
@@ -39,6 +41,7 @@ class Worker:
             )
             self._process.start()
             child_connection.close()
+        started_at = time.monotonic()
         self._connection.send(seed)
         if (case := self._receive()) is None:
             return Outcome(
@@ -46,7 +49,10 @@ class Worker:
                 "undefined",
                 "the reference crashed or did not end",
             )
-        if (outcome := self._receive()) is None:
+        # Creating the case ran its query once, in the reference.
+        reference_seconds = time.monotonic() - started_at
+        timeout_seconds = _CASE_TIMEOUT_SECONDS + _RUN_COUNT_MAX * reference_seconds
+        if (outcome := self._receive(timeout_seconds)) is None:
             return Outcome(case, "differing", "a crash, or no end")
         if self._is_reducing and outcome.verdict == "differing":
             return self._receive(_REDUCTION_TIMEOUT_SECONDS) or outcome
