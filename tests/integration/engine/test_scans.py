@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from consentry.engine.interface import JoinKeys, KeyFilter
 from consentry.engine.worker.scans import iter_segments
+from consentry.engine.worker.sources import open_source
 from consentry.model.errors import InvalidRequestError
 from consentry.model.plan import JOIN_KEY_COUNT_MAX
 from tests.integration.engine.harness import (
@@ -28,6 +29,18 @@ def test_join_keys_of_one_scan_do_not_reach_the_next():
         keys = JoinKeys(json.dumps(list(map(str, expected))).encode(), len(expected))
         scan = replace(REDUCED_SCAN, key_filter=KeyFilter("BIGINT", keys))
         assert sorted(read_values(scan)) == expected
+
+
+def test_hash_table_of_a_reduced_scan_holds_the_keys(tmp_path):
+    paths = [tmp_path / f"{index}.parquet" for index in range(3)]
+    for path in paths:
+        duckdb.sql("SELECT range AS id FROM range(9000)").to_parquet(str(path))
+    sql = "FROM source WHERE id IN (FROM join_keys) AND id IS NOT NULL"
+    keys = JoinKeys(json.dumps(list(map(str, range(500)))).encode(), 500)
+    scan = replace(create_part_scan(sql, *paths), key_filter=KeyFilter("BIGINT", keys))
+    with open_source(scan) as cursor:
+        [(_, plan)] = cursor.execute(f"EXPLAIN {sql}").fetchall()
+    assert "Join Type: SEMI" in plan
 
 
 @pytest.mark.parametrize(

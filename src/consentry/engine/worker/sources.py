@@ -127,5 +127,7 @@ def _bind_join_keys(cursor: database.Cursor, key_filter: KeyFilter | None) -> It
         raise InvalidRequestError(
             f"the join keys are not a JSON array of {keys.count} {key_filter.key_type} values"
         )
-    yield
+    # DuckDB has no row count for parts with a declared schema, and would build on their side.
+    with database.disable_optimizers("build_side_probe_side"):
+        yield
     cursor.execute(f"DROP TABLE {JOIN_KEYS_RELATION}")
