@@ -199,6 +199,7 @@ def create_payments(row_count, key_bit_count):
         {
             "key": draw_column(draw_key, pyarrow.int64()),
             "total": draw_column(lambda: generator.randint(-9, 99), pyarrow.decimal128(38, 2)),
+            "uuid": draw_column(lambda: generator.randbytes(16), pyarrow.binary(16)),
             "channel": draw_column(lambda: generator.choice(["a", "bc"]), pyarrow.string()),
             "city": draw_column(lambda: str(generator.randrange(300)), pyarrow.string()),
             "text": draw_column(lambda: str(generator.random()), pyarrow.string()),
@@ -207,9 +208,11 @@ def create_payments(row_count, key_bit_count):
     ).slice(3)
 
 
-@pytest.mark.parametrize("key_bit_count", [22, 64])
-def test_unordered_segment_has_the_same_rows_in_fewer_bytes(key_bit_count):
-    batch = create_payments(20_000, key_bit_count)
+@pytest.mark.parametrize(
+    ("key_bit_count", "omitted_name"), [(22, "uuid"), (64, "uuid"), (22, "key")]
+)
+def test_unordered_segment_has_the_same_rows_in_fewer_bytes(key_bit_count, omitted_name):
+    batch = create_payments(20_000, key_bit_count).drop_columns(omitted_name)
     segment, data = encode_segment(batch, is_compressed=True, is_unordered=True)
     actual = decode_segment(segment, data)
     assert sorted(map(str, actual.to_pylist())) == sorted(map(str, batch.to_pylist()))

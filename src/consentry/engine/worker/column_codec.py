@@ -35,7 +35,7 @@ _PAIR_TYPE = pyarrow.binary(16)
 _STRING_DISTINCT_SHARE_MAX, _PAIR_DISTINCT_SHARE_MAX = 0.5, 0.995
 _SMALL_DICTIONARY_SIZE = 256
 
-_Rows: TypeAlias = slice | NDArray[numpy.intp]
+_Rows: TypeAlias = NDArray[numpy.intp] | None  # None selects all rows
 _Size = Annotated[int, Meta(ge=0, lt=1 << 31)]  # Arrow's string offsets have 32 bits
 
 
@@ -80,31 +80,30 @@ def encode_column(
     if width == _PAIR_TYPE.byte_width and not pyarrow.types.is_decimal(column.type):
         buffers, offset = column.buffers(), column.offset
         column = pyarrow.Array.from_buffers(_PAIR_TYPE, len(column), buffers, offset=offset)
-    encoded = column.dictionary_encode() if _has_repeats(column, is_compressed) else None
-    is_text = not width and encoded is None
-    has_large_dictionary = encoded is not None and len(encoded.dictionary) > _SMALL_DICTIONARY_SIZE
-    if order is not None and (is_text or has_large_dictionary):  # Both are stored in row order
-        column, order = column.take(wrap_array(order, pyarrow.int64())), None
-        encoded = None if encoded is None else column.dictionary_encode()
-    validity, dictionary = None, None
-    rows: _Rows = slice(None) if order is None else order
+    validity, dictionary, rows = None, None, order
     if column.null_count:
-        is_valid = read_validity(column)[rows]
+        is_valid = _take_rows(read_validity(column), rows)
         validity = encode_block(numpy.packbits(is_valid, bitorder="little").data, is_compressed)
-        rows = numpy.flatnonzero(is_valid) if order is None else order[is_valid]
-    if encoded is not None:
-        codes = view_array(encoded.indices, "<i4")[rows]
-        column, rows = encoded.dictionary, slice(None)
+        rows = numpy.flatnonzero(is_valid) if order is None else order.compress(is_valid)
+    if _has_repeats(column, is_compressed):
+        encoded = column.dictionary_encode()
+        codes = _take_rows(view_array(encoded.indices, "<i4"), rows)
+        column, rows = encoded.dictionary, None
+        if order is not None and len(column) > _SMALL_DICTIONARY_SIZE:  # See `_encode_codes`
+            renumbered = wrap_array(codes, pyarrow.int32()).dictionary_encode()
+            column = column.take(renumbered.dictionary)
+            codes = view_array(renumbered.indices, "<i4")
         dictionary = _encode_codes(codes, len(column), is_compressed)
     if not width:
         values = _encode_strings(column, rows, is_compressed)
     elif width > 8:
-        pairs = view_array(column, f"S{width}").view("<i8")
-        words = (numpy.ascontiguousarray(pairs[index::2][rows]) for index in range(2))
+        pairs = _take_rows(view_array(column, f"S{width}"), rows).view("<i8")
+        words = (pairs[index::2].copy() for index in range(2))
         values = Words(width, [encode_integers(word, is_compressed) for word in words])
     else:
-        integers = view_array(column, f"<i{width}")[rows].astype(numpy.int64, copy=False)
-        values = Words(width, [encode_integers(integers, is_compressed)])
+        integers = _take_rows(view_array(column, f"<i{width}"), rows)
+        word = encode_integers(integers.astype(numpy.int64, copy=False), is_compressed)
+        values = Words(width, [word])
     return EncodedColumn(byte_count, validity, dictionary, values)
 
 
@@ -159,6 +158,10 @@ def get_width(column_type: pyarrow.DataType) -> int | None:
     if any(test(column_type) for test in predicates) and not types.is_null(column_type):
         return {8: 1, 16: 2, 32: 4, 64: 8, 128: 16}.get(column_type.bit_width)
     return None
+
+
+def _take_rows(values: numpy.ndarray, rows: _Rows) -> numpy.ndarray:
+    return values if rows is None else values.take(rows)
 
 
 def read_validity(column: pyarrow.Array) -> NDArray[numpy.bool]:
@@ -232,14 +235,17 @@ def _encode_strings(strings: pyarrow.Array, rows: _Rows, is_compressed: bool) ->
     _, offset_buffer, data_buffer = strings.buffers()
     offsets = numpy.frombuffer(offset_buffer, "<i4", len(strings) + 1, 4 * strings.offset)
     data = memoryview(data_buffer or b"").cast("B")[offsets[0] : offsets[-1]]
-    sizes = (offsets[1:] - offsets[:-1])[rows]
-    if strings.null_count and sizes.sum() != len(data):  # Arrow lets a NULL have bytes
-        return _encode_strings(strings.drop_null(), slice(None), is_compressed)
-    lengths = encode_planes(sizes, is_compressed)
-    has_one_length = not lengths.blocks and 0 < lengths.base <= 8 * _WORD_COUNT_MAX
-    if is_compressed and has_one_length and len(sizes) > _SMALL_DICTIONARY_SIZE:
-        return _encode_words(numpy.frombuffer(data, f"S{lengths.base}"), is_compressed)
-    return Text(lengths, encode_block(data, is_compressed))
+    sizes = _take_rows(offsets[1:] - offsets[:-1], rows)
+    is_dense = rows is None or sizes.sum() == len(data)  # Arrow lets a NULL have bytes
+    if is_compressed and is_dense and len(sizes) > _SMALL_DICTIONARY_SIZE:
+        width = int(sizes[0])
+        if 0 < width <= 8 * _WORD_COUNT_MAX and sizes.min() == sizes.max():
+            indexes = None if rows is None else (offsets.take(rows) - offsets[0]) // width
+            values = _take_rows(numpy.frombuffer(data, f"S{width}"), indexes)
+            return _encode_words(values, is_compressed)
+    if rows is not None:
+        return _encode_strings(strings.take(wrap_array(rows, pyarrow.int64())), None, is_compressed)
+    return Text(encode_planes(sizes, is_compressed), encode_block(data, is_compressed))
 
 
 def _decode_strings(

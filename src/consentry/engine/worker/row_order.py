@@ -17,9 +17,12 @@ def find_row_order(batch: pyarrow.RecordBatch) -> NDArray[numpy.intp] | None:
     best_range, best_keys = 0, None
     for column in batch.columns:
         width = get_width(column.type)
-        if width not in (4, 8) or 2 * column.null_count > len(column):
+        if width not in (4, 8, 16) or 2 * column.null_count > len(column):
             continue
-        keys = view_array(column, f"<i{width}").astype(numpy.int64, copy=False)
+        if width == 16:  # The first word of a UUID or a wide decimal is encoded by itself.
+            keys = view_array(column, "S16").view("<i8")[::2]
+        else:
+            keys = view_array(column, f"<i{width}").astype(numpy.int64, copy=False)
         if column.null_count:  # The slot of a NULL can hold a value that the filter excluded.
             is_valid = read_validity(column)
             keys = numpy.where(is_valid, keys, keys[is_valid.argmax()])
