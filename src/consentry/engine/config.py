@@ -7,6 +7,7 @@ DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs leave to the ledger
 JOB_TIMEOUT_SECONDS = 3600
 JOB_DISK_BYTES = 512 << 30
 RESULT_BYTES = 4 << 30
+SCAN_CACHE_BYTES = 4 << 30
 # A measured self-join peaked at 1.5 times its input. The rest is slack, since spilling is slow.
 MEMORY_PER_INPUT_BYTE = 3
 
@@ -34,6 +35,7 @@ class EngineConfig:
     job_timeout_seconds: float = JOB_TIMEOUT_SECONDS
     job_disk_bytes: int = JOB_DISK_BYTES  # Staged inputs, spill files, steps and outputs
     result_bytes: int = RESULT_BYTES
+    scan_cache_bytes: int = SCAN_CACHE_BYTES
     function_timeout_seconds: float = 600.0
     function_memory_bytes: int = 2 << 30  # A larger `Job.memory_bytes` takes precedence
 

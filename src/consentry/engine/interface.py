@@ -59,6 +59,8 @@ class ScanEstimate(Struct, frozen=True):
     row_counts: tuple[int, ...]
     filter_row_bytes: float  # What the row filter reads of each such row
     output_row_bytes: float  # The Arrow size of the output, per such row
+    # For each part. If not empty, equal in all scans that compute the same rows from the part
+    content_keys: tuple[str, ...] = ()
 
 
 class CellScan(Struct, frozen=True, kw_only=True):

@@ -15,12 +15,18 @@ _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
 CREATE_RULESET, ADD_RULE, RESTRICT_SELF = 444, 445, 446
 _CREATE_RULESET_VERSION = 1
 _MFD_CLOEXEC = 1
+_M_TRIM_THRESHOLD = -1
 
 libc = ctypes.CDLL(None, use_errno=True)
 
 
 def create_memory_file(name: str) -> io.FileIO:
     return io.FileIO(_check_errno(libc.memfd_create(name.encode(), _MFD_CLOEXEC)), "r+")
+
+
+def set_trim_threshold(byte_count: int) -> None:
+    """Let `malloc` keep this much freed memory, so that its next use costs no page faults."""
+    libc.mallopt(_M_TRIM_THRESHOLD, byte_count)
 
 
 def open_process_file(process_id: int) -> io.FileIO:

@@ -196,6 +196,7 @@ class StreamServer:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         self.spools.close()
+        self.scanners.cache.clear()
 
     def disconnect_members(self, members: Collection[str]) -> None:
         """Reset the connections of `members`, and those that are not authenticated yet."""

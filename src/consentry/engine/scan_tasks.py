@@ -5,8 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from consentry.engine.interface import Scan
-from consentry.model.part_files import PartFile
+from consentry.engine.interface import Scan, ScanEstimate
 
 # Encoding and sending a byte costs about as much CPU time as filtering this many.
 OUTPUT_COST_FACTOR = 4
@@ -26,6 +25,7 @@ class ScanTask:
     scan: Scan  # Over consecutive candidate parts
     cost: float  # In bytes filtered
     output_bytes: float
+    content_keys: tuple[str, ...] = ()  # Of its parts
 
     @property
     def is_long(self) -> bool:
@@ -63,26 +63,34 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         target = min(output_bytes / estimate.output_row_bytes, _AGGREGATED_ROW_COUNT_MAX)
         row_count_max = max(row_count_max, target)
     is_selective = estimate.output_row_bytes < _SELECTIVE_ROW_BYTES_MAX
-    for parts, row_count in _group_parts(scan.parts, estimate.row_counts, row_count_max):
+    for indexes in _group_parts(estimate, row_count_max):
+        row_count = sum(estimate.row_counts[index] for index in indexes)
+        parts = tuple(scan.parts[index] for index in indexes)
         yield ScanTask(
             input_index,
-            replace(scan, parts=tuple(parts), estimate=None, is_selective=is_selective),
+            replace(scan, parts=parts, estimate=None, is_selective=is_selective),
             row_count * row_cost,
             row_count * estimate.output_row_bytes,
+            tuple(estimate.content_keys[index] for index in indexes if estimate.content_keys),
         )
 
 
-def _group_parts(
-    parts: Sequence[PartFile], row_counts: Sequence[int], row_count_max: float
-) -> Iterator[tuple[list[PartFile], int]]:
+def _group_parts(estimate: ScanEstimate, row_count_max: float) -> Iterator[list[int]]:
     """Omit the parts without candidate rows. Yield at least one group, which may be empty."""
-    group: list[PartFile] = []
+    row_counts, keys = estimate.row_counts, estimate.content_keys
+    # Each append changes the last, small parts. They would make the whole group miss the cache.
+    small_row_count = max(row_counts, default=0) // 2
+    group: list[int] = []
     total = 0
-    for part, row_count in zip(parts, row_counts, strict=True):
-        if row_count and group and total + row_count > row_count_max:
-            yield group, total
+    for index, row_count in enumerate(row_counts):
+        if not row_count:
+            continue
+        is_tail = bool(group and keys and keys[group[-1]]) and (
+            row_count < small_row_count <= row_counts[group[-1]]
+        )
+        if is_tail or (group and total + row_count > row_count_max):
+            yield group
             group, total = [], 0
-        if row_count:
-            group.append(part)
-            total += row_count
-    yield group, total
+        group.append(index)
+        total += row_count
+    yield group

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -9,7 +10,8 @@ from consentry.engine.config import EngineConfig
 from consentry.engine.interface import JoinKeys, Scan, ScanEstimate
 from consentry.engine.messages import LimitError, MemoryLimitError, ScanOutput, SegmentFile
 from consentry.engine.pools import ExclusivePool
-from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, list_scan_tasks
+from consentry.engine.scan_cache import ScanCache, compute_task_key
+from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
 from consentry.engine.spawner import Spawner
 from consentry.engine.supervisor import Activity, Supervisor, format_size
 from consentry.engine.workers import (
@@ -22,6 +24,8 @@ from consentry.runtime.priority import Priority
 
 # Below this stored size, an estimate costs about as much as the scan.
 _ESTIMATED_BYTES_MIN = 4 << 20
+_ESTIMATOR_COUNT = 2
+_IDLE_BYTES_MAX = 640 << 20  # With the libraries. A new worker would fault the same pages in again
 _LONG_TASK_THREAD_COUNT = 4
 _KEY_SOURCE_BYTES_MIN = 16 << 20  # An estimate below this can ignore the row filter
 _KEY_SOURCE_BYTES_MAX = 64 << 20  # More rows would have too many keys
@@ -37,9 +41,15 @@ class Scanners:
         self, member: str, config: EngineConfig, spawner: Spawner, supervisor: Supervisor
     ) -> None:
         count, timeout_seconds = config.scanner_count, config.idle_timeout_seconds
-        self.pool = ExclusivePool(self._create_worker, count, timeout_seconds)
+        create_pool = partial(
+            ExclusivePool, idle_timeout_seconds=timeout_seconds, idle_bytes_max=_IDLE_BYTES_MAX
+        )
+        self.pool = create_pool(self._create_worker, count)
+        # Each process loads the parts' bounds for itself, so few of them should estimate.
+        self._estimators = create_pool(self._create_worker, _ESTIMATOR_COUNT)
+        self.cache = ScanCache(config)
         # The kernel prefers small scans to these, including those of other nodes on the host.
-        self._bulk_pool = ExclusivePool(self._create_bulk_worker, count, timeout_seconds)
+        self._bulk_pool = create_pool(self._create_bulk_worker, count)
         self.bulk_slots = self._bulk_pool.slots
         self._member = member
         self._config = config
@@ -50,7 +60,7 @@ class Scanners:
         if sum(part.byte_count for part in scan.parts) < _ESTIMATED_BYTES_MIN:
             return scan
         try:
-            async with self._acquire_worker(Priority(scan.requester)) as worker:
+            async with self._acquire_worker(Priority(scan.requester), self._estimators) as worker:
                 estimate = await worker.call("scanner:estimate_scan", (scan,), ScanEstimate)
         except (LimitError, RefusedError, ScannerFailedError):
             return scan  # Such a failure depends on the rows, so it must follow a logged release.
@@ -89,29 +99,30 @@ class Scanners:
 
     async def read_segments(
         self,
-        scan: Scan,
+        task: ScanTask,
         priority: Priority,
         consume: Callable[[SegmentFile], Awaitable[None]],
         *,
         is_bulk: bool,
         is_compressed: bool,
-        is_long: bool,
     ) -> None:
-        """Pass the output of `scan` to `consume`. Only a very large one keeps its worker waiting.
+        """Pass the output of `task` to `consume`. Only a very large one keeps its worker waiting.
 
         Raises `LimitError`, `ScannerFailedError`, or an error of the scan. Cancellation kills the
         worker.
         """
-        async with self._acquire_worker(priority, is_bulk) as worker:
-            # Threads shorten a long task, but add CPU time that other tasks could use.
-            is_idle = self.pool.slots.used_weight + self.bulk_slots.used_weight == 1
-            thread_count = min(_LONG_TASK_THREAD_COUNT, self._config.thread_count)
-            arguments = (scan, is_compressed, thread_count if is_long and is_idle else 1)
-            output = await worker.call("scanner:start_scan", arguments, ScanOutput)
-            while not output.is_last:
-                await consume(output.data)
-                output = await worker.call("scanner:continue_scan", (), ScanOutput)
-        await consume(output.data)
+        key = compute_task_key(task, is_compressed)
+        while (data := await self.cache.open_output(key)) is None:
+            async with self._acquire_worker(priority, self._get_pool(is_bulk)) as worker:
+                if not self.cache.is_available(key, is_bulk):
+                    output = await self._start_task(worker, task, key, is_bulk, is_compressed)
+                    while not output.is_last:
+                        await consume(output.data)
+                        output = await worker.call("scanner:continue_scan", (), ScanOutput)
+                    data = output.data
+                    break
+            await self.cache.wait_for_scan(key, is_bulk)
+        await consume(data)
 
     @contextlib.contextmanager
     def refuse_failed_scan(self, scan: Scan) -> Iterator[None]:
@@ -127,15 +138,33 @@ class Scanners:
             cause = f"ended its worker {WORKER_FAILURE_COUNT_MAX} times"
             raise self._create_refusal(scan, cause) from None
 
+    async def _start_task(
+        self, worker: Worker, task: ScanTask, key: str | None, is_bulk: bool, is_compressed: bool
+    ) -> ScanOutput:
+        # Threads shorten a long task, but add CPU time that other tasks could use.
+        is_idle = self.pool.slots.used_weight + self.bulk_slots.used_weight == 1
+        thread_count = min(_LONG_TASK_THREAD_COUNT, self._config.thread_count)
+        arguments = (task.scan, is_compressed, thread_count if task.is_long and is_idle else 1)
+        scanning = worker.call("scanner:start_scan", arguments, ScanOutput)
+        if key is None:
+            return await scanning
+        with self.cache.register_scan(key, is_bulk):
+            if (output := await scanning).is_last:
+                await self.cache.add_output(key, task, output.data)
+        return output
+
+    def _get_pool(self, is_bulk: bool) -> ExclusivePool:
+        return self._bulk_pool if is_bulk else self.pool
+
     async def _count_rows(self, scan: Scan, priority: Priority) -> int:
         async with self._acquire_worker(priority) as worker:
             return await worker.call("scanner:count_rows", (scan,), int)
 
     @contextlib.asynccontextmanager
     async def _acquire_worker(
-        self, priority: Priority, is_bulk: bool = False
+        self, priority: Priority, pool: ExclusivePool | None = None
     ) -> AsyncIterator[Worker]:
-        async with (self._bulk_pool if is_bulk else self.pool).acquire(priority=priority) as worker:
+        async with (pool or self.pool).acquire(priority=priority) as worker:
             activity = Activity(
                 requester=priority.requester,
                 worker=worker,

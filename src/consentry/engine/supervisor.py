@@ -20,6 +20,7 @@ from consentry.model.errors import ConsentryError, DiskWriteError
 from consentry.model.interruption import allow_interruption
 
 _CHECK_INTERVAL_SECONDS = 0.05
+_SHORT_ACTIVITY_SECONDS = 0.5  # Too short to fill the memory and then spill much
 # A large job is stopped this far above the reserve, so that it never leaves small ones no space.
 _LARGE_JOB_MARGIN_BYTES = 512 << 20
 _LARGE_JOB_DISK_BYTES = 64 << 20
@@ -100,7 +101,8 @@ class Supervisor:
         for activity, entry in list(self._entries.items()):
             worker, disk_bytes = activity.worker, _count_file_bytes(activity)
             if worker is not None:
-                disk_bytes += worker.get_spill_bytes()
+                if loop.time() - entry.started_at > _SHORT_ACTIVITY_SECONDS:
+                    disk_bytes += worker.get_spill_bytes()
                 _record_cpu_time(entry, worker)
             error: ConsentryError | None = self._check_sizes(activity, disk_bytes)
             if worker is not None and worker.get_private_bytes() > activity.memory_bytes_max:

@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import time
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -24,6 +25,8 @@ _BULK_BYTES_MIN = 192 << 20  # Of all of the owner's stripes
 _OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 _LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep the link idle
+# Bulk scanners get only idle CPU time. After such a wait, a stream queues with the small ones.
+_STARVATION_SECONDS = 60.0
 _PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes longer than the scans
 
 
@@ -69,6 +72,8 @@ class Transfer:
         self._is_sequential = sum(task.cost for task in self._pending) < _PARALLEL_COST_MIN
         self._failure_count = 0
         self._has_hung = False
+        self._is_starved = False
+        self._progress_time = time.monotonic()
 
     @property
     def _is_bulk(self) -> bool:
@@ -140,16 +145,17 @@ class Transfer:
                 await self._writer.write_file(task.input_index, data)
 
         await self._scanners.read_segments(
-            task.scan,
+            task,
             self._scan_priority,
             write_output,
-            is_bulk=self._is_bulk or task.is_bulk,
+            is_bulk=(self._is_bulk or task.is_bulk) and not self._is_starved,
             is_compressed=self._is_compressed,
-            is_long=task.is_long,
         )
 
     def _record_output(self, running: _RunningTask, data: SegmentFile) -> None:
         """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
+        previous_time, self._progress_time = self._progress_time, time.monotonic()
+        self._is_starved |= self._progress_time - previous_time > _STARVATION_SECONDS
         previous_bytes = running.output_bytes or running.task.output_bytes
         running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
         excess_bytes = (running.output_bytes - previous_bytes) * running.task.scan.stripe_count

@@ -14,7 +14,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from consentry.engine.channel import Channel, Kind, Message
-from consentry.engine.linux import kill_process
+from consentry.engine.linux import get_process_cpu_seconds, kill_process
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 
 ResultT = TypeVar("ResultT")
@@ -85,15 +85,12 @@ class Worker:
         return len(self._calls) > len(self._subscribers)
 
     def get_resident_bytes(self) -> int:
-        return self._read_statistics()[23] * mmap.PAGESIZE
+        return self._read_memory_sizes()[0]
 
     def get_private_bytes(self) -> int:
         """Return the resident memory that is not a mapped file, and so cannot be reclaimed."""
-        try:
-            fields = Path(f"/proc/{self.process_id}/statm").read_text().split()
-        except (FileNotFoundError, ProcessLookupError):
-            return 0
-        return (int(fields[1]) - int(fields[2])) * mmap.PAGESIZE
+        resident_bytes, shared_bytes = self._read_memory_sizes()
+        return resident_bytes - shared_bytes
 
     def get_spill_bytes(self) -> int:
         byte_count = 0
@@ -120,7 +117,7 @@ class Worker:
                     os.sched_setscheduler(int(thread_id), os.SCHED_IDLE, os.sched_param(0))
 
     def get_cpu_seconds(self) -> float:
-        return sum(self._read_statistics()[13:15]) / os.sysconf("SC_CLK_TCK")
+        return get_process_cpu_seconds(self.process_id)
 
     async def wait_until_started(self) -> None:
         self.process_id, self._process_file = await self.call(
@@ -193,13 +190,14 @@ class Worker:
             return WorkerHungError(f"the {self.role} worker made no progress")
         return WorkerFailedError("the worker process has exited")
 
-    def _read_statistics(self) -> list[int]:
-        """Return the fields of proc_pid_stat(5), or zeros if the process is gone."""
+    def _read_memory_sizes(self) -> tuple[int, int]:
+        """Return the resident and the shared bytes, or zeros if the process is gone."""
         try:
-            fields = Path(f"/proc/{self.process_id}/stat").read_text().rpartition(")")[2].split()
+            with io.FileIO(f"/proc/{self.process_id}/statm") as file:
+                fields = file.read(256).split()
         except (FileNotFoundError, ProcessLookupError):
-            return [0] * 24
-        return [0, 0, 0, *map(int, fields[1:22])]
+            return 0, 0
+        return int(fields[1]) * mmap.PAGESIZE, int(fields[2]) * mmap.PAGESIZE
 
     def _handle_exit(self) -> None:
         assert self._process_file is not None

@@ -1,6 +1,7 @@
 """Ed25519 signatures over canonically encoded documents."""
 
 import hashlib
+from functools import lru_cache
 from typing import TypeVar
 
 import msgspec
@@ -12,6 +13,8 @@ from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import Roster
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
+
+_REMEMBERED_BYTES_MAX = 2048
 
 
 class Signed(msgspec.Struct, frozen=True, array_like=True):
@@ -63,14 +66,24 @@ def decode_document(signed: Signed, document_type: type[DocumentT]) -> DocumentT
         raise PermissionDeniedError(f"malformed {kind} from {signed.member}: {error}") from None
 
 
+def _check_signature(key: bytes, message: bytes, signature: bytes) -> None:
+    VerifyKey(key).verify(message, signature)
+
+
+# Each request for a bucket carries all permits of its attempt again. An error is not cached.
+_check_recent_signature = lru_cache(maxsize=2048)(_check_signature)
+
+
 def verify_signature(signed: Signed, document_type: type[DocumentT], roster: Roster) -> DocumentT:
     """Return the document, or raise `PermissionDeniedError` unless `signed.member` signed it."""
     kind = document_type.__name__
     if signed.member not in roster:
         raise PermissionDeniedError(f"{kind} signer {signed.member!r} is not in the roster")
+    key = roster.get_member(signed.member).verify_key
+    message = _build_message(document_type, signed.payload)
+    is_small = len(message) <= _REMEMBERED_BYTES_MAX
     try:
-        key = VerifyKey(roster.get_member(signed.member).verify_key)
-        key.verify(_build_message(document_type, signed.payload), signed.signature)
+        (_check_recent_signature if is_small else _check_signature)(key, message, signed.signature)
     except CryptoError:
         raise PermissionDeniedError(f"invalid signature of {signed.member} on {kind}") from None
     return decode_document(signed, document_type)

@@ -10,7 +10,12 @@ import msgspec
 import psutil
 from msgspec import Struct, field
 
-from consentry.engine.config import JOB_DISK_BYTES, JOB_TIMEOUT_SECONDS, RESULT_BYTES
+from consentry.engine.config import (
+    JOB_DISK_BYTES,
+    JOB_TIMEOUT_SECONDS,
+    RESULT_BYTES,
+    SCAN_CACHE_BYTES,
+)
 from consentry.escrow.admission import RETAINED_BYTES
 from consentry.model.conversion import convert_document
 from consentry.model.errors import InvalidRequestError, NotFoundError
@@ -45,6 +50,7 @@ class NodeLimits(Struct, frozen=True, kw_only=True):
     intermediate_bytes: int = 20 * 1024**3
     retained_bytes: int = RETAINED_BYTES  # Of the cells that owners allow this node to keep
     partition_bytes: int = 512 * 1024**2  # Arrow size of the inputs above which a run has stages
+    scan_cache_bytes: int = SCAN_CACHE_BYTES  # Of the encoded rows that it keeps as an owner
     job_disk_bytes: int = JOB_DISK_BYTES
     result_bytes: int = RESULT_BYTES
     job_timeout_seconds: int = JOB_TIMEOUT_SECONDS

@@ -160,6 +160,7 @@ def _create_context(
         memory_bytes=limits.memory_bytes,
         job_count=limits.job_count,
         job_disk_bytes=limits.job_disk_bytes,
+        scan_cache_bytes=limits.scan_cache_bytes,
         result_bytes=limits.result_bytes,
         job_timeout_seconds=limits.job_timeout_seconds,
     )

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from consentry.engine import database
 from consentry.engine.interface import JoinKeys, Scan, ScanEstimate
+from consentry.engine.linux import set_trim_threshold
 from consentry.engine.messages import ScanOutput
 from consentry.engine.part_file_system import URL_PREFIX
 from consentry.engine.worker import cell_scans, estimates, sandbox, scans
@@ -13,6 +14,7 @@ from consentry.engine.worker.segments import EncodedSegment
 from consentry.engine.worker.spool import Spool
 from consentry.model.errors import UnavailableError
 
+_RETAINED_HEAP_BYTES = 256 << 20  # A task that hashes rows holds about this much
 _OUTPUT_BYTES_PER_CALL = 64 << 20
 _ARROW_BYTES_PER_CALL = 256 << 20  # Some rows take almost no bytes once encoded
 
@@ -25,6 +27,7 @@ def prepare(member: str, spill_directory: str, memory_bytes: int) -> None:
     global _member, _spill_directory
     _member, _spill_directory = member, spill_directory
     sandbox.restrict_writes(spill_directory)
+    set_trim_threshold(_RETAINED_HEAP_BYTES)
     database.set_lossless_export(True)
     database.apply_settings(
         memory_limit=f"{memory_bytes}B",

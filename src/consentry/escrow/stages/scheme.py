@@ -195,8 +195,6 @@ async def create_scheme(
     )
     for answer in estimates:
         replica_count = len(roster.get_member(answer.owner).nodes)
-        # Runs and fragments with few stripes must not all meet on the same replicas.
-        node_index = int(compute_digest((run_id, answer.owner))[:8], 16)
         for item, estimate in zip(answer.inputs, answer.estimates, strict=True):
             name, size = item.fragment_name, estimate.size_class
             is_small = size * _SOURCES_PER_BUCKET_MAX < bucket_bytes
@@ -207,6 +205,8 @@ async def create_scheme(
                 or not _is_distributed(plan, get_fragment(name))
             ):
                 continue
+            # Other columns go to other replicas, and the same ones to those that have them cached.
+            node_index = int(compute_digest((answer.owner, get_fragment(name).columns))[:8], 16)
             if estimate.part_ids:
                 for index, stripe in list_shares(estimate, node_count).items():
                     node_index, share_bytes = (node_index + 1) % replica_count, size // stripe.count

@@ -1,0 +1,101 @@
+"""An owner scans a part once for all runs whose output from it is the same."""
+
+import asyncio
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.engine import scan_cache
+from consentry.engine.workers import Worker
+from consentry.model.encoding import encode
+from consentry.model.parameters import create_parameters
+from tests.integration.engine.harness import create_part_scan, open_workspace, wait_until
+from tests.integration.engine.test_transfers import read_values
+
+PART_ROW_COUNT = 200_000
+SQL = "SELECT n FROM source WHERE n >= $low"
+
+
+@pytest.fixture
+def scanned_paths(monkeypatch):
+    """The parts that scanners have read so far."""
+    paths, call = [], Worker.call
+
+    def record_call(worker, function, arguments, result_type):
+        if function == "scanner:start_scan":
+            paths.extend(part.path for part in arguments[0].parts)
+        return call(worker, function, arguments, result_type)
+
+    monkeypatch.setattr(Worker, "call", record_call)
+    monkeypatch.setattr(scan_cache, "_SWEEP_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(scan_cache, "_FREE_BYTES_MIN", 0)
+    return paths
+
+
+def write_parts(owner):
+    ranges = [(index * PART_ROW_COUNT, (index + 1) * PART_ROW_COUNT) for index in range(3)]
+    return [
+        owner.write_part(f"SELECT range n, hash(range) h FROM range{item}", f"part{item[0]}")
+        for item in ranges
+    ]
+
+
+async def check_window(escrow, owner, paths, low):
+    scan = replace(create_part_scan(SQL, *paths), parameters=create_parameters({"low": low}))
+    scan = await owner.engine.estimate_scan(scan)
+    # Each part gets a task of its own.
+    scan = replace(scan, estimate=replace(scan.estimate, output_row_bytes=100))
+    async with open_workspace(escrow) as workspace:
+        (part,) = (await workspace.pull(owner.node, encode(scan))).parts
+        values = await read_values(escrow, workspace, scan, part)
+    assert values == list(range(low, 3 * PART_ROW_COUNT))
+
+
+def list_cached_outputs(owner):
+    return [entry.data for _, entry in owner.engine._scanners.cache._entries.list_items()]
+
+
+def test_concurrent_and_later_runs_share_the_parts_inside_their_windows(
+    run_scenario, scanned_paths
+):
+    @run_scenario(thread_count=4)
+    async def _(escrow, owner):
+        paths = write_parts(owner)
+        await asyncio.gather(*(check_window(escrow, owner, paths, low) for low in (5, 6, 7)))
+        await check_window(escrow, owner, paths, 8)
+        assert list(map(scanned_paths.count, paths)) == [4, 1, 1]
+
+
+def test_damaged_output_is_scanned_again(run_scenario, scanned_paths):
+    @run_scenario()
+    async def _(escrow, owner):
+        paths = write_parts(owner)
+        await check_window(escrow, owner, paths, 0)
+        data = list_cached_outputs(owner)[0]
+        os.pwrite(data.file.fileno(), b"damage", data.segments[0].byte_count // 2)
+        await check_window(escrow, owner, paths, 0)
+        assert len(scanned_paths) == 4
+
+
+def test_output_is_deleted_with_its_part_and_on_a_full_disk(
+    run_scenario, scanned_paths, monkeypatch
+):
+    @run_scenario()
+    async def _(escrow, owner):
+        paths = write_parts(owner)
+        await check_window(escrow, owner, paths, 0)
+        files = [data.file for data in list_cached_outputs(owner)]
+        os.unlink(paths[0])
+        await wait_until(lambda: sorted(file.closed for file in files) == [False, False, True])
+        monkeypatch.setattr(scan_cache, "_FREE_BYTES_MIN", 1 << 60)
+        await wait_until(lambda: all(file.closed for file in files))
+
+
+def test_cache_keeps_to_its_quota(run_scenario, scanned_paths):
+    @run_scenario(scan_cache_bytes=1)
+    async def _(escrow, owner):
+        paths = write_parts(owner)
+        await asyncio.gather(*(check_window(escrow, owner, paths, 0) for _ in range(3)))
+        assert len(scanned_paths) == 9
+        assert not list_cached_outputs(owner)
