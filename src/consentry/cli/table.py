@@ -221,6 +221,13 @@ def delete_rows(name: str, where: str, purge: bool) -> None:
             "once they answer. Repeat this command to list their results.",
             stderr=True,
         )
+    if change.waiting_for:
+        print_line(
+            f"No answer from {', '.join(change.waiting_for)}: a run may still be reading the "
+            "rows. Repeat this command to confirm that it has stopped.",
+            stderr=True,
+        )
+    if change.pending_escrows or change.waiting_for:
         click.get_current_context().exit(EXIT_PENDING)
 
 

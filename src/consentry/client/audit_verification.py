@@ -202,11 +202,15 @@ class _ReleaseVerifier:
         attempt, contract, approved_by, snapshots = self._attempts[release.attempt_id]
         if (release.contract_id, release.run_id) != (attempt.contract_id, attempt.run_id):
             raise InvalidExportError("the permits are for another contract or run")
-        holder = release.sender if release.kind == "join_keys" else release.destination
+        holder = (
+            release.sender if release.kind in ("join_keys", "key_check") else release.destination
+        )
         if holder != attempt.holder:
             raise InvalidExportError(f"{holder} does not hold the permits")
         if release.kind == "join_keys":
             self._verify_join_keys(release, attempt, contract)
+        elif release.kind == "key_check":
+            self._verify_key_check(release, attempt, contract)
         elif release.kind in ("release", "estimate"):
             self._verify_fragment(release, attempt, contract, snapshots)
         elif attempt.kind != "delivery" or attempt.escrow != self._member:
@@ -285,6 +289,23 @@ class _ReleaseVerifier:
         ):
             raise InvalidExportError(
                 f"no key flow of the contract covers table={release.table}, "
+                f"columns={list(release.columns)}, destination={release.destination.member}"
+            )
+
+    def _verify_key_check(
+        self, release: ReleaseRecord, attempt: Attempt, contract: Contract
+    ) -> None:
+        if attempt.kind != "execution" or attempt.escrow != self._member:
+            raise InvalidExportError(f"the permits are not for an execution at {self._member}")
+        targets = contract.get_fragments(release.destination.member)
+        if not any(
+            (target.name, target.table) == (check.target_fragment, release.table)
+            and release.columns == (check.target_key,)
+            for check in contract.plan.key_checks
+            for target in targets
+        ):
+            raise InvalidExportError(
+                f"no key check of the contract covers table={release.table}, "
                 f"columns={list(release.columns)}, destination={release.destination.member}"
             )
 

@@ -110,16 +110,19 @@ class Approvals:
         self._check_delegation(request)
         writes: list[PermitWrite] = []
 
-        def start_permit_write(proposal: DecisionRecord) -> None:
+        def start_permit_write(proposal: DecisionRecord, pin: SlotRecord) -> None:
             # The record authorizes nothing, and `grant_permit` checks the chosen decision and pin.
             preconditions = entry.contract.conditions.pre + proposal.conditions.pre
             if attempt.escrow in proposal.escrows and not preconditions:
-                version = proposal.policy_version
-                writes.append(self._permits.start_write(entry, attempt, [proposal], version))
+                snapshot_ids = pin.snapshots.values()
+                writes.append(
+                    self._permits.start_write(entry, plan.plan, attempt, proposal, snapshot_ids)
+                )
 
         async with self._admit_proposal(signed.member):
             entry = await self._accept_contract(signed, signed.member)
             self._permits.check_attempt(peer, attempt, entry.contract)
+            plan = await self._contracts.plans.get_plan(entry.contract_id, entry.contract)
             proposal = RequestApproval(signed, attempt.run_id, attempt.slot)
             approval = self._find_approval(entry, attempt) or await self._approve_run(
                 entry, proposal, start_permit_write
@@ -161,7 +164,7 @@ class Approvals:
         self,
         entry: SignedContract,
         request: RequestApproval,
-        start_permit_write: Callable[[DecisionRecord], None] | None = None,
+        start_permit_write: Callable[[DecisionRecord, SlotRecord], None] | None = None,
     ) -> Approval | None:
         """Return None while an officer has to decide.
 
@@ -192,7 +195,8 @@ class Approvals:
             records, appends = self._propose_decision(entry, request, assessment.proposal, tables)
             resources.charge_records([entry.contract.requester], [*records, *appends])
             if start_permit_write is not None and assessment.proposal.is_approved:
-                start_permit_write(assessment.proposal)
+                pin = self._create_pin(entry.contract, request.run_id, tables)
+                start_permit_write(assessment.proposal, pin)
             chosen = await resources.ledger.decide(records, appends)
             decision = decode(chosen[0].value, DecisionRecord)
             check_approved(member, decision)

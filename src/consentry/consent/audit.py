@@ -37,6 +37,7 @@ from consentry.model.records import (
     AUDIT_INDEX_PERIOD_SECONDS,
     AUDIT_INDEX_TOPIC,
     AUDIT_TOPIC,
+    TARGET_SIZE_PREFIX,
     PermitSet,
     ReleaseRecord,
     get_audit_index_fields,
@@ -113,10 +114,13 @@ class AuditLog:
         """Return searches that together find each match exactly once."""
         # The records of one contract have their own index.
         term = None if contract_id else _get_index_term(kind, table, destination)
-        if not destination or table or kind not in (None, "permit"):
-            prefix = get_key_prefix(kind) if kind else RELEASE_PREFIX if destination else ""
-            return [_Search(prefix, term)]
-        searches = [] if kind else [_Search(RELEASE_PREFIX, term)]
+        if kind and (kind != "permit" or not destination or table):
+            return [_Search(get_key_prefix(kind), term)]
+        if not destination:
+            return [_Search("", term)]
+        searches = [] if kind else [_Search(p, term) for p in (RELEASE_PREFIX, TARGET_SIZE_PREFIX)]
+        if table:
+            return searches
         first = None if contract_id else await self._seek_term(ANY_RECIPIENT_TERM, None, False)
         if first is None:
             return [*searches, _Search(PERMIT_PREFIX, None)]

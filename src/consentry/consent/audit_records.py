@@ -11,6 +11,7 @@ from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
 from consentry.model.records import (
     POLICY_PREFIX,
+    TARGET_SIZE_PREFIX,
     VOID_PREFIX,
     DecisionRecord,
     EndorsementRecord,
@@ -148,7 +149,8 @@ def _read_event(record: Record) -> _Fields:
 # (key prefix, kinds, reader). The last entry takes `event/` records, which state their own kind.
 _READERS: list[tuple[str, tuple[str, ...], Callable[[Record], _Fields]]] = [
     (PERMIT_PREFIX, ("permit",), _read_permit),
-    (RELEASE_PREFIX, ("release", "estimate", "join_keys", "delivery"), _read_release),
+    (RELEASE_PREFIX, ("release", "estimate", "join_keys", "key_check", "delivery"), _read_release),
+    (TARGET_SIZE_PREFIX, ("target_size",), _read_release),
     ("decision/", ("approval", "rejection"), _read_decision),
     ("endorsement/", ("endorsement",), _read_endorsement),
     ("scope/", ("revocation", "reinstatement"), _read_scope),

@@ -1,6 +1,6 @@
-"""After a purge, has the escrows delete the saved steps and cells that may hold the erased rows.
+"""Completes a purge: stops the attempts on its snapshots, then has escrows delete their copies.
 
-No new run can use such a step, because it pins another snapshot. Safety does not depend on this.
+No new run can use a saved step of these snapshots, so safety does not wait for that deletion.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from consentry.consent.holdings import list_escrows
 from consentry.consent.messages import DeleteSavedSteps, ListHoldings
+from consentry.consent.purges import Purges
 from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
 from consentry.model.api import PAGE_SIZE_MAX
@@ -26,7 +27,7 @@ _PENDING_GROUP = "pending_erasure"
 _PAGE_COUNT_MAX = 1000
 _CELL_DELETION_TIMEOUT_SECONDS = 5.0
 _SWEEP_INTERVAL_SECONDS = 60.0
-# A run that has already received the rows may still save a step during this time.
+# A holder that was fenced while it did not answer may still save a step during this time.
 _REPETITION_PERIOD_SECONDS = 3600.0
 
 
@@ -36,7 +37,8 @@ class _EscrowOutcome(Struct, frozen=True):
 
 
 class Erasures:
-    def __init__(self, resources: Resources, terms: RetentionTerms) -> None:
+    def __init__(self, resources: Resources, terms: RetentionTerms, purges: Purges) -> None:
+        self._purges = purges
         self._resources = resources
         self._terms = terms
 
@@ -45,9 +47,7 @@ class Erasures:
         interval_seconds = (1 + self._resources.environment.node.index) * _SWEEP_INTERVAL_SECONDS
         self._resources.tasks.start_periodic(interval_seconds, self._repeat_deletions)
 
-    async def end_saved_steps(
-        self, change: TableChange, snapshot_ids: Sequence[str]
-    ) -> TableChange:
+    async def complete_purge(self, change: TableChange, snapshot_ids: Sequence[str]) -> TableChange:
         """Return `change` with what the escrows hold of the purged `snapshot_ids`."""
         if not snapshot_ids:
             return change
@@ -55,11 +55,13 @@ class Erasures:
         request = DeleteSavedSteps(change.table.name, tuple(snapshot_ids))
         key = f"{_PENDING_GROUP}/{change.table.snapshot_id}"
         await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
+        waiting_for = await self._purges.stop_executions(snapshot_ids)
         escrows = await list_escrows(resources)
         replies = await gather_or_cancel(self._ask_escrow(escrow, request) for escrow in escrows)
         outcomes = [reply for reply in replies if reply is not None]
         return replace(
             change,
+            waiting_for=waiting_for,
             deleted_step_count=sum(outcome.deleted_step_count for outcome in outcomes),
             stored_results=tuple(result for outcome in outcomes for result in outcome.results),
             pending_escrows=tuple(
@@ -101,6 +103,7 @@ class Erasures:
         for record in resources.ledger.list_open_local(_PENDING_GROUP):
             request = decode(record.value, DeleteSavedSteps)
             is_final = resources.environment.get_time() - record.time > _REPETITION_PERIOD_SECONDS
+            is_final &= not await self._purges.stop_executions(request.snapshot_ids)
             for escrow in await list_escrows(resources):
                 is_deleted = False
                 with contextlib.suppress(ConsentryError):

@@ -1,7 +1,7 @@
 """Issues permits: reads what `decide_permit` needs, and appends the permit under its guard."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -9,15 +9,16 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.decisions import Decisions, get_origin_key
 from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
-from consentry.consent.policies import Policies
+from consentry.consent.policies import Policies, PolicyVersion
 from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.resources import Resources
-from consentry.consent.target_sizes import has_large_target
+from consentry.consent.target_sizes import create_size_records, has_large_target, list_sized_tables
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
-from consentry.model.consent import Attempt
+from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import NotFoundError, RefusedError, UnavailableError
+from consentry.model.plan import Plan
 from consentry.model.records import (
     AUDIT_TOPIC,
     DecisionRecord,
@@ -46,6 +47,7 @@ class PermitWrite:
     """A guarded append of a permit record."""
 
     guarded: GuardedPermit
+    sized_tables: Sequence[str]  # The append also logs that the reply depends on their sizes
     refusals: asyncio.Task[list[str]]  # The guard keys that replicas hold; empty on success
 
 
@@ -120,10 +122,7 @@ class Permits:
                 now=resources.environment.get_time(),
                 pin=pin,
                 plan_id=plan.plan_id if plan else "",
-                has_column_limits=plan is not None
-                and any(
-                    map(policy.policy.has_column_limits, contract.get_tables(resources.member))
-                ),
+                has_column_limits=plan is not None and self._has_limits(policy, contract),
                 outcome=outcome,
                 policy_version=policy.version,
                 stored_keys=stored_keys,
@@ -137,7 +136,9 @@ class Permits:
                     raise
                 continue
             assert pin is not None
+            sized_tables = []
             if plan is not None:
+                sized_tables = list_sized_tables(resources.member, contract, plan.plan, permit)
                 await enforce_preconditions(
                     resources,
                     contract,
@@ -147,8 +148,8 @@ class Permits:
                     attempt,
                     guarded.guard,
                 )
-            if write is None or write.guarded != guarded:
-                write = self._start_append(entry, guarded)
+            if write is None or (write.guarded, write.sized_tables) != (guarded, sized_tables):
+                write = self._start_append(entry, guarded, sized_tables)
             if not (refusals := await write.refusals):
                 break
             if CLOSED_PREFIX + get_permit_key(permit.attempt_id, permit.variant) in refusals:
@@ -156,32 +157,41 @@ class Permits:
             stored_keys += refusals
             if policy.successor_key in refusals:
                 policy = await self._policies.get_policy()
-        signed = resources.signer.sign(permit)
-        if plan is None:  # A delivery
-            return PermitGrant(signed)
-        is_large = await has_large_target(resources, contract, plan.plan, permit, pin.snapshots)
-        return PermitGrant(signed, has_large_target=is_large)
+        is_large = await has_large_target(resources, (pin.snapshots[t] for t in sized_tables))
+        return PermitGrant(resources.signer.sign(permit), has_large_target=is_large)
 
     def start_write(
         self,
         entry: SignedContract,
+        plan: Plan,
         attempt: Attempt,
-        decisions: Sequence[DecisionRecord],
-        policy_version: int,
+        decision: DecisionRecord,
+        snapshot_ids: Iterable[str],
     ) -> PermitWrite:
-        """Start the append that `grant_permit` needs if `decisions` become final."""
-        return self._start_append(entry, guard_permit(attempt, decisions, policy_version))
+        """Start the append that `grant_permit` needs if `decision` and the pin become final."""
+        guarded = guard_permit(attempt, [decision], decision.policy_version, snapshot_ids)
+        has_limits = self._has_limits(self._policies.get_known_policy(), entry.contract)
+        permit = Permit("", guarded.variant, decision.conditions, has_column_limits=has_limits)
+        sized_tables = list_sized_tables(self._resources.member, entry.contract, plan, permit)
+        return self._start_append(entry, guarded, sized_tables)
 
-    def _start_append(self, entry: SignedContract, guarded: GuardedPermit) -> PermitWrite:
+    def _has_limits(self, current: PolicyVersion, contract: Contract) -> bool:
+        tables = contract.get_tables(self._resources.member)
+        return any(map(current.policy.has_column_limits, tables))
+
+    def _start_append(
+        self, entry: SignedContract, guarded: GuardedPermit, sized_tables: Sequence[str]
+    ) -> PermitWrite:
         resources, attempt = self._resources, guarded.record.attempt
         key = get_permit_key(attempt.attempt_id, guarded.variant)
         record = resources.create_record(
             key, guarded.record, group=PERMIT_GROUP, topic=AUDIT_TOPIC, subject=attempt.contract_id
         )
-        resources.charge_records([attempt.holder.member, entry.contract.requester], [record])
+        records = [record, *create_size_records(resources, attempt, sized_tables)]
+        resources.charge_records([attempt.holder.member, entry.contract.requester], records)
         self._index.add_permit(key, attempt)  # At once, so that concurrent requests count it.
         terms = guarded.record.list_index_terms()
-        records = [record, *(Record(**get_audit_index_fields(term, record.time)) for term in terms)]
+        records += (Record(**get_audit_index_fields(term, record.time)) for term in terms)
 
         async def append_record() -> list[str]:
             try:
@@ -190,7 +200,7 @@ class Permits:
                 return error.keys
             return []
 
-        return PermitWrite(guarded, resources.tasks.start(append_record()))
+        return PermitWrite(guarded, sized_tables, resources.tasks.start(append_record()))
 
     async def _get_approval(self, entry: SignedContract, policy_version: int) -> DecisionRecord:
         contract = await self._contracts.plans.add_current_uses(entry.contract_id, entry.contract)

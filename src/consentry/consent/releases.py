@@ -96,18 +96,10 @@ class ReleaseLog:
 
         `guard` is the result of `check_release`.
         """
-        resources, attempt_id = self._resources, releases[0].record.attempt_id
-        group = _get_release_group(attempt_id)
-        keyed = {f"{group}/{resources.environment.create_id()}": item for item in releases}
-        records = [
-            resources.create_record(
-                key, item.record, group=group, topic=AUDIT_TOPIC, subject=item.record.contract_id
-            )
-            for key, item in keyed.items()
-        ]
-        records.append(resources.create_record(_get_permit_set_key(attempt_id), permit_set))
-        terms = dict.fromkeys(term for item in releases for term in item.record.list_index_terms())
-        records += [Record(**get_audit_index_fields(term, records[0].time)) for term in terms]
+        resources = self._resources
+        group = _get_release_group(releases[0].record.attempt_id)
+        records = self._create_records([item.record for item in releases], permit_set, group)
+        keyed = {record.key: item for record, item in zip(records, releases, strict=False)}
         await resources.hold.check_release(permit_set)
         # Registered first, so that a fence that sees a record always finds the stream.
         self._open_releases |= keyed
@@ -122,6 +114,36 @@ class ReleaseLog:
             await self.close_releases(keyed)
             raise UnavailableError(f"{resources.member} stopped the release")
         return list(keyed)
+
+    async def log_releases(
+        self, releases: Sequence[ReleaseRecord], permit_set: PermitSet, guard: Sequence[str]
+    ) -> None:
+        """Like `open_releases`, for releases that have no stream which a fence could stop."""
+        resources = self._resources
+        await resources.hold.check_release(permit_set)
+        try:
+            await resources.ledger.append(self._create_records(releases, permit_set), guard)
+        except GuardError as error:
+            raise UnavailableError(f"{resources.member} did not start the release") from error
+
+    def _create_records(
+        self, releases: Sequence[ReleaseRecord], permit_set: PermitSet, group: str = ""
+    ) -> list[Record]:
+        """Return the record of each of `releases`, followed by their evidence and indexes."""
+        resources, attempt_id = self._resources, releases[0].attempt_id
+        records = [
+            resources.create_record(
+                f"{_get_release_group(attempt_id)}/{resources.environment.create_id()}",
+                item,
+                group=group,
+                topic=AUDIT_TOPIC,
+                subject=item.contract_id,
+            )
+            for item in releases
+        ]
+        records.append(resources.create_record(_get_permit_set_key(attempt_id), permit_set))
+        terms = dict.fromkeys(term for item in releases for term in item.list_index_terms())
+        return records + [Record(**get_audit_index_fields(t, records[0].time)) for t in terms]
 
     async def close_releases(self, keys: Iterable[str]) -> None:
         for key in keys:

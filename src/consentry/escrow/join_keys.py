@@ -9,10 +9,11 @@ from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Job, JoinKeys, StagedInput, StagedStream
 from consentry.escrow.attempts import Execution
+from consentry.escrow.key_check_log import log_key_checks
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusedError
 from consentry.model.identity import NodeId
-from consentry.model.plan import KeyFlow, Plan
+from consentry.model.plan import KeyFlow, LocalJoin, Plan
 from consentry.model.records import ReleaseClosure, ReleaseRecord
 from consentry.protocol.releasing import JoinKeyContent
 from consentry.runtime.timings import enter_phase
@@ -56,6 +57,9 @@ class KeySender:
     def __init__(self, resources: Resources, releases: ReleaseLog) -> None:
         self._resources = resources
         self._releases = releases
+
+    async def log_checks(self, execution: Execution, joins: Sequence[LocalJoin]) -> None:
+        await log_key_checks(self._resources, self._releases, execution, joins)
 
     async def send_keys(
         self,

@@ -23,7 +23,7 @@ from consentry.escrow.stripes import (
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.plan import Fragment
+from consentry.model.plan import Fragment, LocalJoin
 from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import rank_from_node
 
@@ -122,6 +122,10 @@ class Staging:
             for owner, parts in self._parts.items()
             for key in sorted(parts)
         ]
+
+    async def log_key_checks(self, joins: Sequence[LocalJoin]) -> None:
+        if joins:
+            await self._key_sender.log_checks(self.execution, joins)
 
     async def stage_small_inputs(
         self,

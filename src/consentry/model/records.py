@@ -19,6 +19,8 @@ id, if any, as their subject.
 | `permit_set/<attempt>`                   | `PermitSet` that the releases were given     |
 | `release/<attempt>/<stream>` *           | `ReleaseRecord`                              |
 | `closed/release/<attempt>/<stream>`      | `ReleaseClosure`                             |
+| `target_size/<attempt>/<id>` *           | `ReleaseRecord` of a bit beside the permit   |
+| `purged/<snapshot>`                      | Empty: bars executions that pinned it        |
 | `fence/<attempt>`                        | Empty                                        |
 | `failure/<contract>/<run>`               | `ErrorInfo` of a failed computation          |
 | `computed/<contract>/<run>/<n>`          | `ResultReference` of a stored result         |
@@ -71,6 +73,7 @@ ESCROW_USE_TOPIC = "escrow_use"
 RETENTION_USE_TOPIC = "retention_use"
 POLICY_PREFIX = "policy/"
 ROSTER_PREFIX = "roster/"
+TARGET_SIZE_PREFIX = "target_size/"
 VOID_PREFIX = "void/"
 
 ClosureRoute = Literal["holder", "fence", "receipt", "removal"]
@@ -197,9 +200,9 @@ class RetentionNote(Struct, frozen=True):
 
 
 class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """An owner's rows of a fragment or their size estimate, or an escrow's join keys or result."""
+    """From an owner: rows, or a fact about their size. From an escrow: keys, a bit or a result."""
 
-    kind: Literal["release", "estimate", "join_keys", "delivery"]
+    kind: Literal["release", "estimate", "target_size", "join_keys", "key_check", "delivery"]
     contract_id: str
     run_id: str
     attempt_id: str

@@ -78,6 +78,7 @@ class TableChange(Struct, frozen=True):
     deleted_step_count: int = 0
     stored_results: tuple[Holding, ...] = ()  # They may hold the rows, and can still be fetched.
     pending_escrows: tuple[str, ...] = ()  # They did not answer, so their results are not listed.
+    waiting_for: tuple[str, ...] = ()  # Until one of them answers, a running stream may continue.
 
 
 def normalize_table_name(name: str) -> str:

@@ -18,6 +18,7 @@ from consentry.consent.open_permits import OpenPermitIndex
 from consentry.consent.permits import Permits
 from consentry.consent.policies import Policies
 from consentry.consent.policy_preview import PolicyPreviews
+from consentry.consent.purges import Purges
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
@@ -76,13 +77,14 @@ class Services:
         self.reviews = Reviews(resources, contracts, decisions, validity)
         self.holdings = Holdings(resources)
         terms = RetentionTerms(resources, self.policies, self.holdings)
-        self.erasures = Erasures(resources, terms)
         coverage = Coverage(resources, contracts, self.policies)
         self.policy_previews = PolicyPreviews(
             resources, contracts, self.policies, decisions, coverage, validity
         )
         self.witnesses = Witnesses(resources)
         older_attempts = OlderAttempts(resources, attempts, releases, self.witnesses)
+        purges = Purges(resources, contracts, open_permits, older_attempts)
+        self.erasures = Erasures(resources, terms, purges)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
             resources,

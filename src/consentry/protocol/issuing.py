@@ -1,6 +1,6 @@
 """Decides whether an approver grants a permit, and under which guard it logs it."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -90,6 +90,9 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     check_request(request)
     # 2. P4: the run has its slot under the run limit, and the snapshots that the issuer pinned.
     pin = _check_pin(issuer, attempt, state.pin)
+    #    A purge bars executions on them, and stops those that its `revoke` finds.
+    snapshot_ids = pin.snapshots.values() if attempt.kind == "execution" else ()
+    _check_unpurged(issuer, snapshot_ids, state.stored_keys)
     # 3. P4: the requester's member executes only open runs, and delivers only the one outcome.
     if issuer == contract.requester:
         _check_outcome(attempt, state.outcome)
@@ -115,7 +118,9 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         raise create_revoked_error(issuer, None)
     # 7. P2, P5: the append fails if any of these decisions has been withdrawn or superseded.
     decisions = [state.decision, *origins.values()]
-    guarded = guard_permit(attempt, decisions, state.policy_version, state.stored_keys)
+    guarded = guard_permit(
+        attempt, decisions, state.policy_version, snapshot_ids, state.stored_keys
+    )
     snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
     permit = Permit(
         attempt.attempt_id,
@@ -135,6 +140,7 @@ def guard_permit(
     attempt: Attempt,
     decisions: Sequence[DecisionRecord],
     policy_version: int,
+    snapshot_ids: Iterable[str],
     stored_keys: Sequence[str] = (),
 ) -> GuardedPermit:
     """Step 7. Either the append sees a revocation, or that revocation sees the record's scopes."""
@@ -143,8 +149,13 @@ def guard_permit(
     scopes = tuple(dict.fromkeys(approved + retained))
     guard = [name for item in decisions for name in get_guard_keys(item)]
     guard += [scope.revocation_key for scope in retained]
+    guard += map(get_purge_key, snapshot_ids)
     guard.append(get_sequence_key(POLICY_PREFIX, policy_version + 1))
     return GuardedPermit(PermitRecord(attempt, scopes), compute_digest(scopes)[:16], tuple(guard))
+
+
+def get_purge_key(snapshot_id: str) -> str:
+    return f"purged/{snapshot_id}"
 
 
 def check_holder(node: NodeId, attempt: Attempt) -> None:
@@ -189,6 +200,15 @@ def _check_pin(issuer: str, attempt: Attempt, pin: SlotRecord | None) -> SlotRec
     if attempt.snapshots and attempt.snapshots.get(issuer, {}) != pin.snapshots:
         raise PermissionDeniedError(f"the attempt names snapshots that {issuer} did not pin")
     return pin
+
+
+def _check_unpurged(issuer: str, snapshot_ids: Iterable[str], stored_keys: Sequence[str]) -> None:
+    if any(get_purge_key(snapshot_id) in stored_keys for snapshot_id in snapshot_ids):
+        raise RefusedError(
+            RefusalReason.INPUT_UNAVAILABLE,
+            issuer,
+            f"{issuer} has purged rows of a snapshot that the run pinned. Start a new run.",
+        )
 
 
 def _check_outcome(attempt: Attempt, outcome: Outcome | None) -> None:

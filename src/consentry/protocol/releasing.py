@@ -1,7 +1,8 @@
 """Decides whether bytes may leave a node. Every kind of release passes `verify_release`.
 
 To add a kind, add a `ReleaseContent` class with its rules for steps 3 and 5, and list its sender in
-`closing.Closing.set_contract`, so that a fence reaches it.
+`closing.Closing.set_contract`, so that a fence reaches it. Only the bit of a key check is exempt
+from that, or a paused holder would delay the revocation of every join.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -14,7 +15,7 @@ from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Conditions, Contract
 from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
 from consentry.model.identity import NodeId
-from consentry.model.plan import ContainedPlan, KeyFlow
+from consentry.model.plan import ContainedPlan, KeyFlow, LocalJoin
 from consentry.model.records import PermitSet, ScopeGeneration
 from consentry.model.signing import Signer
 from consentry.protocol.approving import (
@@ -24,6 +25,7 @@ from consentry.protocol.approving import (
 )
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_holder
+from consentry.protocol.key_checks import list_checked_joins
 
 
 class Origin(Protocol):
@@ -63,6 +65,13 @@ class JoinKeyContent(_ContractContent):
     flow: KeyFlow
 
 
+@dataclass(frozen=True, slots=True)
+class KeyCheckContent(_ContractContent):
+    """Holder to owner: whether it asks for a proof, and then for only the matching rows."""
+
+    join: LocalJoin
+
+
 @dataclass(frozen=True, slots=True, kw_only=True)
 class ResultContent:
     """Escrow to the gateway that is the holder."""
@@ -79,7 +88,7 @@ class ResultContent:
 
 
 # What would leave, as the sender's own ledger describes it
-ReleaseContent = FragmentContent | JoinKeyContent | ResultContent
+ReleaseContent = FragmentContent | JoinKeyContent | KeyCheckContent | ResultContent
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -164,6 +173,11 @@ def _check_flow(release: Release) -> None:
             approved = find_key_flow(contract.plan, content.plan.plan, flow)
             receivers = contract.get_key_receivers(approved) if approved else []
             is_declared = release.receiver.member in receivers
+        case KeyCheckContent(contract=contract, plan=plan, join=join):
+            holder, kind = release.sender, "execution"
+            is_declared = release.receiver.member in contract.owners and (
+                join in list_checked_joins(contract, plan.plan, release.permits)
+            )
         case ResultContent():
             holder, kind = release.receiver, "delivery"
             named = (attempt.escrow, attempt.run_id, attempt.result_id)
@@ -182,7 +196,7 @@ def _check_flow(release: Release) -> None:
 def _check_content(release: Release) -> None:
     content = release.content
     match content:
-        case FragmentContent():
+        case FragmentContent() | KeyCheckContent():
             # Conditions limit the result, not the fragment.
             check_plan_ids(release.sender.member, content.plan, release.permits)
         case JoinKeyContent():

@@ -81,6 +81,23 @@ def run_contract(alliance, contract):
     return rows, run, wait_until(list_closed_releases)
 
 
+def list_flows(alliance, bank, run, record_kind, **terms):
+    records = alliance.connect(bank, "auditor").iter_audit_records(**terms)
+    return {
+        (item.table, item.destination)
+        for item in records
+        if (item.kind, item.contract_id) == (record_kind, run.contract_id)
+    }
+
+
+def assert_export_verifies(alliance, member, directory):
+    member_files = sorted((alliance.directory / "members").iterdir())
+    export_path = directory / f"{member}.jsonl"
+    assert invoke_audit(alliance, member, "export", export_path).exit_code == 0
+    result = invoke_audit(alliance, member, "verify", export_path, *member_files, "--releases")
+    assert result.exit_code == 0, result.output
+
+
 def run_lookup(alliance, form, ids, condition=""):
     """Return the released bytes that hold names, and whether owners sent a proof."""
     rows, _, releases = run_contract(alliance, create_lookup(form, ids, condition))
@@ -110,11 +127,25 @@ def test_check_on_keys_of_different_names_needs_a_large_target(alliance, table):
         f"SELECT DISTINCT a.name FROM alliance.payments_integer p "
         f"JOIN alliance.{table} a ON a.account = p.payee WHERE p.id = 1"
     )
-    rows, _, releases = run_contract(alliance, create_contract(sql=sql, parameters={}))
+    rows, run, releases = run_contract(alliance, create_contract(sql=sql, parameters={}))
 
     assert rows == [(get_name(get_payee(1)),)]
     has_proof = any(item.table == table and "name" not in item.columns for item in releases)
     assert has_proof != is_small
+    for owner in OWNERS:
+        for terms in ({}, {"kind": "target_size"}, {"destination": ESCROW}):
+            assert list_flows(alliance, owner, run, "target_size", **terms) == {(table, ESCROW)}
+    assert list_flows(alliance, ESCROW, run, "key_check") == {(table, owner) for owner in OWNERS}
+
+
+def test_outcome_of_a_key_check_is_a_release_that_the_export_verifies(alliance, tmp_path):
+    _, run, _ = run_contract(alliance, create_lookup("integer", IDS))
+
+    expected = {("accounts_integer", owner) for owner in OWNERS}
+    assert list_flows(alliance, ESCROW, run, "key_check") == expected
+    assert list_flows(alliance, OWNERS[0], run, "target_size") == set()
+    for member in (ESCROW, OWNERS[0]):
+        assert_export_verifies(alliance, member, tmp_path)
 
 
 def test_join_on_the_owner_needs_no_proof(alliance):
@@ -182,12 +213,8 @@ def test_trace_logs_each_frontier_and_falls_back_past_the_hop_limit(
     assert len(key_releases) == key_set_count * len(OWNERS)
     is_whole = max(item.byte_count for item in releases) > 10 * ROW_COUNT
     assert is_whole == (hop_count > key_set_count)
-    member_files = sorted((alliance.directory / "members").iterdir())
     for member in ("bank_01", ESCROW):
-        export_path = tmp_path / f"{member}.jsonl"
-        assert invoke_audit(alliance, member, "export", export_path).exit_code == 0
-        result = invoke_audit(alliance, member, "verify", export_path, *member_files, "--releases")
-        assert result.exit_code == 0, result.output
+        assert_export_verifies(alliance, member, tmp_path)
 
 
 def test_explain_shows_the_most_that_can_leave_and_how_to_release_less(alliance):

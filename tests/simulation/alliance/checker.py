@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from consentry.consent.messages import ReleaseRequest, RequestApproval, RequestPermit
+from consentry.consent.messages import PermitGrant, ReleaseRequest, RequestApproval, RequestPermit
 from consentry.escrow.messages import ExecuteRun, ResultChunk
 from consentry.model.consent import Approval, Permit
 from consentry.model.contract import Contract
@@ -25,11 +25,13 @@ class Checker:
         self.consents = {member.name: MemberConsents(member.name) for member in world.members}
         self.dishonest_member = None  # It can expect nothing, and its consent is not checked.
         self.contracts = {}
+        self.purge_steps = {}  # (owner, snapshot id) -> the step at which its purge was confirmed
         self._signing_times = {}  # By contract id
         self._pins = {}  # (contract id, run id, approver) -> snapshots
         self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
         self._issuers = defaultdict(set)  # By attempt id
         self.has_foreign_reference = False  # Some transaction names another owner's account
+        self.has_speculative_check = False
         self.has_column_limits = False  # Some owner's policy has had them from the start
         self._aggregate_attempt_ids = set()  # Those with a minimum group size
         self._unconfirmed_senders = defaultdict(set)  # By attempt id, from fence receipts
@@ -40,6 +42,7 @@ class Checker:
         self._result_ids = {}  # (contract id, run id, escrow) -> the result that it released
         world.network.request_observers.append(self._observe_request)
         world.network.response_observers.append(self._observe_chunk_response)
+        world.network.response_observers.append(self._observe_grant)
         world.network.departure_observers.append(self._observe_chunk_departure)
 
     def observe_signature(self, signed, document):
@@ -86,6 +89,8 @@ class Checker:
         flow = f"{[slices for _, slices in stream.inputs] or 'an estimate'} of {owner} to {peer}"
         self._world.counts["released batches"] += 1
         self._check_unrevoked(contract_id, peer.member, flow, {owner: stream.start_step})
+        sent = [item for _, slices in stream.inputs for item in slices]
+        self._check_unpurged(sent, self._loop.step_count, flow)
         if stream.has_released:
             return
         releasable = list_releasable_fragments(create_plan(contract.computation))
@@ -139,6 +144,19 @@ class Checker:
             self.has_column_limits or stream.attempt.attempt_id in self._aggregate_attempt_ids
         )
         self._require(is_allowed, "P1", f"{stream.peer} checks keys despite an approver's limit")
+        # The request for a proof depends on rows only if the check is speculative.
+        inputs = decode(stream.request, ReleaseRequest).inputs
+        if self.has_speculative_check or any(item.is_matched for item in inputs):
+            prefix, flow = f"release/{stream.attempt.attempt_id}/", f"a key check of {stream.peer}"
+            logged_count = self._count_logged(stream.peer.member, prefix)
+            self._require(logged_count > 0, "P1", f"{flow} is not durably logged")
+
+    def _observe_grant(self, caller, callee, request, response):
+        if isinstance(response, PermitGrant) and response.has_large_target:
+            self._world.counts["sizes of targets"] += 1
+            prefix = f"target_size/{request.attempt.attempt_id}/"
+            is_logged = self._count_logged(callee.member, prefix) > 0
+            self._require(is_logged, "P1", f"the size bit of {callee} is not durably logged")
 
     def observe_own_keys(self, slices):
         is_complete = is_exact_cover(slices, slices[0].snapshot_id)
@@ -185,6 +203,7 @@ class Checker:
         contract, escrow = self.contracts[derived.contract_id], machine.node.member
         flow = f"computation of {derived.run_id}"
         self.check_complete(derived, flow, [item.table for item in contract.computation.tables])
+        self._check_unpurged(derived.slices, start_step, flow)
         is_reduced = any(item.is_matched for item in derived.slices)
         self._world.counts["computations on matching rows"] += is_reduced
         is_exact = not (is_reduced and self.has_foreign_reference)
@@ -310,6 +329,11 @@ class Checker:
             is_allowed = start_steps.get(member, 0) <= generation.recorded_step
             self._require(is_allowed, "P5", f"{flow} started after {cause}")
 
+    def _check_unpurged(self, slices, step, flow):
+        for item in slices:
+            purge_step = self.purge_steps.get((item.owner, item.snapshot_id), NEVER)
+            self._require(step < purge_step, "purge", f"{flow} follows the purge of {item}")
+
     def _check_approved(self, contract_id, escrow, start_step, flow, row_count=0):
         contract = self.contracts[contract_id]
         for member in self._list_approvers(contract_id):
@@ -335,15 +359,18 @@ class Checker:
     def _check_logged(self, member, attempt_id, flow):
         """Require one release record for each stream so far, on a majority of synced disks."""
         self._release_counts[member, attempt_id] += 1
+        logged_count = self._count_logged(member, f"release/{attempt_id}/")
+        is_logged = logged_count >= self._release_counts[member, attempt_id]
+        self._require(is_logged, "P1", f"{flow} is not durably logged")
+
+    def _count_logged(self, member, prefix):
         machines = self._world.list_machines(member)
         copies = Counter()
         for machine in machines:
             if not machine.has_lost_data:
-                copies.update(machine.disk.image.list_keys(f"release/{attempt_id}/"))
+                copies.update(machine.disk.image.list_keys(prefix))
         required = len(machines) // 2 + 1 - sum(machine.has_lost_data for machine in machines)
-        logged_count = sum(count >= required for count in copies.values())
-        is_logged = logged_count >= self._release_counts[member, attempt_id]
-        self._require(is_logged, "P1", f"{flow} is not durably logged")
+        return sum(count >= required for count in copies.values())
 
     def _check_run_limit(self, contract_id, run_id):
         runs = self._executed_runs[contract_id]

@@ -6,6 +6,7 @@ Where two checks enforce the same rule, the entry removes both.
 from tests.simulation.alliance import (
     delegation,
     escrow_mutations,
+    purge_scenarios,
     restore_scenarios,
     retention_scenarios,
     returns,
@@ -31,6 +32,7 @@ def _omit_evidence(name):
 
 MUTATIONS = {
     **escrow_mutations.MUTATIONS,
+    **purge_scenarios.MUTATIONS,
     **restore_scenarios.MUTATIONS,
     **retention_scenarios.MUTATIONS,
     **group_mutations(
@@ -131,7 +133,8 @@ MUTATIONS = {
     **group_mutations(
         scenarios.force_recovery_without_revocation,
         forced_recovery_keeps_approvals=[
-            Edit("protocol.approving:get_guard_keys", "decision.void_number", "0")
+            Edit("protocol.approving:get_guard_keys", "decision.void_number", "0"),
+            Edit("consent.hold:Hold.check_contract", "not self._is_named_by(contract)", "False"),
         ],
     ),
     **group_mutations(
@@ -221,7 +224,7 @@ MUTATIONS = {
         permit_guarded_by_unchosen_decision=[
             Edit(
                 "consent.permits:Permits.grant_permit",
-                "write.guarded != guarded",
+                "(write.guarded, write.sized_tables) != (guarded, sized_tables)",
                 "len(stored_keys)",
             )
         ],

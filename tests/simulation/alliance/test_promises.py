@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.alliance.flow_scenarios import FLOW_SCENARIOS
 from tests.simulation.alliance.mutations import MUTATIONS
+from tests.simulation.alliance.purge_scenarios import PURGE_SCENARIOS
 from tests.simulation.alliance.restore_scenarios import RESTORE_SCENARIOS
 from tests.simulation.alliance.retention_scenarios import RETENTION_SCENARIOS
 from tests.simulation.alliance.returns import RETURN_SCENARIOS
@@ -24,7 +25,14 @@ def test_seed_replays_identically():
 
 @pytest.mark.parametrize(
     "scenario",
-    [*ALL_SCENARIOS, *FLOW_SCENARIOS, *RETURN_SCENARIOS, *RESTORE_SCENARIOS, *RETENTION_SCENARIOS],
+    [
+        *ALL_SCENARIOS,
+        *FLOW_SCENARIOS,
+        *RETURN_SCENARIOS,
+        *RESTORE_SCENARIOS,
+        *RETENTION_SCENARIOS,
+        *PURGE_SCENARIOS,
+    ],
 )
 def test_scenario_has_no_violation(scenario):
     for seed in range(12):

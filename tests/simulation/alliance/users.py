@@ -236,6 +236,7 @@ class Analyst:
                 item.reviews[contract_id].is_rejection_requested for item in consents
             ),
             RefusalReason.EXPIRED: latest_time >= contract.expires_at,
+            RefusalReason.INPUT_UNAVAILABLE: world.counts["purges"],
             RefusalReason.CANCELLED: self.is_cancel_requested,
             RefusalReason.POLICY_VIOLATION: has_changed_policy,
             RefusalReason.NO_TRUSTED_ESCROW: has_changed_policy,

@@ -6,6 +6,9 @@ from functools import partial
 
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, ContractDraft, Function, ReuseDraft
+from consentry.model.storage import TableInfo
+from consentry.model.tables import TableChange
+from tests.simulation.alliance.clients import call_any_node
 from tests.simulation.alliance.consents import RULE_NAME, PolicyTerms
 from tests.simulation.alliance.data import FAILING_FUNCTION, TABLES
 from tests.simulation.alliance.planner import create_sql
@@ -69,7 +72,10 @@ class Workload:
             )
         )
         for _ in range(random.choice([0, 1, 1, 2, 3])):
-            action = random.choice([self._revoke] * 4 + [self._change_policy, self.load_table])
+            action = random.choice(
+                [self._revoke] * 4
+                + [self._change_policy, self.load_table, self._purge_random_table]
+            )
             count = 1 + int(random.expovariate(0.15 if is_reusing else 0.4))
             self.add_trigger(random.choice(_RACE_EVENTS), count, action)
 
@@ -242,6 +248,25 @@ class Workload:
     def load_table(self, machines):
         storage = self.world.storages[self.random.choice(OWNERS)]
         storage.snapshot_numbers[self.random.choice(TABLES)] += 1
+
+    async def purge_table(self, owner, table):
+        """Return once the owner reports that no attempt reads the table's current snapshot."""
+        world, numbers = self.world, self.world.storages[owner].snapshot_numbers
+        snapshot_id = f"{table}.{numbers[table]}"
+        numbers[table] += 1
+        world.counts["purges"] += 1
+        change = TableChange(TableInfo(table, (), f"{table}.{numbers[table]}", 1, 1, 0.0, ""), 1)
+
+        async def purge_at_node(machine):
+            return await machine.services.erasures.complete_purge(change, [snapshot_id])
+
+        while (await call_any_node(world, owner, purge_at_node, 10.0)).waiting_for:
+            await asyncio.sleep(0.5)
+        world.checker.purge_steps[owner, snapshot_id] = world.loop.step_count
+
+    def _purge_random_table(self, machines):
+        self.disturb(machines)
+        self.start(self.purge_table(self.random.choice(OWNERS), self.random.choice(TABLES)))
 
     def cancel_run(self, machines):
         analyst = self.random.choice(self.analysts)

@@ -1,13 +1,11 @@
 """An owner tells the size of a table only for a key check that the contract declares."""
 
-import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from consentry.consent.target_sizes import has_large_target
+from consentry.consent.target_sizes import list_sized_tables
 from consentry.model.contract import Conditions
 from consentry.model.flows import create_flows
 from tests.unit.planner.join_queries import create_alliance
@@ -22,11 +20,7 @@ SQL = (
 def test_size_is_disclosed_only_for_a_declared_check(is_declared):
     plan = create_alliance("integer").plan(SQL)
     flows = create_flows(plan) if is_declared else replace(create_flows(plan), key_checks=())
-    contract = SimpleNamespace(plan=flows, conditions=Conditions())
+    contract = SimpleNamespace(plan=flows, conditions=Conditions(), owners=("bank_01",))
     permit = SimpleNamespace(has_column_limits=False, conditions=Conditions())
-    tables = SimpleNamespace(get_stored_bytes=AsyncMock(return_value=1 << 30))
-    resources = SimpleNamespace(member="bank_01", tables=tables)
 
-    answer = has_large_target(resources, contract, plan, permit, {"accounts": "snapshot"})
-
-    assert asyncio.run(answer) == is_declared
+    assert list_sized_tables("bank_01", contract, plan, permit) == ["accounts"] * is_declared

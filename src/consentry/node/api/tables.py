@@ -73,11 +73,11 @@ async def delete_rows(call: Call, name: str, body: DeletionRequest) -> TableChan
     """Atomically delete the rows for which the SQL condition `where` is true.
 
     With `purge`, also delete the table's old parts and saved steps, and list the stored results
-    that may hold the rows. Runs that have pinned those parts are refused.
+    that may hold the rows. Runs that have pinned those parts are stopped and refused.
     """
     change, snapshot_ids = await call.context.tables.upkeep.delete_rows(call.user, name, body)
     await call.context.services.witnesses.publish()  # A rollback would bring the rows back.
-    return await call.context.services.erasures.end_saved_steps(change, snapshot_ids)
+    return await call.context.services.erasures.complete_purge(change, snapshot_ids)
 
 
 @router.route("DELETE", "/v1/tables/{name}", roles=("admin",))

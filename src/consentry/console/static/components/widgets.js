@@ -20,7 +20,7 @@ const TONES = {
     "no_sandbox",
     "storage_error",
   ],
-  info: ["running", "release", "estimate", "join_keys", "delivery"],
+  info: ["running", "release", "estimate", "target_size", "join_keys", "key_check", "delivery"],
 };
 
 export function createBadge(state, label = formatLabel(state)) {

@@ -19,7 +19,9 @@ const { a, button, code, details, div, input, span, summary } = tags;
 const KINDS = [
   "release",
   "estimate",
+  "target_size",
   "join_keys",
+  "key_check",
   "delivery",
   "approval",
   "rejection",
@@ -47,7 +49,7 @@ const KINDS = [
 const SECONDS_PER_DAY = 86400;
 
 function describeRecord({ kind, table, columns = [], destination, user, details = {} }) {
-  if (["release", "estimate", "join_keys"].includes(kind))
+  if (["release", "estimate", "target_size", "join_keys", "key_check"].includes(kind))
     return [`${table} → ${destination}`, createSubtext(code(columns.join(", ")))];
   if (kind === "delivery") return `Result → ${details.recipient}`;
   if (kind === "permit" && destination) return `Delivery of the result → ${details.recipient}`;
