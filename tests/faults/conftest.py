@@ -8,7 +8,7 @@ from tests.faults.harness.fault_run import ROW_COUNT
 from tests.faults.harness.recorder import Recorder
 from tests.faults.harness.testbed import Testbed
 from tests.faults.harness.users import Users
-from tests.faults.scenarios import assert_no_violation
+from tests.faults.scenarios import SlowDownload, assert_no_violation
 
 
 @pytest.fixture(scope="module")
@@ -47,3 +47,16 @@ def users(testbed, module_users):
 def executor():
     with ThreadPoolExecutor(64) as executor:
         yield executor
+
+
+@pytest.fixture
+def start_download(module_users, executor):
+    downloads = []
+
+    def start(*arguments):
+        downloads.append(SlowDownload(executor, module_users, *arguments))
+        return downloads[-1]
+
+    yield start
+    for download in downloads:
+        download.finish()

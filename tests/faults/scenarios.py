@@ -1,5 +1,7 @@
 """Steps and assertions that the named fault cases share."""
 
+import threading
+
 from consentry.devtools import processes
 from tests.faults.checker.history import History
 from tests.faults.checker.promises import check_promises
@@ -10,9 +12,31 @@ from tests.faults.harness.users import TIMEOUT_SECONDS, repeat_call
 REQUESTER = "bank_01"
 OWNERS = ("bank_02", "bank_03")
 ESCROW = "bank_04"
+GATEWAY_INDEX = 1
+GATEWAY = f"{REQUESTER}/{GATEWAY_INDEX}"
 # The time for which a test watches a flow that must not proceed.
 STALL_SECONDS = 2
 HELD_BYTES = 16_000
+
+
+class SlowDownload:
+    """A client that stops reading after its first bytes, until `finish`."""
+
+    def __init__(self, executor, users, proposal, node_index=GATEWAY_INDEX):
+        self._has_started = threading.Event()
+        self._may_continue = threading.Event()
+        self._future = executor.submit(users.download, proposal, node_index, self._block)
+
+    def _block(self):
+        self._has_started.set()
+        self._may_continue.wait()
+
+    def wait_for_first_bytes(self):
+        assert self._has_started.wait(TIMEOUT_SECONDS)
+
+    def finish(self):
+        self._may_continue.set()
+        return self._future.result()
 
 
 def assert_no_violation(testbed, users):

@@ -1,14 +1,15 @@
 """P2: revocations against flows in every stage, and against nodes that wake up late."""
 
-import threading
 import time
 from contextlib import ExitStack
 
 import pytest
 
-from tests.faults.harness.users import TIMEOUT_SECONDS, repeat_call
+from tests.faults.harness.users import repeat_call
 from tests.faults.scenarios import (
     ESCROW,
+    GATEWAY,
+    GATEWAY_INDEX,
     OWNERS,
     REQUESTER,
     STALL_SECONDS,
@@ -28,41 +29,6 @@ from tests.faults.scenarios import (
 )
 
 REVOKER, OTHER_OWNER = OWNERS
-GATEWAY_INDEX = 1
-GATEWAY = f"{REQUESTER}/{GATEWAY_INDEX}"
-
-
-class SlowDownload:
-    """A client that stops reading after its first bytes, until `finish`."""
-
-    def __init__(self, executor, users, proposal, node_index=GATEWAY_INDEX):
-        self._has_started = threading.Event()
-        self._may_continue = threading.Event()
-        self._future = executor.submit(users.download, proposal, node_index, self._block)
-
-    def _block(self):
-        self._has_started.set()
-        self._may_continue.wait()
-
-    def wait_for_first_bytes(self):
-        assert self._has_started.wait(TIMEOUT_SECONDS)
-
-    def finish(self):
-        self._may_continue.set()
-        return self._future.result()
-
-
-@pytest.fixture
-def start_download(users, executor):
-    downloads = []
-
-    def start(*arguments):
-        downloads.append(SlowDownload(executor, users, *arguments))
-        return downloads[-1]
-
-    yield start
-    for download in downloads:
-        download.finish()
 
 
 def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor, start_download):

@@ -16,7 +16,7 @@ _KINDS = frozenset(
     """
     contract plan review endorsement decision coverage origin slot
     run proposed_outcome recipient receipt
-    permit permit_set release fence audit_index
+    permit permit_set release target_size fence audit_index
     computed placement failure delivered result result_origin blob deletion issued_receipt
     """.split()  # noqa: SIM905
 )
