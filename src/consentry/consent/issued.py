@@ -1,5 +1,6 @@
 """The issuer's sweep: closes, in the background, the permits whose work has ended or moved."""
 
+import asyncio
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
@@ -26,6 +27,8 @@ class IssuedPermits:
         self._resources = resources
         self._contracts = contracts
         self._index = index
+        self._ended_run_ids: set[str] = set()  # Their permits have not been listed yet
+        self._listing_lock = asyncio.Lock()
 
     def start(self) -> None:
         self._index.start()
@@ -33,13 +36,21 @@ class IssuedPermits:
         self._resources.tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._sweep_permits)
 
     async def stop_executions(self, run_id: str) -> None:
-        """Stop the execution attempts of a run that no longer needs them."""
-        records = await self._resources.ledger.list_open(PERMIT_GROUP)
+        """Stop the execution attempts of a run that no longer needs them.
+
+        One revocation ends many runs, which share a listing of the open permits.
+        """
+        self._ended_run_ids.add(run_id)
+        async with self._listing_lock:
+            run_ids, self._ended_run_ids = self._ended_run_ids, set()
+            if not run_ids:
+                return
+            records = await self._resources.ledger.list_open(PERMIT_GROUP)
         await self._close_permits(
             [
                 permit
                 for permit in map(decode_permit, records)
-                if permit.attempt.run_id == run_id and permit.attempt.kind == "execution"
+                if permit.attempt.run_id in run_ids and permit.attempt.kind == "execution"
             ]
         )
 
@@ -48,9 +59,10 @@ class IssuedPermits:
         node_count = len(environment.roster.get_member(environment.member).nodes)
 
         def is_due(key: str, age_seconds: float) -> bool:
-            """Each node has a turn, in an order that depends on the permit."""
-            turn = (zlib.crc32(key.encode()) + environment.node.index) % node_count
-            return age_seconds > (1 + turn) * SWEEP_INTERVAL_SECONDS
+            """One node has the turn in each interval, in an order that depends on the permit."""
+            interval_count = int(age_seconds / SWEEP_INTERVAL_SECONDS)
+            turn = zlib.crc32(key.encode()) + interval_count
+            return interval_count > 0 and turn % node_count == environment.node.index
 
         by_holder: defaultdict[NodeId, list[OpenPermit]] = defaultdict(list)
         for permit in self._index.list_unattended(is_due):

@@ -202,6 +202,45 @@ def test_sweep_closes_the_ended_permits_of_a_holder_together(monkeypatch):
     run_simulation(run_scenario())
 
 
+def test_one_node_probes_a_live_attempt_in_each_interval(monkeypatch):
+    slow_computations(monkeypatch, 100)
+
+    async def run_scenario():
+        async with start_workload(0, OWNERS[:1]) as workload:
+            await submit_draft(workload)
+            await asyncio.sleep(4 * SWEEP_INTERVAL_SECONDS)
+            counts = count_requests(workload.world, ESCROW, OWNERS[0])
+            await asyncio.sleep(6 * SWEEP_INTERVAL_SECONDS)
+            assert counts["StopAttempts"] == 6
+
+    run_simulation(run_scenario())
+
+
+def test_runs_that_end_together_share_a_listing_of_permits(monkeypatch):
+    run_count = 12
+    slow_computations(monkeypatch, 100)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analysts = [await submit_draft(workload) for _ in range(run_count)]
+            await asyncio.sleep(1)
+            [gateway] = workload.world.list_machines(REQUESTER)
+            list_open, groups = gateway.ledger.list_open, []
+
+            async def list_slowly(group):
+                groups.append(group)
+                await asyncio.sleep(0.5)
+                return await list_open(group)
+
+            with mock.patch.object(gateway.ledger, "list_open", list_slowly):
+                await asyncio.gather(*(analyst.cancel() for analyst in analysts))
+                await asyncio.sleep(3)
+            assert 1 <= groups.count(PERMIT_GROUP) <= 2
+            assert gateway.ledger.list_open_local(PERMIT_GROUP) == []
+
+    run_simulation(run_scenario())
+
+
 def test_permit_is_closed_although_the_next_proposal_fails():
     async def run_scenario():
         async with start_workload(0) as workload:
