@@ -136,10 +136,7 @@ class Ledger(Protocol):
         """Return the records of `topic` ordered by (time, key), strictly beyond `cursor`."""
 
     def expedite_operations(self) -> AbstractContextManager[None]:
-        """Return a context during which this node sends each operation at once to all replicas.
-
-        Otherwise, while CPU time is short, an operation may wait 0.2 s for others to batch with.
-        """
+        """Return a context during which this node sends each operation at once to all replicas."""
 
     def get_local(self, key: str) -> Record | None:
         """Return the local replica's record. Absence proves nothing."""

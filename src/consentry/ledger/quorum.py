@@ -6,7 +6,6 @@ from contextlib import contextmanager
 
 from consentry.ledger.channel import Channel
 from consentry.ledger.interface import Record
-from consentry.ledger.linger import LingerPolicy
 from consentry.ledger.messages import Accept, Append, Operation, Outcome, Prepare, Query, Rejection
 from consentry.ledger.replica import Replica
 from consentry.ledger.rounds import Failure, Round
@@ -19,7 +18,6 @@ HEDGE_SECONDS = 0.02
 # Copies join the next batch. Alone they wait this long, since every message wakes a peer.
 COPY_DELAY_SECONDS = 1.0
 _LOAD_SAMPLE_SECONDS = 1.0  # How long a peer's reply time says something about the load
-_FULL_BATCH_ROUND_COUNT = 32  # Waiting for more would save little
 
 
 class Quorum:
@@ -38,9 +36,6 @@ class Quorum:
         # The send time of each open round, and the channels that have not been given it.
         self._spares: dict[Round, tuple[float, list[Channel]]] = {}
         self._is_flush_scheduled = False
-        self._linger = LingerPolicy()
-        self._send_time = 0.0  # Of the latest rounds
-        self._is_lingering = False
         self._expedited_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self._copy_timer: asyncio.TimerHandle | None = None
@@ -133,21 +128,10 @@ class Quorum:
         if round_.future.done():
             return
         self._unsent.append(round_)
-        if is_urgent and not self._may_linger():
+        if is_urgent:
             self._schedule_flush()
         else:
-            self._is_lingering |= is_urgent
             self._start_timer()
-
-    def _may_linger(self) -> bool:
-        """Return whether the unsent rounds wait for more. A lone operation never waits."""
-        now = self._loop.time()
-        return (
-            bool(self._spares or self._is_lingering)
-            and not self._expedited_count
-            and len(self._unsent) < _FULL_BATCH_ROUND_COUNT
-            and now - self._send_time < self._linger.get_interval_seconds(now)
-        )
 
     def _hedge(self, round_: Round) -> None:
         if round_.is_fast:  # No other replica can stand in for a voter.
@@ -159,7 +143,6 @@ class Quorum:
 
     def _finish_round(self, round_: Round) -> None:
         if (entry := self._spares.pop(round_, None)) is not None:
-            self._linger.observe_round(entry[0], self._loop.time())
             self._queue_copies(entry[1], round_.get_stored_records())
         if self._timer is not None and not self._spares and not self._unsent:
             self._timer.cancel()
@@ -180,9 +163,6 @@ class Quorum:
         self._is_flush_scheduled = False
         now = self._loop.time()
         rounds, self._unsent = self._unsent, []
-        self._is_lingering = False
-        if rounds:
-            self._send_time = now
         peer_count = self.majority - 1 if self._store.commits.error is None else self.majority
         ranked = self._channels
         if self._expedited_count:  # The preferred replicas are also the busiest.
@@ -207,22 +187,17 @@ class Quorum:
 
     def _start_timer(self) -> None:
         if self._timer is None and self._replica.is_active:
-            deadline = self._loop.time() + TICK_SECONDS
-            self._timer = self._loop.call_later(TICK_SECONDS, self._handle_timer, deadline)
+            self._timer = self._loop.call_later(TICK_SECONDS, self._handle_timer)
 
-    def _handle_timer(self, deadline: float) -> None:
+    def _handle_timer(self) -> None:
         self._timer = None
-        self._linger.observe_timer(deadline, self._loop.time())
         latest_send_time = self._loop.time() - HEDGE_SECONDS - self._get_load_seconds()
         for round_, (send_time, _) in list(self._spares.items()):
             if round_.future.done():
                 self._finish_round(round_)
             elif send_time <= latest_send_time:
                 self._hedge(round_)
-        if self._is_lingering and self._may_linger():
-            self._start_timer()
-        else:
-            self._flush()
+        self._flush()
         self._start_copy_timer()
 
     def _start_copy_timer(self) -> None:

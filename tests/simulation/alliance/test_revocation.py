@@ -17,7 +17,7 @@ from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_wor
 from tests.simulation.alliance.test_delegation import count_requests, submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS
+from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
 
