@@ -157,12 +157,13 @@ class Checker:
             check_mode("shared keys", target.run_with_keys, statement, case.key_name)
         if "select: aggregate" in case.features and case.seed % 3 == 0:
             check_mode("group size", target.run_plain, statement, 2)
-        if case.label:
+        reuse_modes = {"": target.run_with_reuse, " in stages": target.run_with_staged_reuse}
+        for suffix, run_mode in reuse_modes.items() if case.label else ():
             runs = self._run_target(
-                "reuse", case.later, target.run_with_reuse, statement, case.label, case.later
+                "reuse", case.later, run_mode, statement, case.label, case.later
             )
             for mode, source, run in zip(
-                ("saving", "reuse"), (statement, case.later), runs, strict=False
+                (f"saving{suffix}", f"reuse{suffix}"), (statement, case.later), runs, strict=False
             ):
                 self._compare(mode, source, run.table, self.reference.get_result(source))
                 outcome.modes.append(mode if run.is_mode_used else "plain")

@@ -31,6 +31,7 @@ from consentry.model.plan import (
     TableSchema,
     format_filtered_sql,
 )
+from consentry.model.stages import StepSize
 from consentry.planner import api
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
@@ -106,7 +107,9 @@ class InProcessTarget:
             if (stage_plan := plan_stages(request, plan, sizes.get)) is None:
                 continue
             try:
-                runs.append(self._run_stages(request, parameters, stage_plan, random))
+                with self._files:
+                    table, _ = self._run_stages(request, plan, stage_plan, parameters, random)
+                runs.append(Run(table))
             except RefusedError as error:
                 # An escrow repeats the run as one job. Only an error of a value is accepted here,
                 # since that would also hide a stage with invalid SQL.
@@ -115,16 +118,22 @@ class InProcessTarget:
                 runs.append(Run(self.run_plain(statement)[0].table, mode="repeated as one job"))
         return runs
 
-    def _run_stages(self, request, parameters, stage_plan, random):
-        fragments, all_keys = _create_plan(request).fragments, api.find_hash_keys(request)
-        with self._files:
-            runner = StageRunner(stage_plan, parameters, self._files, random)
-            for item, *hash_keys in zip(fragments, all_keys, stage_plan.layouts, strict=True):
-                table = self._columns[item.table], self._parts[item.table]
-                runner.release_fragment(item, *hash_keys, *table)
-            inputs, relations = runner.run_stages()
-            job = _create_job(stage_plan.final, parameters, inputs, relations=relations)
-            return Run(self._compute_result(job))
+    def _run_stages(self, request, plan, stage_plan, parameters, random, saved_steps=None):
+        """Return the result, and the pieces of each step that the run saves."""
+        runner = StageRunner(stage_plan, parameters, self._files, random, saved_steps)
+        all_keys = {keys.fragment_name: keys for keys in api.find_hash_keys(request)}
+        for item, layout in zip(plan.fragments, stage_plan.layouts, strict=True):
+            table = self._columns[item.table], self._parts[item.table]
+            runner.release_fragment(item, all_keys[item.name], layout, *table)
+        inputs, relations = runner.run_stages()
+        final = stage_plan.final
+        steps = {step.name: [self._create_object()] for step in final.steps}
+        saved_steps = {step.name: saved_steps[step.name] for step in final.reused_steps}
+        job = _create_job(
+            final, parameters, inputs, relations=relations, steps=steps, saved_steps=saved_steps
+        )
+        pieces = runner.step_pieces | {name: [stripes] for name, stripes in steps.items()}
+        return self._compute_result(job), pieces
 
     def run_with_keys(self, statement, key_name):
         request, parameters = self._create_request(statement, shared_join_keys=(key_name,))
@@ -198,7 +207,7 @@ class InProcessTarget:
             if later := api.create_reuse_plan(ReuseRequest(request, parameters, candidates)):
                 inputs, _ = self._release_fragments(later.fragments, parameters)
                 stored = {
-                    s.name: steps[plan.steps[s.candidate_index].name] for s in later.reused_steps
+                    s.name: [steps[plan.steps[s.candidate_index].name]] for s in later.reused_steps
                 }
                 runs.append(
                     Run(
@@ -208,6 +217,39 @@ class InProcessTarget:
                     )
                 )
         return runs
+
+    def run_with_staged_reuse(self, origin, label, statement):
+        """Like `run_with_reuse`, with stages wherever the planner finds any."""
+        request, origin_parameters = self._create_request(origin, saved_steps=(label,))
+        plan, random = api.create_plan(request), Random(origin.sql)
+        byte_counts = random.choice(_FRAGMENT_BYTE_COUNTS)
+        stage_plan = plan_stages(request, plan, lambda _: random.choice(byte_counts))
+        if stage_plan is None:
+            return []
+        with self._files:
+            table, pieces = self._run_stages(request, plan, stage_plan, origin_parameters, random)
+            runs = [Run(table, is_mode_used=not stage_plan.final.steps)]
+            request, parameters = self._create_request(statement)
+            candidates = tuple(ReuseCandidate(step, origin_parameters) for step in plan.steps)
+            reuse = ReuseRequest(request, parameters, candidates)
+            if (later := api.create_reuse_plan(reuse)) is None:
+                return runs
+            stored = {
+                s.name: pieces[plan.steps[s.candidate_index].name] for s in later.reused_steps
+            }
+            byte_count = random.choice(byte_counts)
+            sizes = tuple(
+                StepSize(byte_count, byte_count // 32, len(pieces[s.name])) for s in plan.steps
+            )
+            stage_plan = plan_stages(
+                request, later, lambda _: random.choice(byte_counts), reuse=reuse, step_sizes=sizes
+            )
+            if stage_plan is None:
+                inputs, _ = self._release_fragments(later.fragments, parameters)
+                job = _create_job(later, parameters, inputs, saved_steps=stored)
+                return [*runs, Run(self._compute_result(job), is_mode_used=False)]
+            table, _ = self._run_stages(request, later, stage_plan, parameters, random, stored)
+        return [*runs, Run(table)]
 
     def _create_request(self, statement, **fields):
         queries, parameters = (("sql", statement.sql),), create_parameters(statement.parameters)

@@ -119,14 +119,20 @@ class AllianceTarget:
     def run_with_keys(self, statement, key_name):
         return [Run(self._run_contract(statement, share_join_keys=[key_name])[1])]
 
-    def run_with_reuse(self, origin, label, statement):
-        purpose = f"case_{uuid.uuid4().hex}"  # No other case reuses this one's step
-        _, origin_table = self._run_contract(origin, purpose=purpose, reuse={"save": [label]})
-        run, table = self._run_contract(statement, purpose=purpose)
+    def run_with_reuse(self, origin, label, statement, **fields):
+        fields["purpose"] = f"case_{uuid.uuid4().hex}"  # No other case reuses this one's step
+        _, origin_table = self._run_contract(origin, reuse={"save": [label]}, **fields)
+        run, table = self._run_contract(statement, **fields)
         return [
             Run(origin_table),
             Run(table, is_mode_used=bool(run.get_status().reused_intermediates)),
         ]
+
+    def run_with_staged_reuse(self, origin, label, statement):
+        """The modes also count runs whose inputs are below the escrow's limit."""
+        is_large = any(name in origin.sql for name in self._large_tables)
+        escrows = [list(_PARTITION_BYTES)[is_large]]
+        return self.run_with_reuse(origin, label, statement, escrows=escrows)
 
     def _run_contract(self, statement, **fields):
         run = self._analyst.submit(_create_contract(statement) | fields)

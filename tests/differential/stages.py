@@ -1,5 +1,6 @@
 """Runs a stage plan with the product's worker code, and forms its tasks at random."""
 
+import os
 import tempfile
 from collections import defaultdict
 
@@ -9,6 +10,7 @@ from consentry.engine.messages import (
     BucketSegment,
     ComputeRequest,
     InputPart,
+    ObjectFile,
     TaskRequest,
     group_by_bucket,
 )
@@ -22,12 +24,18 @@ from tests.differential.datasets import OWNERS
 
 
 class StageRunner:
-    def __init__(self, stage_plan, parameters, files, random):
+    def __init__(self, stage_plan, parameters, files, random, saved_steps=None):
+        """`saved_steps` has the pieces of each reused step."""
+        self.step_pieces = defaultdict(list)  # Those that the stages save, by step name
         self._plan, self._parameters, self._files = stage_plan, parameters, files
         self._random = random
         self._bucket_count = random.choice([1, 2, 3, 5])
         self._pieces = defaultdict(list)  # By relation: (bucket, owner, data, first row id)
         self._fragments = {}
+        self._saved_steps = {
+            name: [(random.randrange(self._bucket_count), piece) for piece in pieces]
+            for name, pieces in (saved_steps or {}).items()
+        }
 
     def release_fragment(self, fragment, keys, layout, table_columns, parts_by_owner):
         database.set_lossless_export(True)  # As in a scanner
@@ -59,8 +67,14 @@ class StageRunner:
         return [part for name in names for part in self._list_parts(name, name, None)], relations
 
     def _run_task(self, stage, buckets):
+        saved_steps = {
+            item.name: pieces
+            for item in stage.inputs
+            if (pieces := self._list_step_pieces(item, buckets))
+        }
+        reused_steps = self._plan.list_reused_steps(stage)
         job = ComputeRequest(
-            plan=Plan((), (), ()),
+            plan=Plan((), (), (), (), tuple(s for s in reused_steps if s.name in saved_steps)),
             parameters=self._parameters,
             conditions=Conditions(),
             inputs=[
@@ -69,7 +83,7 @@ class StageRunner:
                 for selected in [None if item.distribution == "broadcast" else buckets]
                 for part in self._list_parts(item.source_name, item.name, selected)
             ],
-            saved_steps={},
+            saved_steps=saved_steps,
             steps={},
             memory_bytes=1 << 30,
             relations=tuple(self._get_relation(i.source_name, i.name) for i in stage.inputs),
@@ -77,10 +91,20 @@ class StageRunner:
         divisions = list_divisions(stage)[:3]
         (shares,) = self._random.choices(divisions, [24, 4, 1][: len(divisions)])
         task = StageTask(stage, buckets[0], self._bucket_count, self._plan.engine_version)
-        request = TaskRequest(job, task, shares, buckets[0] * SHARE_COUNT_MAX, buckets[0] == 0)
+        steps = [{step.name: self._create_piece(step) for step in stage.steps} for _ in shares]
+        first_index = buckets[0] * SHARE_COUNT_MAX
+        request = TaskRequest(job, task, shares, first_index, buckets[0] == 0, steps)
         file = self._create_file()
-        for bucket, data in group_by_bucket(file, compute_task(request, file)).items():
+        for bucket, data in group_by_bucket(file, compute_task(request, file)[0]).items():
             self._pieces[stage.name].append((bucket, "escrow", data, None))
+
+    def _create_piece(self, step):
+        self.step_pieces[step.name].append([ObjectFile(self._create_file(), os.urandom(32))])
+        return self.step_pieces[step.name][-1]
+
+    def _list_step_pieces(self, item, buckets):
+        pieces = self._saved_steps.get(item.source_name, ())
+        return [piece for b, piece in pieces if item.distribution == "broadcast" or b in buckets]
 
     def _list_parts(self, source_name, name, buckets):
         return [
@@ -92,6 +116,9 @@ class StageRunner:
     def _get_relation(self, source_name, name):
         if source_name in self._fragments:
             return Relation.from_fragment(self._fragments[source_name], name)
+        for item in self._plan.reused_relations:
+            if item.step.name == source_name:
+                return Relation(name, item.columns)
         return Relation(name, self._plan.get_stage(source_name).columns)
 
     def _create_file(self):

@@ -17,6 +17,7 @@ from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract, 
 
 LARGE_DATASET_SEED = 9 * SEEDS_PER_DATASET
 MODES = {"plain", "partitioned", "shared keys", "saving", "reuse", "changed cells", "optimizer off"}
+MODES |= {"saving in stages", "reuse in stages"}
 FUNCTION_SOURCE = """
 import consentry
 

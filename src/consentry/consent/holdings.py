@@ -19,6 +19,7 @@ from consentry.model.records import (
     CoverageRecord,
     ScopeGeneration,
 )
+from consentry.model.signing import Signed
 from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.model.views import Holding
 from consentry.protocol.approving import is_covered
@@ -54,6 +55,11 @@ async def list_escrows(resources: Resources) -> list[str]:
     pages = resources.iter_pages(ESCROW_USE_TOPIC, cursor=(resources.environment.get_time(), ""))
     escrows = {decode(record.value, str) async for page in pages for record in page}
     return sorted(escrow for escrow in escrows if escrow in resources.environment.roster)
+
+
+def create_receipt_record(resources: Resources, contract_id: str, receipt: Signed) -> Record:
+    key = f"deletion/{contract_id}/{receipt.member}/{receipt.digest[:16]}"
+    return resources.create_record(key, receipt, topic=AUDIT_TOPIC, subject=contract_id)
 
 
 class Holdings:
@@ -146,10 +152,7 @@ class Holdings:
         for signed in receipts:
             contract_id = resources.signer.verify(signed, DeletionReceipt).contract_id
             if signed.member == escrow and contract_id in request.contract_ids:
-                key = f"deletion/{contract_id}/{escrow}/{signed.digest[:16]}"
-                records.append(
-                    resources.create_record(key, signed, topic=AUDIT_TOPIC, subject=contract_id)
-                )
+                records.append(create_receipt_record(resources, contract_id, signed))
         await retry_while_unavailable(
             random, partial(resources.ledger.append, records, is_urgent=False)
         )

@@ -87,6 +87,7 @@ class PermitGrant(Struct, frozen=True):
     permit: Signed
     approval: ApprovalReply | None = None  # Only in the reply to `ProposeAttempt`
     has_large_target: bool = False  # For the escrow alone: a speculative key check may pay
+    step_key_shares: dict[str, bytes] = {}  # For the escrow alone, by origin id
 
 
 class FinishedAttempt(Struct, frozen=True):

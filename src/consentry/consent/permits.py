@@ -12,6 +12,7 @@ from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, get_pe
 from consentry.consent.policies import Policies, PolicyVersion
 from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.resources import Resources
+from consentry.consent.step_keys import create_key_shares
 from consentry.consent.target_sizes import create_size_records, has_large_target, list_sized_tables
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
 from consentry.model.consent import Attempt, Permit
@@ -158,7 +159,10 @@ class Permits:
             if policy.successor_key in refusals:
                 policy = await self._policies.get_policy()
         is_large = await has_large_target(resources, (pin.snapshots[t] for t in sized_tables))
-        return PermitGrant(resources.signer.sign(permit), has_large_target=is_large)
+        shares = create_key_shares(resources.signer, contract, attempt, permit)
+        return PermitGrant(
+            resources.signer.sign(permit), has_large_target=is_large, step_key_shares=shares
+        )
 
     def start_write(
         self,

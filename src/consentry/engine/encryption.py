@@ -1,8 +1,8 @@
 """The stored format of results and saved steps.
 
 An object is a header followed by AES-256-GCM records. Its key is derived from the member's storage
-key and the object's random id. A record's nonce is its file offset and whether it is the last, so a
-moved, truncated or exchanged record fails authentication.
+key, the object's random id and, for a saved step, the step's key. A record's nonce is its file
+offset and whether it is the last, so a moved, truncated or exchanged record fails authentication.
 """
 
 import io
@@ -67,7 +67,8 @@ class ObjectReader:
         self._cipher = AESGCM(source.key)
         if os.pread(source.file.fileno(), len(HEADER), 0) != HEADER:
             raise UnavailableError(f"the object does not have format version {FORMAT_VERSION}")
-        self._data = memoryview(mmap.mmap(source.file.fileno(), 0, access=mmap.ACCESS_READ))
+        mapping = mmap.mmap(source.file.fileno(), source.byte_count, access=mmap.ACCESS_READ)
+        self._data = memoryview(mapping)
         self.byte_count = len(self._data)
 
     def read_record(self, offset: int, plaintext_size: int) -> bytearray:

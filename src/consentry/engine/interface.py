@@ -1,7 +1,7 @@
 """The node's view of its worker processes. Imports neither DuckDB nor Arrow."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
 
 from msgspec import Struct
@@ -19,6 +19,7 @@ from consentry.model.plan import (
     ReuseRequest,
 )
 from consentry.model.retention import CellSet, StoredCellSet
+from consentry.model.saved_steps import StepPiece
 from consentry.model.stages import FragmentKeys, Stage, StagePlan, StageRequest
 from consentry.model.storage import Blob
 from consentry.runtime.priority import Priority
@@ -184,24 +185,49 @@ class StageTask(Struct, frozen=True):
     is_local: bool = False  # Only this node reads the output, so it is not compressed
 
 
+class StepInput(Struct, frozen=True):
+    """Pieces of a saved step. A stripe from another node is a `StagedInput` with its name."""
+
+    key: bytes
+    pieces: tuple[StepPiece, ...]
+
+
+class StepTarget(Struct, frozen=True):
+    key: bytes
+    piece_prefix: str  # Of the id of each new piece
+
+
 class Job(Struct, frozen=True, kw_only=True):
     plan: Plan
     parameters: tuple[Parameter, ...]
     function: Function | None
     conditions: Conditions  # `pre` is ignored: owners evaluate it
     inputs: tuple[StagedInput, ...]
-    saved_steps: dict[str, Blob]  # `ReusedStep.name` -> saved step
+    saved_steps: dict[str, StepInput]  # By `ReusedStep.name`
     memory_bytes: int
     requester: str = ""  # "member/user". Requesters share the workers fairly
     relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
     run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
     thread_count_max: int | None = None
+    step_target: StepTarget | None = None  # Required if the plan or the stage has steps
+
+
+def count_input_bytes(inputs: Iterable[StagedInput], saved_steps: Mapping[str, StepInput]) -> int:
+    pieces = {piece for step in saved_steps.values() for piece in step.pieces}
+    names = {name for piece in pieces for name in piece.list_stripe_names()}
+    staged_bytes = sum(item.part.byte_count for item in inputs if item.fragment_name not in names)
+    return staged_bytes + sum(piece.byte_count for piece in pieces)
 
 
 class JobOutput(Struct, frozen=True):
     result: Blob  # Encrypted Arrow IPC stream, in the node's blob directory, not yet replicated
     row_count: int
-    steps: dict[str, Blob]  # `Step.name` -> encrypted step, on this node only
+    steps: dict[str, StepPiece]  # By `Step.name`
+
+
+class TaskResult(Struct, frozen=True):
+    parts: dict[int, StagedPart]  # By `Piece.bucket`
+    steps: dict[str, tuple[StepPiece, ...]]  # By `Step.name`
 
 
 class OutgoingStream(Protocol):
@@ -264,10 +290,10 @@ class Workspace(Protocol):
         """Run the job in the sandbox.
 
         Raises `RefusedError` (`execution_failed` or `postcondition_failed`) with no row data, or
-        `UnavailableError` if another node may succeed.
+        `UnavailableError` if another node may succeed, or `DamagedStepError`.
         """
 
-    async def compute_task(self, job: Job, task: StageTask) -> dict[int, StagedPart]:
+    async def compute_task(self, job: Job, task: StageTask) -> TaskResult:
         """Stage the output of `task`, by piece. `job.relations` match the stage's inputs.
 
         Raises the errors of `compute`, but only once smaller shares of the task have also failed.
@@ -320,7 +346,27 @@ class CellStore(Protocol):
         """Answer `reads` with one input, or return the ids of missing or damaged objects."""
 
 
+class StepStore(Protocol):
+    """The pieces of saved steps on this node's disk. It holds none of their keys."""
+
+    @property
+    def version(self) -> str:
+        """Names the stored format, the planner and DuckDB. A step of another one is not read."""
+
+    async def list_pieces(self) -> list[str]: ...
+
+    async def delete_piece(self, piece_id: str) -> None: ...
+
+    async def send_pieces(
+        self, stream: OutgoingStream, pieces: Sequence[StepPiece], priority: Priority
+    ) -> None:
+        """Send each stripe as one input of `stream`. Raises `DamagedStepError`."""
+
+
 class Engine(Protocol):
+    @property
+    def steps(self) -> StepStore: ...
+
     @property
     def cells(self) -> CellStore: ...
 
@@ -403,7 +449,3 @@ class Engine(Protocol):
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         """Decrypt one chunk (at most 1 MiB) of a local result. Return it and whether it is last."""
-
-    def has_saved_step(self, saved_step: Blob) -> bool: ...
-
-    async def delete_saved_step(self, saved_step: Blob) -> None: ...

@@ -12,7 +12,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig, get_small_input_bytes
-from consentry.engine.interface import Job, JobOutput, JoinKeys, StageTask
+from consentry.engine.interface import Job, JobOutput, JoinKeys, StageTask, count_input_bytes
 from consentry.engine.linux import create_memory_file
 from consentry.engine.messages import (
     BucketSegment,
@@ -28,10 +28,11 @@ from consentry.engine.messages import (
     TaskRequest,
     group_by_bucket,
 )
-from consentry.engine.object_files import open_object_files
+from consentry.engine.object_files import ObjectFiles, open_object_files
 from consentry.engine.pools import ExclusivePool
 from consentry.engine.sockets import are_remote
 from consentry.engine.spawner import Spawner
+from consentry.engine.step_writes import StepWrites, TaskPieces
 from consentry.engine.supervisor import Activity, Supervisor, format_size
 from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
 from consentry.engine.workers import (
@@ -98,8 +99,8 @@ class JobRunner:
 
     async def compute_task(
         self, job: Job, inputs: list[InputPart], task: StageTask
-    ) -> dict[int, SegmentFile]:
-        """Return the output by bucket. All buckets share one file."""
+    ) -> tuple[dict[int, SegmentFile], TaskPieces]:
+        """Return the output by bucket, and the saved pieces. All buckets share one file."""
         return await self._run_with_limits(job, partial(self._compute_task, inputs, task))
 
     @contextlib.contextmanager
@@ -198,53 +199,56 @@ class JobRunner:
 
     async def _compute_task(
         self, inputs: list[InputPart], task: StageTask, job: Job
-    ) -> dict[int, SegmentFile]:
+    ) -> tuple[dict[int, SegmentFile], TaskPieces]:
         """Only the last retry, on one thread and with all memory, divides the task."""
         is_last_retry = (job.thread_count_max, job.memory_bytes) == (1, self._config.memory_bytes)
         divisions = list_divisions(task.stage)[: None if is_last_retry else 1]
         nodes = self._environment.roster.get_member(self._environment.member).nodes
         is_compressed = are_remote([node.data_address for node in nodes])
         first_index = task.first_bucket * SHARE_COUNT_MAX
+        # A node runs several tasks at once, so each writes with one thread.
+        stripe_count = self._choose_stripe_count(job) if task.stage.is_single else 1
         while True:
             shares = divisions.pop(0)
-            request = TaskRequest(
-                _create_request(job, inputs), task, shares, first_index, is_compressed
-            )
             try:
-                return await self._call_task(job, request)
+                with open_object_files(self._config) as files:
+                    writes = StepWrites(self._environment, files, job.step_target)
+                    steps = [writes.create_pieces(task.stage.steps, stripe_count) for _ in shares]
+                    job_request = _open_request(job, inputs, files)
+                    request = TaskRequest(
+                        job_request, task, shares, first_index, is_compressed, steps
+                    )
+                    outputs, summaries = await self._call_task(job, request, writes.stripe_files)
+                    return outputs, writes.describe_pieces(summaries)
             except MemoryLimitError:
                 if not divisions:
                     raise
 
-    async def _call_task(self, job: Job, request: TaskRequest) -> dict[int, SegmentFile]:
+    async def _call_task(
+        self, job: Job, request: TaskRequest, stripe_files: Sequence[io.FileIO]
+    ) -> tuple[dict[int, SegmentFile], list[StepSummaries]]:
         with contextlib.ExitStack() as cleanup:
             file = cleanup.enter_context(
                 tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
             )
-            async with self._acquire_worker(job, request.job.inputs, [file]) as worker:
-                items = await worker.call(
-                    "stages:compute_task", (request, file), list[BucketSegment]
+            async with self._acquire_worker(
+                job, request.job.inputs, [file, *stripe_files]
+            ) as worker:
+                items, summaries = await worker.call(
+                    "stages:compute_task",
+                    (request, file),
+                    tuple[list[BucketSegment], list[StepSummaries]],
                 )
             if items:
                 cleanup.pop_all()
-            return group_by_bucket(file, items)
+            return group_by_bucket(file, items), summaries
 
     async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
         result_id = self._environment.create_id()
-        step_ids = {step.name: self._environment.create_id() for step in job.plan.steps}
-        stripe_count = self._choose_stripe_count(job)
         with open_object_files(self._config) as files, contextlib.ExitStack() as temporary_files:
-            request = replace(
-                _create_request(job, inputs),
-                saved_steps={
-                    name: files.open_saved_step(blob.blob_id)
-                    for name, blob in job.saved_steps.items()
-                },
-                steps={
-                    name: files.create_saved_step(blob_id, stripe_count)
-                    for name, blob_id in step_ids.items()
-                },
-            )
+            writes = StepWrites(self._environment, files, job.step_target)
+            stripes = writes.create_pieces(job.plan.steps, self._choose_stripe_count(job))
+            request = replace(_open_request(job, inputs, files), steps=stripes)
             target = files.open_result(result_id, "x+")
             query_files = {
                 query.name: temporary_files.enter_context(
@@ -252,8 +256,7 @@ class JobRunner:
                 )
                 for query in (job.plan.queries if job.function else ())
             }
-            outputs = [stripe.file for stripes in request.steps.values() for stripe in stripes]
-            outputs += [target.file, *query_files.values()]
+            outputs = [*writes.stripe_files, target.file, *query_files.values()]
             async with self._acquire_worker(job, inputs, outputs, target.file) as worker:
                 if job.function is None:
                     result, steps = await worker.call(
@@ -268,7 +271,7 @@ class JobRunner:
         return JobOutput(
             Blob(result_id, result.byte_count, result.checksum),
             result.row_count,
-            {name: _describe_step(step_ids[name], stripes) for name, stripes in steps.items()},
+            {name: piece for name, (piece,) in writes.describe_pieces([steps]).items()},
         )
 
     def _choose_stripe_count(self, job: Job) -> int:
@@ -359,8 +362,13 @@ async def _call_untrusted(
 
 
 def _count_input_bytes(job: Job) -> int:
-    staged_bytes = sum(staged.part.byte_count for staged in job.inputs)
-    return staged_bytes + sum(blob.byte_count for blob in job.saved_steps.values())
+    return count_input_bytes(job.inputs, job.saved_steps)
+
+
+def _open_request(job: Job, inputs: list[InputPart], files: ObjectFiles) -> ComputeRequest:
+    copies = {part.fragment_name: part.data.file for part in inputs}
+    saved_steps = {name: files.open_step(step, copies) for name, step in job.saved_steps.items()}
+    return replace(_create_request(job, inputs), saved_steps=saved_steps)
 
 
 def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
@@ -375,8 +383,3 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
         relations=job.relations,
         thread_count_max=job.thread_count_max,
     )
-
-
-def _describe_step(blob_id: str, stripes: list[ObjectSummary]) -> Blob:
-    """A step has no checksum: it is never replicated, and its records are authenticated."""
-    return Blob(blob_id, sum(stripe.byte_count for stripe in stripes), "")

@@ -113,6 +113,7 @@ class ObjectFile(Struct, frozen=True):
 
     file: io.FileIO
     key: bytes
+    byte_count: int = 0  # If set, the object ends there, and the file may be longer
 
 
 class ObjectSummary(Struct, frozen=True):
@@ -129,7 +130,7 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     parameters: tuple[Parameter, ...]
     conditions: Conditions
     inputs: list[InputPart]
-    saved_steps: dict[str, list[ObjectFile]]  # Stripes, by `ReusedStep.name`
+    saved_steps: dict[str, list[list[ObjectFile]]]  # Each piece's stripes, by `ReusedStep.name`
     steps: dict[str, list[ObjectFile]]  # Empty stripes, by `Step.name`
     memory_bytes: int
     relations: tuple[Relation, ...] = ()
@@ -151,6 +152,7 @@ class TaskRequest(Struct, frozen=True):
     shares: list[TaskShare]
     first_task_index: int
     is_compressed: bool
+    steps: list[dict[str, list[ObjectFile]]]  # For each share, in place of `job.steps`
 
 
 class FunctionOutcome(StrEnum):

@@ -2,17 +2,17 @@
 
 import contextlib
 import io
-from collections.abc import Iterator
-from pathlib import Path
+import os
+from collections.abc import Iterator, Mapping
 
 from consentry.engine.config import EngineConfig
 from consentry.engine.encryption import derive_object_key
+from consentry.engine.interface import StepInput
 from consentry.engine.messages import ObjectFile
+from consentry.model.saved_steps import DamagedStepError, StepPiece, format_stripe_name
 
 
 class ObjectFiles:
-    """`mode` is "r", or "x+" to create the object."""
-
     def __init__(
         self, config: EngineConfig, files: contextlib.ExitStack, rollback: contextlib.ExitStack
     ) -> None:
@@ -21,26 +21,35 @@ class ObjectFiles:
         self._rollback = rollback
 
     def open_result(self, blob_id: str, mode: str) -> ObjectFile:
-        return self._open_file(self._config.blob_directory / blob_id, blob_id, mode)
-
-    def open_saved_step(self, blob_id: str) -> list[ObjectFile]:
-        stripe_count = len(list((self._config.saved_step_directory / blob_id).iterdir()))
-        return [self._open_stripe(blob_id, index, "r") for index in range(stripe_count)]
-
-    def create_saved_step(self, blob_id: str, stripe_count: int) -> list[ObjectFile]:
-        (self._config.saved_step_directory / blob_id).mkdir()
-        self._rollback.callback(delete_saved_step, self._config, blob_id)
-        return [self._open_stripe(blob_id, index, "x+") for index in range(stripe_count)]
-
-    def _open_stripe(self, blob_id: str, index: int, mode: str) -> ObjectFile:
-        name = f"{blob_id}/{index}"
-        return self._open_file(self._config.saved_step_directory / name, name, mode)
-
-    def _open_file(self, path: Path, key_name: str, mode: str) -> ObjectFile:
+        """`mode` is "r", or "x+" to create the object."""
+        path = self._config.blob_directory / blob_id
         file = self._files.enter_context(io.FileIO(path, mode))
         if mode == "x+":
             self._rollback.callback(path.unlink, missing_ok=True)
-        return ObjectFile(file, derive_object_key(self._config.storage_key, key_name))
+        return ObjectFile(file, derive_object_key(self._config.storage_key, blob_id))
+
+    def open_step(self, step: StepInput, copies: Mapping[str, io.FileIO]) -> list[list[ObjectFile]]:
+        """Return each piece's stripes. `copies` has those from other nodes, by name."""
+
+        def open_piece(piece: StepPiece) -> Iterator[ObjectFile]:
+            for name, size in zip(piece.list_stripe_names(), piece.stripe_bytes, strict=True):
+                if (file := copies.get(name)) is None:
+                    file = self._files.enter_context(open_stripe_file(self._config, name, size))
+                yield ObjectFile(file, self._derive_stripe_key(step.key, name), size)
+
+        return [list(open_piece(piece)) for piece in step.pieces]
+
+    def create_piece(self, step_key: bytes, piece_id: str, stripe_count: int) -> list[ObjectFile]:
+        directory, stripes = self._config.saved_step_directory, []
+        (directory / piece_id).mkdir()
+        self._rollback.callback(delete_step_piece, self._config, piece_id)
+        for name in (format_stripe_name(piece_id, index) for index in range(stripe_count)):
+            file = self._files.enter_context(io.FileIO(directory / name, "x+"))
+            stripes.append(ObjectFile(file, self._derive_stripe_key(step_key, name)))
+        return stripes
+
+    def _derive_stripe_key(self, step_key: bytes, name: str) -> bytes:
+        return derive_object_key(self._config.storage_key, f"{name}/{step_key.hex()}")
 
 
 @contextlib.contextmanager
@@ -51,9 +60,20 @@ def open_object_files(config: EngineConfig) -> Iterator[ObjectFiles]:
         rollback.pop_all()
 
 
-def delete_saved_step(config: EngineConfig, blob_id: str) -> None:
+def open_stripe_file(config: EngineConfig, name: str, byte_count: int) -> io.FileIO:
+    try:
+        file = io.FileIO(config.saved_step_directory / name)
+    except FileNotFoundError:
+        raise DamagedStepError(f"the stripe {name} is missing") from None
+    if os.fstat(file.fileno()).st_size != byte_count:
+        file.close()
+        raise DamagedStepError(f"the stripe {name} does not have byte_count={byte_count}")
+    return file
+
+
+def delete_step_piece(config: EngineConfig, piece_id: str) -> None:
     """Idempotent, also when it runs twice at once."""
-    directory = config.saved_step_directory / blob_id
+    directory = config.saved_step_directory / piece_id
     with contextlib.suppress(FileNotFoundError):
         for path in directory.iterdir():
             path.unlink(missing_ok=True)

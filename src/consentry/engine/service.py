@@ -1,6 +1,5 @@
 """The production `Engine`: wires the pools of planner, task, stream and compute workers."""
 
-import asyncio
 import resource
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -14,12 +13,13 @@ from consentry.engine.interface import JoinKeys, OutgoingStream, Scan, Workspace
 from consentry.engine.jobs import JobRunner
 from consentry.engine.memo import Memo
 from consentry.engine.messages import StreamSettings
-from consentry.engine.object_files import delete_saved_step, open_object_files
+from consentry.engine.object_files import open_object_files
 from consentry.engine.outgoing import StreamServer
 from consentry.engine.planners import Planners
 from consentry.engine.pools import ExclusivePool
 from consentry.engine.scanners import Scanners
 from consentry.engine.spawner import Spawner
+from consentry.engine.step_store import FileStepStore
 from consentry.engine.supervisor import Supervisor
 from consentry.engine.template import Template
 from consentry.engine.workers import Worker
@@ -67,6 +67,7 @@ class WorkerEngine:
         self._client = StreamClient(config, environment.roster, self._create_receiver)
         self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
         self.cells = FileCellStore(config, self._spawner, self._supervisor)
+        self.steps = FileStepStore(config)
         self._members = tuple(environment.roster)
         environment.roster.add_listener(self._apply_roster)
 
@@ -182,12 +183,6 @@ class WorkerEngine:
             raise InvalidRequestError(f"chunk_index={chunk_index} is out of range") from None
         except OSError as error:
             raise UnavailableError(f"cannot read the stored result: {error.strerror}") from error
-
-    def has_saved_step(self, saved_step: Blob) -> bool:
-        return (self._config.saved_step_directory / saved_step.blob_id).exists()
-
-    async def delete_saved_step(self, saved_step: Blob) -> None:
-        await asyncio.to_thread(delete_saved_step, self._config, saved_step.blob_id)
 
     async def _plan(self, name: str, arguments: tuple[object, ...], result_type: Any) -> Any:
         function = f"consentry.planner.api:{name}"

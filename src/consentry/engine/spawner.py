@@ -50,10 +50,10 @@ class Spawner:
                     raise UnavailableError(f"another process holds {lock_file.name}") from None
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
         self._lock_file = lock_file
-        for directory in (self._config.spill_directory, self._config.saved_step_directory):
-            if directory.exists():
-                shutil.rmtree(directory)
-            directory.mkdir(mode=0o700)
+        if self._config.spill_directory.exists():
+            shutil.rmtree(self._config.spill_directory)
+        self._config.spill_directory.mkdir(mode=0o700)
+        self._config.saved_step_directory.mkdir(mode=0o700, exist_ok=True)
         try:
             get_landlock_version()
         except SandboxUnavailableError as error:

@@ -21,6 +21,7 @@ from consentry.engine.interface import (
     StagedPart,
     StagedStream,
     StageTask,
+    TaskResult,
 )
 from consentry.engine.jobs import JobRunner
 from consentry.engine.messages import BucketSegment, InputPart, SegmentFile, group_by_bucket
@@ -68,7 +69,7 @@ class AttemptWorkspace:
     async def collect_keys(self, job: Job) -> JoinKeys | None:
         return await self._run_operation(self._runner.collect_keys(job, self._get_inputs(job)))
 
-    async def compute_task(self, job: Job, task: StageTask) -> dict[int, StagedPart]:
+    async def compute_task(self, job: Job, task: StageTask) -> TaskResult:
         return await self._run_operation(self._stage_task(job, self._get_inputs(job), task))
 
     async def send_parts(
@@ -130,12 +131,10 @@ class AttemptWorkspace:
         part = self._add_part(data)
         return LoadedCells(part, output.object_ids, [], output.stored, output.object_bytes)
 
-    async def _stage_task(
-        self, job: Job, inputs: list[InputPart], task: StageTask
-    ) -> dict[int, StagedPart]:
-        outputs = await self._runner.compute_task(job, inputs, task)
+    async def _stage_task(self, job: Job, inputs: list[InputPart], task: StageTask) -> TaskResult:
+        outputs, steps = await self._runner.compute_task(job, inputs, task)
         self._staged_bytes += sum(data.byte_count for data in outputs.values())
-        return {bucket: self._add_part(data) for bucket, data in outputs.items()}
+        return TaskResult({bucket: self._add_part(data) for bucket, data in outputs.items()}, steps)
 
     async def _stage_stream(
         self,

@@ -90,7 +90,7 @@ class Executions:
 
     async def _handle_preview(self, peer: Peer, request: PreviewReuse) -> tuple[str, ...]:
         contract = self._contracts.verify_contract(request.contract, peer.member).contract
-        reuse = await self._saved_steps.find_reuse(contract, request.snapshots, is_local=False)
+        reuse = await self._saved_steps.find_reuse(contract, request.snapshots)
         # The contract is not approved, and a match confirms a guess of an origin's parameters.
         is_usable = reuse is not None and all(
             contract.conditions.implies(origin.conditions)
@@ -100,7 +100,7 @@ class Executions:
         return reuse.labels if reuse and is_usable else ()
 
     async def _route_job(self, entry: SignedContract, request: ExecuteRun) -> ExecutionReply:
-        """Run the job here, or on the node that holds a saved step for it."""
+        """Run the job here, or on the node that holds all pieces of its saved steps."""
         resources, contract = self._resources, entry.contract
         member = resources.member
         check_expiry(resources.environment, contract.expires_at)
@@ -117,13 +117,14 @@ class Executions:
                     f"{member} does not host jobs of {contract.requester}. List another escrow.",
                 )
             find_reuse = partial(self._saved_steps.find_reuse, contract, request.snapshots)
-            reuse = await find_reuse(is_local=request.is_forwarded)
+            reuse = await find_reuse()
             if reuse is None and earlier and not request.is_forwarded:
                 await self._saved_steps.wait_for_shared_step(contract, request.snapshots, earlier)
-                reuse = await find_reuse(is_local=True)
-            if reuse is None or reuse.node == resources.environment.node:
+                reuse = await find_reuse()
+            holder = None if reuse is None or request.is_forwarded else reuse.holder
+            if holder is None or holder == resources.environment.node:
                 return await self._run_job(entry, request, reuse)
-            return await self._forward_job(entry, request, reuse.node)
+            return await self._forward_job(entry, request, holder)
 
     async def _forward_job(
         self, entry: SignedContract, request: ExecuteRun, holder: NodeId

@@ -8,7 +8,7 @@ from consentry.consent.attempts import notify_driver
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import AnnounceResult
 from consentry.consent.resources import Resources
-from consentry.engine.interface import Job, JobOutput, Relation, StagedInput
+from consentry.engine.interface import Job, JobOutput, Relation, StagedInput, count_input_bytes
 from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.history import RunHistory
@@ -16,18 +16,21 @@ from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import StoredResult
 from consentry.escrow.reductions import stage_plan
-from consentry.escrow.retention import Retention
 from consentry.escrow.saved_steps import Reuse, SavedSteps
 from consentry.escrow.stages.coordination import compute_stages
 from consentry.escrow.stages.scheme import Scheme, create_scheme
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.staging import Stager
+from consentry.escrow.step_access import StepAccess
+from consentry.escrow.step_deletions import StepDeletions
+from consentry.escrow.step_pieces import StepPieces
 from consentry.escrow.stripes import OwnerEstimate
 from consentry.model.description import is_data_failure
-from consentry.model.errors import ConflictError, RefusedError
+from consentry.model.errors import ConflictError, RefusedError, UnavailableError
 from consentry.model.flows import Flows
 from consentry.model.plan import Plan
 from consentry.model.runs import ResultReference
+from consentry.model.saved_steps import DamagedStepError, StepPiece, StepUnavailableError
 from consentry.model.tasks import gather_or_cancel
 from consentry.protocol.releasing import are_origins_permitted
 from consentry.runtime.timings import enter_phase
@@ -52,7 +55,8 @@ class Jobs:
         stager: Stager,
         sessions: Sessions,
         saved_steps: SavedSteps,
-        retention: Retention,
+        pieces: StepPieces,
+        deletions: StepDeletions,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
@@ -61,9 +65,27 @@ class Jobs:
         self._stager = stager
         self._sessions = sessions
         self._saved_steps = saved_steps
-        self._retention = retention
+        self._pieces = pieces
+        self._deletions = deletions
 
     async def compute_result(
+        self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
+    ) -> ResultReference:
+        try:
+            with self._pieces.protect_pieces(entry, request.run_id):
+                return await self._try_stages(entry, request, reuse, history)
+        except StepUnavailableError as error:
+            if reuse is None:  # A step that this run has just saved
+                raise UnavailableError(str(error)) from None
+            _logger.warning("cannot reuse a step: %s", error, extra={"run_id": request.run_id})
+            if isinstance(error, DamagedStepError):
+                self._resources.tasks.start(self._deletions.delete_steps(reuse.sources))
+        finally:
+            if entry.contract.reuse is not None:  # For the pieces of a failed attempt
+                self._deletions.start_sweep()
+        return await self.compute_result(entry, request, None, history)
+
+    async def _try_stages(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
     ) -> ResultReference:
         try:
@@ -85,20 +107,20 @@ class Jobs:
             reuse, permits = candidate, execution.held.permits
             if reuse is not None and not are_origins_permitted(reuse.origins, permits):
                 reuse = None
-            plan = reuse.plan if reuse else execution.plan.plan
             inputs, scheme = await self._stage_inputs(
-                execution, plan, reservation, history, may_use_stages and reuse is None
+                execution, reuse, reservation, history, may_use_stages
             )
             if scheme is None:
-                return await self._finish_job(execution, reservation, plan, inputs, reuse=reuse)
+                plan = reuse.plan if reuse else execution.plan.plan
+                return await self._finish_job(execution, reservation, reuse, plan, inputs)
             stages = map(scheme.plan.get_stage, scheme.plan.final_inputs)
             relations = [Relation(stage.name, stage.columns) for stage in stages]
             try:
-                inputs = await compute_stages(
+                inputs, pieces = await compute_stages(
                     self._resources, self._sessions, execution, request, scheme, inputs
                 )
                 return await self._finish_job(
-                    execution, reservation, scheme.plan.final, inputs, relations
+                    execution, reservation, reuse, scheme.plan.final, inputs, relations, pieces
                 )
             except RefusedError as error:
                 # Most such failures recur in one job, which is too slow for a larger input.
@@ -121,14 +143,14 @@ class Jobs:
     async def _stage_inputs(
         self,
         execution: Execution,
-        plan: Plan,
+        reuse: Reuse | None,
         reservation: Reservation,
         history: RunHistory,
         may_use_stages: bool,
     ) -> tuple[list[StagedInput], Scheme | None]:
         """Return the rows that this node pulls whole, and the scheme that covers the others."""
         resources, limit_bytes, scheme = self._resources, self._admission.partition_bytes, None
-        admission = self._admission
+        admission, plan = self._admission, reuse.plan if reuse else execution.plan.plan
         enter_phase("transfer")
 
         async def admit_inputs(
@@ -138,7 +160,7 @@ class Jobs:
             # Join keys need their whole source, and would travel with every bucket's request.
             if may_use_stages and not flows:
                 scheme = await create_scheme(
-                    resources, execution, fragment_bytes, estimates, limit_bytes, admission
+                    resources, execution, fragment_bytes, estimates, limit_bytes, admission, reuse
                 )
             await reservation.reserve_disk(sum(fragment_bytes.values()))
             if scheme is not None or sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
@@ -158,7 +180,7 @@ class Jobs:
                 staged_bytes[item.fragment_name] += item.part.byte_count
             # These rows have crossed this node's link already, so only its memory merits stages.
             scheme = await create_scheme(
-                resources, execution, staged_bytes, (), admission.large_bytes // 2, admission
+                resources, execution, staged_bytes, (), admission.large_bytes // 2, admission, reuse
             )
         return inputs, scheme
 
@@ -166,18 +188,21 @@ class Jobs:
         self,
         execution: Execution,
         reservation: Reservation,
+        reuse: Reuse | None,
         plan: Plan,
         inputs: Sequence[StagedInput],
         relations: Sequence[Relation] = (),
-        reuse: Reuse | None = None,
+        pieces: Mapping[str, tuple[StepPiece, ...]] = {},
     ) -> ResultReference:
-        """Run `plan` with the contract's function and conditions, and store the result."""
-        resources, contract = self._resources, execution.entry.contract
-        saved = {name: item.blob for name, item in reuse.saved_steps.items()} if reuse else {}
-        memory_bytes = await reservation.reserve_memory(
-            sum(item.part.byte_count for item in inputs)
-            + sum(blob.byte_count for blob in saved.values())
-        )
+        """Run `plan` with the contract's function and conditions, and store the result.
+
+        `pieces` are those that the stages have saved, by `Step.name`.
+        """
+        contract = execution.entry.contract
+        access = StepAccess(self._pieces, execution, reuse.saved_steps if reuse else {})
+        saved = {step.name: access.create_input(step.name) for step in plan.reused_steps}
+        inputs = [*inputs, *await access.stage_copies(saved)]
+        memory_bytes = await reservation.reserve_memory(count_input_bytes(inputs, saved))
         job = Job(
             plan=plan,
             parameters=contract.parameters,
@@ -188,19 +213,21 @@ class Jobs:
             memory_bytes=memory_bytes,
             relations=tuple(relations),
             requester=format_requester(contract),
+            step_target=access.create_target(),
         )
         output = await execution.workspace.compute(job)
         reservation.release()
         enter_phase("store")
-        try:
-            return await self._store_output(execution, reuse, job, output)
-        except BaseException:
-            for blob in output.steps.values():
-                resources.tasks.start(resources.engine.delete_saved_step(blob))
-            raise
+        pieces = {**pieces, **{name: (piece,) for name, piece in output.steps.items()}}
+        return await self._store_output(execution, reuse, job, output, pieces)
 
     async def _store_output(
-        self, execution: Execution, reuse: Reuse | None, job: Job, output: JobOutput
+        self,
+        execution: Execution,
+        reuse: Reuse | None,
+        job: Job,
+        output: JobOutput,
+        pieces: Mapping[str, tuple[StepPiece, ...]],
     ) -> ResultReference:
         resources, entry, held = self._resources, execution.entry, execution.held
         contract, attempt, snapshots = entry.contract, held.attempt, execution.snapshots
@@ -221,7 +248,7 @@ class Jobs:
         records = [
             *result.create_records(),
             self._contracts.create_record(entry),
-            *self._saved_steps.create_records(entry, snapshots, reuse, plan, output.steps),
+            *self._saved_steps.create_records(entry, snapshots, reuse, plan, pieces),
         ]
         reference = ResultReference(
             resources.member,
@@ -240,6 +267,4 @@ class Jobs:
                 resources.ledger.append(records),
             ]
         )
-        if output.steps:
-            resources.tasks.start(self._retention.evict_saved_steps())
         return reference

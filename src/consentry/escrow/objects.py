@@ -1,9 +1,11 @@
 """Ledger records of what an escrow stores, with their lineage."""
 
+from collections.abc import Iterable
 from typing import ClassVar
 
 from msgspec import Struct
 
+from consentry.consent.contracts import SignedContract
 from consentry.ledger.interface import Record
 from consentry.model.consent import Snapshots, get_origin_id
 from consentry.model.contract import Conditions, ReuseTerms
@@ -11,6 +13,7 @@ from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
 from consentry.model.plan import Parameter, Step
 from consentry.model.retention import RetentionTerm
+from consentry.model.saved_steps import StepPiece
 from consentry.model.storage import Blob
 
 RESULT_GROUP = "result"
@@ -25,10 +28,6 @@ def get_result_key(result_id: str) -> str:
     return f"{RESULT_GROUP}/{result_id}"
 
 
-def get_saved_step_key(blob_id: str) -> str:
-    return f"{SAVED_STEP_GROUP}/{blob_id}"
-
-
 class Origin(Struct, frozen=True):
     """A contract whose releases are behind a saved step, directly or transitively."""
 
@@ -40,6 +39,12 @@ class Origin(Struct, frozen=True):
     @property
     def origin_id(self) -> str:
         return get_origin_id(self.contract_id)
+
+
+def create_origin(entry: SignedContract) -> Origin:
+    contract = entry.contract
+    assert contract.reuse is not None
+    return Origin(entry.contract_id, contract.approvers, contract.reuse, contract.conditions)
 
 
 class StoredObject(Struct, frozen=True, kw_only=True):
@@ -88,14 +93,24 @@ class StoredResult(StoredObject, frozen=True, kw_only=True):
 
 
 class SavedStep(StoredObject, frozen=True, kw_only=True):
-    """A saved step. `origins` includes its own contract."""
+    """`origins` includes its own contract. `blob` only names the step and has its size."""
 
     group: ClassVar[str] = SAVED_STEP_GROUP
-    node: NodeId
-    boot_id: str
+    node: NodeId  # Coordinated the run
     owners: tuple[str, ...]
     step: Step
     parameters: tuple[Parameter, ...]
+    pieces: tuple[StepPiece, ...] = ()
+    version: str = ""  # `StepStore.version`
+    epoch: int = 0  # As in `StoredResult`
+
+    def list_holders(self) -> list[NodeId]:
+        indexes = sorted({piece.node_index for piece in self.pieces})
+        return [NodeId(self.node.member, index) for index in indexes]
+
+
+def list_origins(steps: Iterable[SavedStep]) -> tuple[Origin, ...]:
+    return tuple({origin.contract_id: origin for step in steps for origin in step.origins}.values())
 
 
 class RetainedCells(StoredObject, frozen=True, kw_only=True):

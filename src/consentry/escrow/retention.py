@@ -20,7 +20,8 @@ from consentry.escrow.objects import (
     StoredResult,
     get_result_key,
 )
-from consentry.escrow.saved_steps import SavedSteps
+from consentry.escrow.step_deletions import StepDeletions
+from consentry.escrow.step_pieces import StepPieces
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
@@ -38,24 +39,19 @@ _HOLDING_KINDS: dict[str, Literal["result", "intermediate", "retained_input"]] =
 
 
 class Retention:
-    def __init__(self, resources: Resources, saved_steps: SavedSteps) -> None:
+    def __init__(self, resources: Resources, pieces: StepPieces, deletions: StepDeletions) -> None:
         self._resources = resources
-        self._saved_steps = saved_steps
+        self._pieces = pieces
+        self._deletions = deletions
 
     def start(self) -> None:
         resources = self._resources
         resources.transport.register(ListHoldings, self._handle_listing)
         resources.transport.register(DeleteDerivedData, self._handle_deletion)
         resources.transport.register(DeleteSavedSteps, self._handle_step_deletion)
-        resources.ledger.add_listener(f"{CLOSED_PREFIX}{SAVED_STEP_GROUP}/", self._remove_file)
-        resources.tasks.start(self.evict_saved_steps())
         resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
 
-    async def evict_saved_steps(self) -> None:
-        await self._delete_objects(self._saved_steps.select_evictions())
-
     async def _delete_expired_objects(self) -> None:
-        await self.evict_saved_steps()
         now = self._resources.environment.get_time()
         outputs = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
         await self._delete_objects([decode(record.value, PartialOutput) for record in outputs])
@@ -68,7 +64,7 @@ class Retention:
         if closures:
             await self._resources.ledger.append(closures, is_urgent=False)
 
-    async def _list_saved_steps(self) -> list[StoredObject]:
+    async def _list_open_objects(self) -> list[StoredObject]:
         """Return the saved steps, the partial outputs and the retained cells."""
         groups = map(
             self._resources.ledger.list_open,
@@ -104,16 +100,10 @@ class Retention:
             for item in objects
             if not isinstance(item, SavedStep | RetainedCells)
         )
+        steps = (item for item in objects if isinstance(item, SavedStep))
+        await self._pieces.delete_pieces(piece for step in steps for piece in step.pieces)
         closures = [resources.create_closure(item.key) for item in objects]
         await resources.ledger.append([*closures, *receipts])
-
-    def _remove_file(self, closure: Record) -> None:
-        resources = self._resources
-        record = resources.ledger.get_local(closure.key.removeprefix(CLOSED_PREFIX))
-        if record is not None:
-            blob = decode(record.value, SavedStep).blob
-            if resources.engine.has_saved_step(blob):
-                resources.tasks.start(resources.engine.delete_saved_step(blob))
 
     async def _handle_listing(self, peer: Peer, request: ListHoldings) -> tuple[Holding, ...]:
         resources, cursor = self._resources, request.cursor
@@ -134,7 +124,7 @@ class Retention:
             objects += await self._select_stored(filter(is_listed, results))
             if len(objects) >= request.limit or not page or page[-1].time <= now:
                 break
-        objects += filter(is_listed, await self._list_saved_steps())
+        objects += filter(is_listed, await self._list_open_objects())
         holdings = [
             Holding(
                 resources.member,
@@ -172,14 +162,14 @@ class Retention:
         snapshot_ids = set(request.snapshot_ids)
         steps = [
             item
-            for item in await self._list_saved_steps()
+            for item in await self._list_open_objects()
             if isinstance(item, SavedStep)
             and item.snapshots.get(peer.member, {}).get(request.table) in snapshot_ids
             and not {(None, request.table), (peer.member, request.table)}.isdisjoint(
                 item.step.tables
             )
         ]
-        await self._delete_objects(steps)
+        await self._deletions.delete_steps(steps)
         return len(steps)
 
     async def _find_derived(
@@ -191,7 +181,7 @@ class Retention:
             self._list_records(topic, derived) for topic in (RESULT_TOPIC, RESULT_ORIGIN_TOPIC)
         )
         results = (decode(record.value, StoredResult) for record in chain.from_iterable(found))
-        for item in [*await self._select_stored(results), *await self._list_saved_steps()]:
+        for item in [*await self._select_stored(results), *await self._list_open_objects()]:
             for contract_id in item.list_contracts(approver):
                 if contract_id in derived:
                     derived[contract_id].append(item)

@@ -1,25 +1,33 @@
-"""Saved steps: which may serve a contract, their quota, and computing each once."""
+"""Saved steps: which may serve a contract, and computing each once."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from consentry.consent.contracts import SignedContract
 from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
-from consentry.escrow.objects import SAVED_STEP_GROUP, Origin, SavedStep, get_saved_step_key
-from consentry.ledger.interface import Record
+from consentry.escrow.objects import (
+    SAVED_STEP_GROUP,
+    Origin,
+    SavedStep,
+    create_origin,
+    list_origins,
+)
+from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import Snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidContractError
 from consentry.model.identity import NodeId
 from consentry.model.plan import Plan, ReuseCandidate, ReuseRequest
+from consentry.model.saved_steps import StepPiece
+from consentry.model.stages import StepSize
 from consentry.model.storage import Blob
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
 
-_CANDIDATE_COUNT_MAX = 16
+_CANDIDATE_BATCH_SIZE = 128  # Keeps each request to the planner short
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,22 +35,38 @@ class Reuse:
     """A plan that reads saved steps. It may run only if the permits name all of `origins`."""
 
     plan: Plan
-    saved_steps: dict[str, SavedStep]  # By `ReusedStep.name`
-    origins: tuple[Origin, ...]
+    request: ReuseRequest  # Which yields `plan`
+    candidates: tuple[SavedStep, ...]  # Those of `request`
 
     @property
-    def node(self) -> NodeId:
-        return next(iter(self.saved_steps.values())).node
+    def saved_steps(self) -> dict[str, SavedStep]:
+        """By `ReusedStep.name`."""
+        return {step.name: self.candidates[step.candidate_index] for step in self.plan.reused_steps}
+
+    @property
+    def sources(self) -> list[SavedStep]:
+        return list({step.key: step for step in self.saved_steps.values()}.values())
+
+    @property
+    def origins(self) -> tuple[Origin, ...]:
+        return list_origins(self.sources)
+
+    @property
+    def holder(self) -> NodeId | None:
+        """The node that has every piece, if there is one."""
+        node, *others = {node for step in self.sources for node in step.list_holders()}
+        return None if others else node
+
+    @property
+    def step_sizes(self) -> tuple[StepSize, ...]:
+        return tuple(
+            StepSize(step.blob.byte_count, sum(p.row_count for p in step.pieces), len(step.pieces))
+            for step in self.candidates
+        )
 
     @property
     def labels(self) -> tuple[str, ...]:
-        return tuple(dict.fromkeys(item.label for item in self.saved_steps.values()))
-
-
-def _create_origin(entry: SignedContract) -> Origin:
-    contract = entry.contract
-    assert contract.reuse is not None
-    return Origin(entry.contract_id, contract.approvers, contract.reuse, contract.conditions)
+        return tuple(dict.fromkeys(item.label for item in self.sources))
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,22 +100,35 @@ class _Computation:
 
 
 class SavedSteps:
-    def __init__(self, resources: Resources, plans: Plans, quota_bytes: int) -> None:
+    def __init__(self, resources: Resources, plans: Plans) -> None:
         self._resources = resources
         self._plans = plans
-        self._quota_bytes = quota_bytes
         self._decoded: dict[str, SavedStep] = {}
-        self._last_used: dict[str, float] = {}
+        self._is_stale = True
         self._computations: list[_Computation] = []
+
+    def start(self) -> None:
+        for prefix in ("", CLOSED_PREFIX):
+            self._resources.ledger.add_listener(f"{prefix}{SAVED_STEP_GROUP}/", self._mark_stale)
+
+    def _mark_stale(self, record: Record) -> None:
+        self._is_stale = True
 
     def list_saved_steps(self) -> list[SavedStep]:
         """Return the member's saved steps that the local replica knows, newest first."""
-        records = self._resources.ledger.list_open_local(SAVED_STEP_GROUP)
-        self._decoded = {
-            record.key: self._decoded.get(record.key) or decode(record.value, SavedStep)
-            for record in sorted(records, key=lambda record: record.time, reverse=True)
-        }
+        if self._is_stale:
+            records = self._resources.ledger.list_open_local(SAVED_STEP_GROUP)
+            self._decoded = {
+                record.key: self._decoded.get(record.key) or decode(record.value, SavedStep)
+                for record in sorted(records, key=lambda record: record.time, reverse=True)
+            }
+            self._is_stale = False
         return list(self._decoded.values())
+
+    def is_readable(self, step: SavedStep) -> bool:
+        """A restore of this member may have lost the deletion of a step from an earlier epoch."""
+        resources = self._resources
+        return step.version == resources.engine.steps.version and step.epoch >= resources.hold.epoch
 
     def may_reuse(self, contract: Contract) -> bool:
         """Return whether a saved or announced step could serve `contract` at some snapshots."""
@@ -100,7 +137,7 @@ class SavedSteps:
             for item in self.list_saved_steps()
         ]
         sources += [  # Their steps may not be planned yet
-            _Source((), item.entry.contract.owners, item.snapshots, (_create_origin(item.entry),))
+            _Source((), item.entry.contract.owners, item.snapshots, (create_origin(item.entry),))
             for item in self._computations
         ]
         return any(source.is_usable(contract, source.snapshots) for source in sources)
@@ -111,7 +148,7 @@ class SavedSteps:
         Ignores a step unless each of its origins names `requester`, who may so learn of it.
         """
         lineages = [item.origins for item in self.list_saved_steps()]
-        lineages += [(_create_origin(item.entry),) for item in self._computations]
+        lineages += [(create_origin(item.entry),) for item in self._computations]
         return any(
             all(
                 set(origin.approvers) <= set(approvers)
@@ -121,41 +158,38 @@ class SavedSteps:
             for origins in lineages
         )
 
-    async def find_reuse(
-        self, contract: Contract, snapshots: Snapshots, *, is_local: bool
-    ) -> Reuse | None:
-        """Return a plan over the saved steps of one node, preferring this node."""
-        environment = self._resources.environment
-        by_node: dict[NodeId, list[SavedStep]] = {environment.node: []}
-        for item in self.list_saved_steps():
-            source = _Source(item.step.tables, item.owners, item.snapshots, item.origins)
-            is_present = (
-                self._resources.engine.has_saved_step(item.blob)
-                if item.node == environment.node
-                else not is_local
+    async def find_reuse(self, contract: Contract, snapshots: Snapshots) -> Reuse | None:
+        """Return a plan over steps whose nodes all answer, preferring newer steps."""
+        transport, now = self._resources.transport, self._resources.environment.get_time()
+        usable = [
+            item
+            for item in self.list_saved_steps()
+            if item.expires_at > now
+            and _Source(item.step.tables, item.owners, item.snapshots, item.origins).is_usable(
+                contract, snapshots
             )
-            if (
-                is_present
-                and item.expires_at > environment.get_time()
-                and source.is_usable(contract, snapshots)
-            ):
-                by_node.setdefault(item.node, []).append(item)
-        for items in by_node.values():
-            items = items[:_CANDIDATE_COUNT_MAX]
-            plan = await self._match(
-                contract, [ReuseCandidate(item.step, item.parameters) for item in items]
+            and self.is_readable(item)
+            and len(item.origins) < ORIGIN_COUNT_MAX
+            and not any(
+                transport.is_suspected(node) and transport.are_unreachable([node])
+                for node in item.list_holders()
             )
-            if plan is None:
-                continue
-            used = {step.name: items[step.candidate_index] for step in plan.reused_steps}
-            origins = {
-                origin.contract_id: origin for item in used.values() for origin in item.origins
-            }
-            if len(origins) < ORIGIN_COUNT_MAX:
-                for item in used.values():
-                    self._last_used[item.blob.blob_id] = environment.get_time()
-                return Reuse(plan, used, tuple(origins.values()))
-        return None
+        ]
+        best: Reuse | None = None
+        for start in range(0, len(usable), _CANDIDATE_BATCH_SIZE):
+            items = (
+                *(best.sources if best else ()),
+                *usable[start : start + _CANDIDATE_BATCH_SIZE],
+            )
+            candidates = tuple(ReuseCandidate(item.step, item.parameters) for item in items)
+            request = ReuseRequest(contract.computation, contract.parameters, candidates)
+            if (plan := await self._resources.engine.create_reuse_plan(request)) is not None:
+                reuse = Reuse(plan, request, items)
+                if len(reuse.origins) < ORIGIN_COUNT_MAX:
+                    best = reuse
+            if best is not None and not best.plan.fragments:
+                break
+        return best
 
     @contextmanager
     def register_computation(
@@ -178,7 +212,7 @@ class SavedSteps:
     ) -> None:
         """Wait for the first earlier run that is computing a step that `contract` could reuse."""
         for computation in earlier:
-            other, origins = computation.entry.contract, (_create_origin(computation.entry),)
+            other, origins = computation.entry.contract, (create_origin(computation.entry),)
             try:
                 plan = (await self._plans.get_plan(computation.entry.contract_id, other)).plan
             except InvalidContractError:  # That run is refused
@@ -200,61 +234,41 @@ class SavedSteps:
         snapshots: Snapshots,
         reuse: Reuse | None,
         plan: Plan,
-        blobs: dict[str, Blob],
+        pieces: Mapping[str, tuple[StepPiece, ...]],
     ) -> list[Record]:
-        """Return the ledger records of the steps that a job has saved."""
+        """Return the ledger records of the steps that a run has saved."""
         contract, environment = entry.contract, self._resources.environment
         if contract.reuse is None:
             return []
-        sources = list(reuse.saved_steps.values()) if reuse else []
+        sources = reuse.sources if reuse else []
         # A derived step neither outlives nor escapes the terms of its sources.
         expires_at = min(
             [environment.get_time() + contract.reuse.retention_seconds]
             + [source.expires_at for source in sources]
         )
-        origins = (*(reuse.origins if reuse else ()), _create_origin(entry))
-        return [
-            self._resources.create_record(
-                get_saved_step_key(blobs[step.name].blob_id),
-                SavedStep(
-                    blob=blobs[step.name],
-                    label=step.label,
-                    contract_id=entry.contract_id,
-                    approvers=contract.approvers,
-                    snapshots=snapshots,
-                    origins=origins,
-                    expires_at=expires_at,
-                    node=environment.node,
-                    boot_id=environment.boot_id,
-                    owners=contract.owners,
-                    step=step,
-                    parameters=contract.parameters,
+        origins = (*(reuse.origins if reuse else ()), create_origin(entry))
+        steps = [
+            SavedStep(
+                blob=Blob(
+                    environment.create_id(), sum(p.byte_count for p in pieces[step.name]), ""
                 ),
-                group=SAVED_STEP_GROUP,
+                label=step.label,
+                contract_id=entry.contract_id,
+                approvers=contract.approvers,
+                snapshots=snapshots,
+                origins=origins,
+                expires_at=expires_at,
+                node=environment.node,
+                owners=contract.owners,
+                step=step,
+                parameters=contract.parameters,
+                pieces=pieces[step.name],
+                version=self._resources.engine.steps.version,
+                epoch=self._resources.hold.epoch,
             )
             for step in plan.steps
         ]
-
-    def select_evictions(self) -> list[SavedStep]:
-        """Return this node's saved steps that are lost, expired or over the quota."""
-        environment = self._resources.environment
-        own = [item for item in self.list_saved_steps() if item.node == environment.node]
-        now = environment.get_time()
-        self._last_used = {
-            item.blob.blob_id: self._last_used.get(item.blob.blob_id, now) for item in own
-        }
-        own.sort(key=lambda item: self._last_used[item.blob.blob_id], reverse=True)
-        evictions, kept_bytes = [], 0
-        for item in own:
-            if (
-                item.boot_id != environment.boot_id
-                or item.expires_at <= now
-                or kept_bytes + item.blob.byte_count > self._quota_bytes
-            ):
-                evictions.append(item)
-            else:
-                kept_bytes += item.blob.byte_count
-        return evictions
+        return [self._resources.create_record(s.key, s, group=SAVED_STEP_GROUP) for s in steps]
 
     async def _match(self, contract: Contract, candidates: list[ReuseCandidate]) -> Plan | None:
         if not candidates:

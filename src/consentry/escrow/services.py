@@ -18,6 +18,8 @@ from consentry.escrow.retention import Retention
 from consentry.escrow.saved_steps import SavedSteps
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.staging import Stager
+from consentry.escrow.step_deletions import StepDeletions
+from consentry.escrow.step_pieces import StepPieces
 
 
 def start_escrow(
@@ -34,15 +36,23 @@ def start_escrow(
     retained = RetainedInputs(resources, limits.retained_bytes)
     key_sender = KeySender(resources, releases)
     stager = Stager(resources, attempts, key_sender, retained, admission.partition_bytes)
-    saved_steps = SavedSteps(resources, contracts.plans, limits.saved_step_bytes)
-    retention = Retention(resources, saved_steps)
-    sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner, retained)
-    jobs = Jobs(resources, contracts, admission, runner, stager, sessions, saved_steps, retention)
+    saved_steps, pieces = SavedSteps(resources, contracts.plans), StepPieces(resources)
+    deletions = StepDeletions(resources, saved_steps, pieces, limits.saved_step_bytes)
+    retention = Retention(resources, pieces, deletions)
+    sessions = Sessions(
+        resources, contracts, attempts, admission, cancellations, runner, retained, pieces
+    )
+    jobs = Jobs(
+        resources, contracts, admission, runner, stager, sessions, saved_steps, pieces, deletions
+    )
     executions = Executions(resources, contracts, policies, cancellations, jobs, saved_steps)
     executions.start()
     LoadReports(resources, policies, admission, executions, saved_steps, retained).start()
     cancellations.start()
     sessions.start()
     ResultSender(resources, attempts, releases).start()
+    saved_steps.start()
+    pieces.start()
+    deletions.start()
     retention.start()
     retained.start()

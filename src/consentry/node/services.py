@@ -9,6 +9,7 @@ from consentry.consent.catalog import CatalogPublisher
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
 from consentry.consent.decisions import Decisions
+from consentry.consent.deletion_reports import DeletionReports
 from consentry.consent.erasures import Erasures
 from consentry.consent.hold_confirmations import HoldConfirmations
 from consentry.consent.holdings import Holdings
@@ -125,6 +126,7 @@ class Services:
             self.gateway.start,
             validity.start,
             self.holdings.start,
+            DeletionReports(resources, contracts).start,
             terms.start,
             self.erasures.start,
             self.revocations.start,

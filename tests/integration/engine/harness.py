@@ -14,7 +14,7 @@ import pyarrow
 from msgspec.structs import replace
 
 from consentry.engine.config import EngineConfig
-from consentry.engine.interface import Job, Scan, StagedInput
+from consentry.engine.interface import Job, Scan, StagedInput, StepTarget
 from consentry.engine.service import WorkerEngine
 from consentry.engine.worker.scans import iter_segments
 from consentry.engine.worker.segments import decode_segment
@@ -156,6 +156,7 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
         parameters=parameters,
         inputs=tuple(inputs),
         saved_steps={},
+        step_target=StepTarget(b"k" * 32, "run"),
         **defaults | options,
     )
 

@@ -114,7 +114,7 @@ def test_task_that_exceeds_memory_is_divided(run_scenario, distribution):
                 with pytest.raises(RefusedError, match="memory limit"):
                     await computation
                 return
-            parts = list((await computation).values())
+            parts = list((await computation).parts.values())
             assert (
                 await query_parts(escrow, workspace, parts, NUMBERS, "SELECT count(*) FROM r") > 1
             )
@@ -133,7 +133,7 @@ def test_small_output_has_fewer_pieces(run_scenario, piece_bytes, piece_count):
     async def _(escrow, owner):
         async def compute_task(task, parts):
             inputs = [StagedInput("r", owner.name, part) for part in parts]
-            return await workspace.compute_task(create_job(inputs, relations), task)
+            return (await workspace.compute_task(create_job(inputs, relations), task)).parts
 
         async with open_workspace(escrow) as workspace:
             serve_buckets(owner, "SELECT range AS n FROM range(9000)", NUMBERS)

@@ -7,7 +7,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from consentry.engine.encryption import HEADER, RESULT_CHUNK_BYTES, TAG_BYTES
-from consentry.engine.interface import Scan, StagedInput
+from consentry.engine.interface import Scan, StagedInput, StepInput
 from consentry.model.contract import Conditions
 from consentry.model.encoding import encode
 from consentry.model.errors import (
@@ -18,6 +18,7 @@ from consentry.model.errors import (
 )
 from consentry.model.parameters import create_parameters
 from consentry.model.plan import STAGED_ROW_ID, Column, Plan, PlanRequest, Query, ReusedStep, Step
+from consentry.model.saved_steps import DamagedStepError
 from tests.integration.engine.harness import (
     create_part_files,
     create_scan,
@@ -305,23 +306,26 @@ def test_saved_step_is_encrypted_reusable_and_deletable(run_scenario):
             job = await stage_job(escrow, [owner], workspace, sql, saved_steps=("saved",))
             output = await workspace.compute(job)
             assert (await read_result(escrow, output.result)).equals(run_pooled([owner], sql))
-            (blob,) = output.steps.values()
-            (stripe,) = (escrow.config.saved_step_directory / blob.blob_id).iterdir()
+            (piece,) = output.steps.values()
+            (stripe,) = (escrow.config.saved_step_directory / piece.piece_id).iterdir()
             assert b"secret" not in stripe.read_bytes()
             reused = ReusedStep("_reused_0", 0, "SELECT id FROM saved_step WHERE id < $limit")
             reuse_job = replace(
                 replace_query(job, "SELECT sum(id)::BIGINT FROM _reused_0"),
                 parameters=create_parameters({"limit": 10}),
                 inputs=(),
-                saved_steps={reused.name: blob},
+                saved_steps={reused.name: StepInput(job.step_target.key, (piece,))},
             )
             plan = replace(reuse_job.plan, fragments=(), steps=(), reused_steps=(reused,))
             output = await workspace.compute(replace(reuse_job, plan=plan))
             assert (await read_result(escrow, output.result))[0][0].as_py() == 45
-            assert escrow.engine.has_saved_step(blob)
-            await escrow.engine.delete_saved_step(blob)
-            assert not escrow.engine.has_saved_step(blob)
-            with pytest.raises(UnavailableError):
+            other_key = {reused.name: StepInput(bytes(32), (piece,))}
+            with pytest.raises(DamagedStepError, match="corrupt"):
+                await workspace.compute(replace(reuse_job, plan=plan, saved_steps=other_key))
+            assert await escrow.engine.steps.list_pieces() == [piece.piece_id]
+            await escrow.engine.steps.delete_piece(piece.piece_id)
+            assert await escrow.engine.steps.list_pieces() == []
+            with pytest.raises(DamagedStepError, match="missing"):
                 await workspace.compute(replace(reuse_job, plan=plan))
 
 

@@ -19,6 +19,7 @@ from tests.simulation.alliance.cells import FakeCellStore
 from tests.simulation.alliance.checker import Checker
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.engine import FakeEngine
+from tests.simulation.alliance.steps import FakeStepStore
 from tests.simulation.alliance.storage import FakeStorage, MemberStorage
 from tests.simulation.world import ClockMachine, World, get_member_key
 
@@ -67,6 +68,10 @@ class AllianceMachine(ClockMachine):
     @cached_property
     def cell_store(self):
         return FakeCellStore(self.world)
+
+    @cached_property
+    def step_store(self):
+        return FakeStepStore(self)
 
     @property
     def is_serving(self):
@@ -132,6 +137,7 @@ class Alliance(World):
         self.engine_versions = {}  # By node, where it differs from the usual one
         self.slow_work_probability = random.choice([0.0, 0.1, 0.3])
         self.derived = {}  # By blob id
+        self.step_pieces = {}  # By piece id
         self.key_sets = {}  # By the text that stands for the keys
         self.counts = Counter()
         self.released_slices = Counter()  # By complete streams

@@ -38,6 +38,7 @@ class Rows:
     attempt: object  # Under which they were released
     slices: tuple[Slice, ...]
     bucket: int | None = field(default=None, kw_only=True)  # In a task's output
+    piece_ids: tuple[str, ...] = field(default=(), kw_only=True)  # Of the steps that they are from
 
 
 @dataclass(frozen=True)

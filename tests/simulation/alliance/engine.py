@@ -8,7 +8,14 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from consentry.engine.interface import JobOutput, JoinKeys, ScanEstimate, StagedPart, StagedStream
+from consentry.engine.interface import (
+    JobOutput,
+    JoinKeys,
+    ScanEstimate,
+    StagedPart,
+    StagedStream,
+    TaskResult,
+)
 from consentry.model.errors import (
     InvalidContractError,
     RefusalReason,
@@ -96,10 +103,13 @@ class FakeWorkspace:
             for item in stage.inputs
         }
         all_rows = [rows for items in inputs.values() for rows in items]
+        attempt = self._get_attempt(job, all_rows)
+        for name in job.saved_steps:
+            inputs[name] = self._read_step(job, name, attempt)
         for name, buckets in task.input_buckets.items():
             inputs[name] = [rows for rows in inputs[name] if rows.bucket in buckets]
             world.counts["filtered pieces"] += 1
-        world.checker.observe_task(self._get_attempt(job, all_rows), stage, inputs, self.machine)
+        world.checker.observe_task(attempt, stage, inputs, self.machine)
         outputs, count = defaultdict(list), task.bucket_count
         levels = range((count & -count).bit_length() if task.piece_bytes and stage.hash_sql else 1)
         level = world.random.choice(levels)
@@ -108,10 +118,36 @@ class FakeWorkspace:
                 for rows in inputs[item.name]:
                     for bucket, piece in self._route_slices(task, rows.slices):
                         index = level * count + bucket % (count >> level)
-                        outputs[index].append(Rows(rows.attempt, (piece,), bucket=bucket))
+                        outputs[index].append(
+                            Rows(rows.attempt, (piece,), bucket=bucket, piece_ids=rows.piece_ids)
+                        )
         await world.sleep_in_worker()
         self._verify_open()
-        return {bucket: self._stage_part(rows) for bucket, rows in outputs.items()}
+        derived = self._derive(attempt, [rows for items in outputs.values() for rows in items], 0)
+        return TaskResult(
+            {bucket: self._stage_part(rows) for bucket, rows in outputs.items()},
+            {step.name: (self._write_piece(job, derived),) for step in stage.steps},
+        )
+
+    def _read_step(self, job, name, attempt):
+        return [
+            Rows(attempt, self._world.step_pieces[key].derived.slices, piece_ids=(key,))
+            for key in self._engine.steps.read_pieces(job, job.saved_steps[name])
+        ]
+
+    def _list_sources(self, inputs):
+        piece_ids = dict.fromkeys(key for rows in inputs for key in rows.piece_ids)
+        return [self._world.step_pieces[key].derived for key in piece_ids]
+
+    def _derive(self, attempt, inputs, row_count):
+        slices = tuple(item for rows in inputs for item in rows.slices)
+        sources = self._list_sources(inputs)
+        origin_ids = dict.fromkeys(key for s in sources for key in (*s.origin_ids, s.contract_id))
+        return Derived(attempt.contract_id, attempt.run_id, slices, tuple(origin_ids), row_count)
+
+    def _write_piece(self, job, derived):
+        byte_count = math.ceil(sum(_get_bytes(self._world, item) for item in derived.slices))
+        return self._engine.steps.write_piece(job.step_target, derived, byte_count)
 
     def _route_slices(self, task, slices):
         stage, count = task.stage, task.bucket_count
@@ -145,20 +181,12 @@ class FakeWorkspace:
 
     async def compute(self, job):
         self._verify_open()
-        world, engine = self._world, self._engine
+        world = self._world
         world.report_event("compute", self.machine)
-        if not all(map(engine.has_saved_step, job.saved_steps.values())):
-            raise UnavailableError("a saved step is gone")
-        sources = [world.derived[blob.blob_id] for blob in job.saved_steps.values()]
         inputs = self._list_rows(staged.part for staged in job.inputs)
-        slices = self._list_slices(job)
-        slices += [item for source in sources for item in source.slices]
-        origin_ids = [key for source in sources for key in (*source.origin_ids, source.contract_id)]
-        row_count = planner.get_row_count(job.plan)
-        attempt = self._get_attempt(job, inputs)
-        derived = Derived(
-            attempt.contract_id, attempt.run_id, tuple(slices), tuple(origin_ids), row_count
-        )
+        attempt, row_count = self._get_attempt(job, inputs), planner.get_row_count(job.plan)
+        inputs += [rows for name in job.saved_steps for rows in self._read_step(job, name, attempt)]
+        derived, sources = self._derive(attempt, inputs, row_count), self._list_sources(inputs)
         world.checker.observe_computation(derived, sources, inputs, self.machine, self._start_step)
         await world.sleep_in_worker()
         self._verify_open()
@@ -166,8 +194,10 @@ class FakeWorkspace:
             raise RefusedError(RefusalReason.EXECUTION_FAILED, self._member, "the function failed")
         if row_count > (job.conditions.max_result_rows or row_count):
             raise RefusedError(RefusalReason.POSTCONDITION_FAILED, self._member, "too many rows")
-        steps = {step.name: self._store(derived) for step in job.plan.steps}
-        engine.saved_step_ids.update(blob.blob_id for blob in steps.values())
+        steps = {step.name: self._write_piece(job, derived) for step in job.plan.steps}
+        for item in world.step_pieces.values():  # A step's retention starts when its run ends
+            if item.derived.run_id == derived.run_id:
+                item.derived = replace(item.derived, created_at=world.loop.now)
         return JobOutput(self._store(derived), row_count, steps)
 
     async def close(self):
@@ -212,7 +242,7 @@ class FakeEngine:
         self.cells = machine.cell_store
         self.handler = None
         self.streams = {}  # Outgoing
-        self.saved_step_ids = set()
+        self.steps = machine.step_store
 
     async def find_tables(self, queries):
         return planner.find_tables(queries)
@@ -275,9 +305,3 @@ class FakeEngine:
         self._machine.world.report_event("read", self._machine)
         await self._machine.world.sleep_in_worker()
         return create_chunk(result.blob_id, chunk_index), chunk_index >= RESULT_CHUNK_COUNT - 1
-
-    def has_saved_step(self, saved_step):
-        return saved_step.blob_id in self.saved_step_ids
-
-    async def delete_saved_step(self, saved_step):
-        self.saved_step_ids.discard(saved_step.blob_id)

@@ -17,6 +17,7 @@ _CHECKS = "escrow.reductions:_stage_with_checks"
 _CHECK_RULES = "protocol.key_checks:list_checked_joins"
 _KEYS = "escrow.join_keys:KeySender._release_keys"
 _UNGUARDED_RELEASE = Edit(_VERIFY, "in release.own_scopes", "in ()")
+_KEY_WITHOUT_SHARES = Edit("consent.step_keys:derive_step_key", "in names]", "in ()]")
 _UNVERIFIED_COVER = Edit(_MERGE, "buckets != sorted(expected_buckets)", "False")
 
 
@@ -123,12 +124,13 @@ MUTATIONS = {
                 "approver in permits and",
                 "approver not in permits or",
             ),
+            _KEY_WITHOUT_SHARES,
         ],
         reuse_ignores_retention=[
             Edit(
                 "escrow.saved_steps:SavedSteps.find_reuse",
-                "and item.expires_at > environment.get_time()",
-                "",
+                "item.expires_at > now",
+                "True",
             )
         ],
         reuse_ignores_snapshots=[Edit(_USABLE, "!= saved_id", "is None")],
@@ -140,14 +142,16 @@ MUTATIONS = {
                 "escrow.jobs:Jobs._run_attempt",
                 "not are_origins_permitted(reuse.origins, permits)",
                 "False",
-            )
+            ),
+            _KEY_WITHOUT_SHARES,
         ],
         lineage_not_transitive=[
             Edit(
                 "escrow.saved_steps:SavedSteps.create_records",
                 "reuse.origins if reuse else ()",
                 "()",
-            )
+            ),
+            _KEY_WITHOUT_SHARES,
         ],
     ),
     **group_mutations(
@@ -191,7 +195,9 @@ MUTATIONS = {
         two_executions_of_a_task_mixed=[
             Edit("protocol.merging:has_conflict", "return any(", "return False and any(")
         ],
-        task_reads_every_bucket=[Edit(f"{_GRAPH}._select_outputs", "p.bucket in buckets", "True")],
+        task_reads_every_bucket=[
+            Edit(f"{_GRAPH}._select_pieces", "pieces.keys() & indexes", "pieces")
+        ],
         source_skipped=[
             Edit(
                 "escrow.stages.loading:BucketLoader.load_bucket",

@@ -18,7 +18,14 @@ from consentry.model.plan import (
     Step,
     format_filtered_sql,
 )
-from consentry.model.stages import FragmentKeys, FragmentLayout, Stage, StageInput, StagePlan
+from consentry.model.stages import (
+    FragmentKeys,
+    FragmentLayout,
+    ReusedRelation,
+    Stage,
+    StageInput,
+    StagePlan,
+)
 
 COLUMNS = (Column("account_id", "BIGINT"),)
 _SQL, _COUNT_SQL = "SELECT account_id FROM source", "SELECT count(*) FROM source"
@@ -41,6 +48,7 @@ _LOCAL_JOIN = LocalJoin(
     KeyCheck(_PROOF, "", True),
 )
 LOCAL_JOIN_ROW_COUNT = 11  # A query of both tables with this limit has a local join
+UNSTAGED_REUSE_ROW_COUNT = 2  # With this limit, one job reads all pieces of a step
 
 
 def create_sql(tables, row_count):
@@ -79,6 +87,8 @@ def find_hash_keys(request):
 @cache
 def create_stage_plan(request, engine_version):
     """Join in one stage, by hash or with a broadcast. A join by hash has two more exchanges."""
+    if request.reuse is not None:
+        return _create_reuse_stages(request, engine_version)
     plan, sizes = create_plan(request.request), [size for _, size in request.fragment_bytes]
     is_broadcast = 8 * sizes[-1] < sizes[0]
     distributions = ["split", "broadcast"] if is_broadcast else ["hash", "hash"]
@@ -86,14 +96,37 @@ def create_stage_plan(request, engine_version):
         StageInput(item.name, item.name, kind)
         for item, kind in zip(plan.fragments, distributions, strict=False)
     )
-    stages = [Stage("_join", inputs, "", COLUMNS, None if is_broadcast else "hash")]
+    stages = [
+        Stage("_join", inputs, "", COLUMNS, None if is_broadcast else "hash", steps=plan.steps)
+    ]
     if not is_broadcast:
         joined, sampled = (StageInput(name, name, "hash") for name in ("_join", "_sample"))
         stages.append(Stage("_sample", (joined,), "", COLUMNS, "hash", is_deterministic=False))
         stages.append(Stage("_group", (sampled,), "", COLUMNS))
     layouts = tuple(FragmentLayout(item.name, () if is_broadcast else (0,)) for item in inputs)
-    final = replace(plan, fragments=())
+    final = replace(plan, fragments=(), steps=())
     return StagePlan(layouts, tuple(stages), final, (stages[-1].name,), (), engine_version)
+
+
+def _create_reuse_stages(request, engine_version):
+    """Each task reads its own pieces of the step, and all rows of any other table."""
+    plan = create_reuse_plan(request.reuse)
+    (step,) = plan.reused_steps
+    if get_row_count(plan) == UNSTAGED_REUSE_ROW_COUNT:
+        return None
+    inputs = (
+        StageInput(step.name, step.name, "split"),
+        *(StageInput(item.name, item.name, "broadcast") for item in plan.fragments),
+    )
+    return StagePlan(
+        tuple(FragmentLayout(item.name) for item in plan.fragments),
+        (Stage("_scan", inputs, "", COLUMNS, steps=plan.steps),),
+        replace(plan, fragments=(), steps=(), reused_steps=()),
+        ("_scan",),
+        (),
+        engine_version,
+        (ReusedRelation(step, COLUMNS),),
+    )
 
 
 def list_releasable_fragments(plan):

@@ -32,7 +32,11 @@ class Stream:
         self.world = world = receiver.world
         self.receiver, self.sender = receiver, sender
         self.request = request
-        self.is_exchange = decode(request, dict)["type"] in ("FetchPieces", "FetchCells")
+        self.is_exchange = decode(request, dict)["type"] in (
+            "FetchPieces",
+            "FetchCells",
+            "FetchStepPieces",
+        )
         self.peer = receiver.node
         self.byte_count = 0
         self.start_step, self.start_time = world.loop.step_count, world.loop.now

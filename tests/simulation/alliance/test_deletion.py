@@ -7,6 +7,7 @@ import pytest
 from consentry.consent.closing import PermitCloser
 from consentry.consent.messages import DeleteDerivedData, ReturnPermits
 from consentry.consent.revocations import REVOCATION_GROUP
+from consentry.escrow.objects import SAVED_STEP_GROUP
 from consentry.ledger.interface import Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.contract import ReuseDraft
@@ -34,6 +35,12 @@ def fail_first_calls(monkeypatch, owner, name, count):
     return errors
 
 
+async def list_step_ids(world):
+    machine = next(item for item in world.list_machines(ESCROW) if item.is_serving)
+    records = await machine.process.create_task(machine.ledger.list_open(SAVED_STEP_GROUP))
+    return sorted(record.key.rpartition("/")[2] for record in records)
+
+
 async def list_receipted_objects(machine):
     records = await machine.process.create_task(
         machine.ledger.list_records("audit", key_prefix="deletion/")
@@ -48,6 +55,7 @@ def test_retried_deletion_returns_one_receipt_for_each_object(fault, monkeypatch
         async with start_workload(0, [ESCROW]) as workload:
             world = workload.world
             await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
+            object_ids = sorted([*world.derived, *await list_step_ids(world)])
             reply_delays = [1000.0] if fault == "lost_reply" else []
             fail_first_calls(monkeypatch, FakeStorage, "delete", 1 - len(reply_delays))
             world.network.get_extra_delay = lambda _, __, request, is_reply: (
@@ -59,8 +67,8 @@ def test_retried_deletion_returns_one_receipt_for_each_object(fault, monkeypatch
             [owner] = world.list_machines(OWNERS[0])
             for seconds in (20, 150):  # Before and after the sweep repeats the request
                 await asyncio.sleep(seconds)
-                assert await list_receipted_objects(owner) == sorted(world.derived)
-            assert len(world.derived) == 2
+                assert await list_receipted_objects(owner) == object_ids
+            assert len(object_ids) == 2
             assert len(world.storages[ESCROW].deleted_blob_ids) == 1
             assert not reply_delays
 

@@ -140,7 +140,7 @@ def test_recomputation_on_a_full_disk_is_not_repeated_for_a_silent_holder(seed, 
             world = workload.world
             await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
             await asyncio.sleep(5)
-            holder = next(m for m in world.list_machines(ESCROW) if m.engine.saved_step_ids)
+            holder = next(m for m in world.list_machines(ESCROW) if m.step_store.piece_ids)
             monkeypatch.setattr(FakeWorkspace, "compute", fill_disk)
             pause_machine(workload, holder, 60)
             run = workload.start(finish_run(workload))

@@ -8,6 +8,7 @@ import pytest
 
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.objects import RESULT_GROUP
+from consentry.escrow.saved_steps import SavedSteps
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import LedgerBatch
 from consentry.model.consent import Scope
@@ -86,7 +87,7 @@ def test_run_recomputes_when_the_node_with_the_saved_step_cannot_reach_an_owner(
             world = workload.world
             await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",))), 0)
             await asyncio.sleep(5)
-            [holder] = [m for m in world.list_machines(ESCROW) if m.engine.saved_step_ids]
+            [holder] = [m for m in world.list_machines(ESCROW) if m.step_store.piece_ids]
             cut_links(world, holder, OWNERS[:1])
             analysis = workload.run_analysis(workload.create_draft(), 0)
             analyst = await world.wait_for(analysis, TIMEOUT_SECONDS, "the run")
@@ -96,15 +97,20 @@ def test_run_recomputes_when_the_node_with_the_saved_step_cannot_reach_an_owner(
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_run_finishes_when_two_escrow_nodes_forward_it_to_each_other(seed):
+def test_run_finishes_when_two_escrow_nodes_forward_it_to_each_other(seed, monkeypatch):
+    list_steps = SavedSteps.list_saved_steps
+
+    def list_remote_steps(self):
+        return [s for s in list_steps(self) if s.node != self._resources.environment.node]
+
     async def run_scenario():
         async with start_workload(seed, [ESCROW]) as workload:
             world, forwards = workload.world, []
-            for _ in range(2):  # Each node records a saved step, and then loses its file.
+            for _ in range(2):  # Each node saves a step, and later knows only of the other's.
                 draft = workload.create_draft(reuse=ReuseDraft(("joined",)))
                 await workload.run_analysis(draft, 0)
                 await asyncio.sleep(5)
-                holders = [m for m in world.list_machines(ESCROW) if m.engine.saved_step_ids]
+                holders = [m for m in world.list_machines(ESCROW) if m.step_store.piece_ids]
                 holders[-1].pause()
             for holder in holders:
                 holder.resume()
@@ -115,8 +121,8 @@ def test_run_finishes_when_two_escrow_nodes_forward_it_to_each_other(seed):
                     forwards.append((caller, callee))
                 elif isinstance(request, ExecuteRun) and request.snapshots and not requests:
                     requests.append(request)
+                    monkeypatch.setattr(SavedSteps, "list_saved_steps", list_remote_steps)
                     for holder in holders:
-                        holder.engine.saved_step_ids.clear()
                         gateway.process.create_task(call_escrow(holder.node, request))
 
             async def call_escrow(node, request):

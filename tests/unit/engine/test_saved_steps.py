@@ -11,7 +11,7 @@ from consentry.engine.worker import relations, saved_steps
 from consentry.engine.worker.packing import DICTIONARY_TYPE, pack_column, unpack_column
 from consentry.engine.worker.saved_steps import open_saved_step, write_saved_step
 from consentry.engine.worker.session import open_session
-from consentry.model.errors import UnavailableError
+from consentry.model.saved_steps import DamagedStepError
 
 
 @pytest.mark.parametrize(
@@ -86,7 +86,7 @@ def test_stripes_preserve_the_rows_and_their_order(
 def test_missing_stripe_is_detected(tmp_path):
     stripes = write_stripes(tmp_path, create_table(7), 3)
     for stripe_count in (0, 2):
-        with pytest.raises(UnavailableError, match="incomplete"):
+        with pytest.raises(DamagedStepError, match="incomplete"):
             open_saved_step([stripes[:stripe_count]], None)
     for stripe in stripes:
         stripe.file.close()

@@ -17,11 +17,9 @@ from tests.unit.planner.execution import connect, select_parameters
 _BUCKET = "__bucket"
 
 
-def plan_stages(
-    request, plan, get_byte_count, *, bucket_count=16, measures_groups=False, integers=()
-):
+def plan_stages(request, plan, get_byte_count, *, bucket_count=16, measures_groups=False, **fields):
     sizes = tuple((fragment.name, get_byte_count(fragment)) for fragment in plan.fragments)
-    return create_stage_plan(StageRequest(request, sizes, bucket_count, measures_groups, integers))
+    return create_stage_plan(StageRequest(request, sizes, bucket_count, measures_groups, **fields))
 
 
 class StageExecutor:
@@ -33,7 +31,7 @@ class StageExecutor:
         self.task_row_counts = {}  # By stage name: the input rows of each task of the last run
 
     def run_stages(self, request, plan, stage_plan, fragments, values, bucket_count, random=None):
-        """Return the relations of the last stage. `fragments` holds each fragment's Arrow table.
+        """Return the last stage's relations, and the steps. `fragments` holds Arrow tables.
 
         Without `random`, each bucket is one task.
         """
@@ -46,16 +44,20 @@ class StageExecutor:
             table = table.append_column(STAGED_ROW_ID, pyarrow.arange(0, table.num_rows))
             hash_sql = format_fragment_hash(item, layout)
             tables[fragment.name] = self._add_buckets(table, hash_sql)
-        self.task_row_counts = defaultdict(list)
+        self.task_row_counts, pieces = defaultdict(list), defaultdict(list)
         for stage in stage_plan.stages:
             outputs = []
             for index, inputs in enumerate(self._list_tasks(stage, tables)):
                 self.task_row_counts[stage.name].append(sum(t.num_rows for t in inputs.values()))
+                for step in stage.steps:
+                    inputs[step.name] = self._query(step.sql, inputs, {TASK_INDEX_PARAMETER: index})
+                    pieces[step.name].append(inputs[step.name])
                 outputs.append(self._query(stage.sql, inputs, {TASK_INDEX_PARAMETER: index}))
             assert outputs[0].column_names == [column.name for column in stage.columns]
             tables[stage.name] = self._add_buckets(pyarrow.concat_tables(outputs), stage.hash_sql)
         names = [*stage_plan.final_inputs, *(item.name for item in stage_plan.final.fragments)]
-        return {name: tables[name].drop_columns(_BUCKET) for name in names}
+        steps = {name: pyarrow.concat_tables(items) for name, items in pieces.items()}
+        return steps | {name: tables[name].drop_columns(_BUCKET) for name in names}
 
     def _query(self, sql, inputs, values=None):
         for name, table in inputs.items():

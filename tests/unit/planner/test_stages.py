@@ -329,16 +329,27 @@ def test_stages_measure_the_same_group_sizes(alliance, sql, subjects, account_by
     assert run_checks(run_stages(alliance, request, **options).final) == expected_checks
 
 
-def test_last_stage_saves_the_step_that_the_stages_read(alliance):
-    sql = f"WITH paid AS (SELECT id, name {PAID_ACCOUNTS}) SELECT count(DISTINCT name) FROM paid"
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(
+    ("clause", "query", "is_final"),
+    [
+        ("", "SELECT count(DISTINCT name) FROM paid", False),
+        ("", "SELECT count(*) FROM paid a JOIN paid b ON a.name = b.name AND a.id < b.id", False),
+        ("", "SELECT count(*) FROM alliance.payments JOIN paid USING (id)", False),
+        ("ORDER BY id, name", "SELECT count(DISTINCT name) FROM paid", True),
+    ],
+)
+def test_tasks_together_save_each_row_of_a_step_once(alliance, clause, query, is_final, seed):
+    sql = f"WITH paid AS (SELECT id, name {PAID_ACCOUNTS} {clause}) {query}"
     request = alliance.create_request(sql, save=["paid"])
     alliance.stage(plan := create_plan(request))
     (step,) = plan.steps
     rows_sql = f"SELECT id, name FROM {step.name} ORDER BY ALL"
     expected_rows = alliance.escrow.sql(rows_sql).fetchall()
-    final = run_stages(alliance, request).final
-    alliance.assert_staged_matches_pooled(final, sql)
-    assert [replace(item, sql=step.sql) for item in final.steps] == [step]
+    stage_plan = run_stages(alliance, request, seed=seed)
+    alliance.assert_staged_matches_pooled(stage_plan.final, sql)
+    writers = [item for item in stage_plan.stages if item.steps and not item.is_single]
+    assert len(writers) == (not is_final)
     assert alliance.escrow.sql(rows_sql).fetchall() == expected_rows
 
 

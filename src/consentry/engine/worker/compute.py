@@ -3,8 +3,7 @@
 import contextlib
 import io
 import mmap
-import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain
 from pathlib import Path
 
@@ -24,7 +23,14 @@ from consentry.engine.worker.staged import create_relation_source
 from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.plan import JOIN_KEY_COUNT_MAX, MIN_GROUP_SIZE_PARAMETER, RESULT_QUERY, Query
+from consentry.model.plan import (
+    JOIN_KEY_COUNT_MAX,
+    MIN_GROUP_SIZE_PARAMETER,
+    RESULT_QUERY,
+    Query,
+    ReusedStep,
+    Step,
+)
 from consentry.model.sql import quote_identifier
 from consentry.model.stages import RECURSION_PREFIX
 
@@ -33,6 +39,7 @@ _ROWS_PER_THREAD = 250_000
 _STEP_BYTES_PER_INPUT_ROW = 64
 _SAVED_STEP_BYTES_PER_ROW = 16
 _MEMORY_BYTES_PER_THREAD = 64 << 20
+_ALL_GROUPS = slice(None)
 _KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
 
 _thread_count_max: int
@@ -145,34 +152,48 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
     optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
     with database.disable_optimizers(optimizers), open_job_session(request) as session:
-        prefetcher, row_count = session.prefetcher, _estimate_row_count(request)
         for reused_step in request.plan.reused_steps:
-            source = open_saved_step([request.saved_steps[reused_step.name]], prefetcher)
-            session.add_source(f"{reused_step.name}_saved", source)
-            session.add_view(
-                reused_step.name,
-                f"WITH saved_step AS (FROM {quote_identifier(f'{reused_step.name}_saved')}) "
-                f"SELECT * FROM (\n{reused_step.sql}\n)",
-            )
+            add_reused_step(session, request, reused_step)
         for relation in (*map(Relation.from_fragment, request.plan.fragments), *request.relations):
             source = create_relation_source(
-                relation, request.inputs, request.memory_bytes, prefetcher
+                relation, request.inputs, request.memory_bytes, session.prefetcher
             )
             session.add_source(relation.name, source, relation.columns)
-        steps = {}
-        for step in request.plan.steps:
-            stripes = request.steps[step.name]
-            reader = session.open_reader(step.sql, step.columns, is_lossless=True)
-            expected_bytes = row_count * _STEP_BYTES_PER_INPUT_ROW
-            steps[step.name] = write_saved_step(reader, stripes, session.executor, expected_bytes)
-            session.add_source(step.name, open_saved_step([stripes], prefetcher), step.columns)
-        yield session, steps
+        yield session, save_steps(session, request, request.plan.steps, request.steps)
+
+
+def add_reused_step(
+    session: Session, request: ComputeRequest, step: ReusedStep, share: slice = _ALL_GROUPS
+) -> None:
+    source = open_saved_step(request.saved_steps[step.name], session.prefetcher, share)
+    session.add_source(f"{step.name}_saved", source)
+    session.add_view(
+        step.name,
+        f"WITH saved_step AS (FROM {quote_identifier(f'{step.name}_saved')}) "
+        f"SELECT * FROM (\n{step.sql}\n)",
+    )
+
+
+def save_steps(
+    session: Session,
+    request: ComputeRequest,
+    steps: Sequence[Step],
+    targets: Mapping[str, list[ObjectFile]],
+) -> StepSummaries:
+    """Write each of `steps` to its stripes, and add it to `session`."""
+    summaries, expected_bytes = {}, _estimate_row_count(request) * _STEP_BYTES_PER_INPUT_ROW
+    for step in steps:
+        stripes = targets[step.name]
+        reader = session.open_reader(step.sql, step.columns, is_lossless=True)
+        summaries[step.name] = write_saved_step(reader, stripes, session.executor, expected_bytes)
+        session.add_source(step.name, open_saved_step([stripes], session.prefetcher), step.columns)
+    return summaries
 
 
 def _estimate_row_count(request: ComputeRequest) -> int:
     row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
-    for saved_step in chain(*request.saved_steps.values()):
-        row_count += os.fstat(saved_step.file.fileno()).st_size // _SAVED_STEP_BYTES_PER_ROW
+    for stripes in chain(*request.saved_steps.values()):
+        row_count += sum(stripe.byte_count for stripe in stripes) // _SAVED_STEP_BYTES_PER_ROW
     return row_count
 
 

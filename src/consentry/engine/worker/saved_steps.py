@@ -1,13 +1,14 @@
-"""The contents of saved steps.
+"""The contents of a piece of a saved step.
 
 Groups of batches are assigned round-robin to one or more stripes, because the kernel serializes
 writes to one file. A stripe is an encrypted object with separate records for each column of each
 group, so that a reader decrypts only the columns that it uses. Then come an index and its size.
 """
 
+import contextlib
 import struct
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, Future
 from functools import partial
 from itertools import cycle, zip_longest
@@ -30,8 +31,10 @@ from consentry.engine.worker.segments import split_batch
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.plan import Column
+from consentry.model.saved_steps import DamagedStepError
 
 _INDEX_SIZE = struct.Struct("<Q")
+_ALL_GROUPS = slice(None)
 _INTEGER_SQL_TYPES = {16: "SMALLINT", 32: "INTEGER", 64: "BIGINT"}
 
 
@@ -83,17 +86,19 @@ def write_saved_step(
 
 
 def open_saved_step(
-    objects: Sequence[Sequence[ObjectFile]], executor: Executor | None
+    pieces: Sequence[Sequence[ObjectFile]], executor: Executor | None, share: slice = _ALL_GROUPS
 ) -> BatchSource:
-    """Return the concatenation of `objects`, each a sequence of stripes, with equal schemas."""
+    """Return the groups `share` of the concatenated `pieces`, each a sequence of stripes."""
     groups: list[tuple[ObjectReader, _GroupEntry]] = []
-    for stripes in objects:
-        readers = [ObjectReader(stripe) for stripe in stripes]
-        indexes = [_read_index(reader) for reader in readers]
+    for stripes in pieces:
+        with _report_damage():
+            readers = [ObjectReader(stripe) for stripe in stripes]
+            indexes = [_read_index(reader) for reader in readers]
         if {index.stripe_count for index in indexes} != {len(stripes)}:
-            raise UnavailableError(f"the stored object is incomplete: stripe_count={len(stripes)}")
+            raise DamagedStepError(f"the piece is incomplete: stripe_count={len(stripes)}")
         for stripe_groups in zip_longest(*(index.groups for index in indexes)):
             groups += [item for item in zip(readers, stripe_groups, strict=True) if item[1]]
+    groups = groups[share]
     fields, casts = [], []
     for index, field in enumerate(pyarrow.ipc.read_schema(pyarrow.py_buffer(indexes[0].schema))):
         entries = [group.columns[index] for _, group in groups]
@@ -106,6 +111,14 @@ def open_saved_step(
     return BatchSource(
         schema, sum(group.row_count for _, group in groups), loaders, executor, casts
     )
+
+
+@contextlib.contextmanager
+def _report_damage() -> Iterator[None]:
+    try:
+        yield
+    except UnavailableError as error:
+        raise DamagedStepError(str(error)) from None
 
 
 def _choose_output_type(
@@ -139,7 +152,8 @@ def _read_index(reader: ObjectReader) -> _StripeIndex:
 def _load_columns(
     types: list[pyarrow.DataType], reader: ObjectReader, group: _GroupEntry, indexes: Sequence[int]
 ) -> list[ArrowColumn]:
-    return [
-        read_column(reader, group.columns[index], group.row_count, types[index])
-        for index in indexes
-    ]
+    with _report_damage():
+        return [
+            read_column(reader, group.columns[index], group.row_count, types[index])
+            for index in indexes
+        ]

@@ -9,13 +9,13 @@ import pyarrow
 from consentry.engine import database
 from consentry.engine.encryption import write_fully
 from consentry.engine.interface import BucketHash, Relation, StageTask
-from consentry.engine.messages import BucketSegment, TaskRequest, TaskShare
+from consentry.engine.messages import BucketSegment, StepSummaries, TaskRequest, TaskShare
 from consentry.engine.worker.buckets import (
     check_engine_version,
     encode_buckets,
     format_bucket_query,
 )
-from consentry.engine.worker.compute import open_job_session
+from consentry.engine.worker.compute import add_reused_step, open_job_session, save_steps
 from consentry.engine.worker.integer_codec import view_array, wrap_array
 from consentry.engine.worker.segments import EncodedSegment
 from consentry.engine.worker.session import Batches, Session
@@ -26,10 +26,12 @@ from consentry.model.stages import TASK_INDEX_PARAMETER, StageInput, format_spli
 _MERGED_BYTES_MAX = 16 << 20
 
 
-def compute_task(request: TaskRequest, target: io.FileIO) -> list[BucketSegment]:
-    """Write to `target` the output of each of the request's shares."""
+def compute_task(
+    request: TaskRequest, target: io.FileIO
+) -> tuple[list[BucketSegment], list[StepSummaries]]:
+    """Write to `target` the output of each of the request's shares, which also save steps."""
     check_engine_version(request.task.engine_version)
-    outputs, offset = [], 0
+    outputs, summaries, offset = [], [], 0
     for share_index, share in enumerate(request.shares):
         values = {TASK_INDEX_PARAMETER: request.first_task_index + share_index}
         with open_job_session(request.job, values) as session:
@@ -37,12 +39,14 @@ def compute_task(request: TaskRequest, target: io.FileIO) -> list[BucketSegment]
                 request.task.stage.inputs, request.job.relations, strict=True
             ):
                 _add_input(session, request, item, relation, share)
+            steps, targets = request.task.stage.steps, request.steps[share_index]
+            summaries.append(save_steps(session, request.job, steps, targets))
             for bucket, (segment, data) in _iter_output(session, request):
                 target.seek(offset)
                 write_fully(target, data)
                 outputs.append(BucketSegment(bucket, segment, offset))
                 offset += segment.padded_byte_count
-    return outputs
+    return outputs, summaries
 
 
 def _add_input(
@@ -53,6 +57,10 @@ def _add_input(
         segments = slice(share.split_index, None, share.split_count)
     elif item.is_divisible:
         segments = slice(share.division_index, None, share.division_count)
+    for step in request.job.plan.reused_steps:  # Omits one of which this task has no piece
+        if step.name == item.name:
+            add_reused_step(session, request.job, step, segments)
+            return
     source = create_relation_source(
         relation, request.job.inputs, request.job.memory_bytes, session.prefetcher, segments
     )

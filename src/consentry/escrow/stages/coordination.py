@@ -24,12 +24,14 @@ from consentry.escrow.stages.messages import (
     TaskOutput,
 )
 from consentry.escrow.stages.pieces import LostInputError
-from consentry.escrow.stages.scheme import Scheme, list_final_inputs
+from consentry.escrow.stages.scheme import Scheme, list_final_inputs, list_saving_inputs
 from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.sessions import Sessions
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.saved_steps import StepPiece
 from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.protocol.merging import verify_inputs
 from consentry.runtime.timings import enter_phase
 
 _JOIN_TIMEOUT_SECONDS = 1.5  # The run goes ahead without a slower node
@@ -47,8 +49,8 @@ async def compute_stages(
     request: ExecuteRun,
     scheme: Scheme,
     staged_inputs: Sequence[StagedInput],
-) -> list[StagedInput]:
-    """Return the inputs of the final job, in the workspace of `execution`."""
+) -> tuple[list[StagedInput], dict[str, tuple[StepPiece, ...]]]:
+    """Return the final job's inputs, in the workspace of `execution`, and the saved pieces."""
     node_indexes = {member: node.index for member, node in execution.held.approvers.items()}
     run = replace(request, snapshots=scheme.snapshots, node_indexes=node_indexes, delegation=None)
     nodes = sorted(resources.transport.rank_nodes(resources.member), key=lambda node: node.index)
@@ -71,7 +73,22 @@ async def compute_stages(
         outputs = await wait_for_first(
             [coordinator.collect_final_outputs(), sessions.watch_approvers(execution)]
         )
-        return await home.collect_inputs(list_final_inputs(scheme.plan), outputs, (), [])
+        items = list_final_inputs(scheme.plan)
+        inputs = await home.collect_inputs(items, outputs[: len(items)], (), [])
+        return inputs, _collect_step_pieces(scheme, outputs[len(items) :])
+
+
+def _collect_step_pieces(
+    scheme: Scheme, outputs: Sequence[Sequence[TaskOutput]]
+) -> dict[str, tuple[StepPiece, ...]]:
+    """Return the pieces by `Step.name`, once `outputs` are proved to have each row once."""
+    expected = [scheme.list_producer_buckets(item, ()) for item in list_saving_inputs(scheme.plan)]
+    verify_inputs(scheme.compute_id(), zip(outputs, expected, strict=True))
+    return {
+        name: tuple(piece for output in items for piece in output.step_pieces[name])
+        for items in outputs
+        for name in items[0].step_pieces
+    }
 
 
 class _Coordinator:

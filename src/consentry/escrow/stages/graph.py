@@ -16,6 +16,7 @@ from consentry.escrow.stages.scheme import (
     STAGED_ROWS,
     Scheme,
     list_final_inputs,
+    list_saving_inputs,
 )
 from consentry.model.stages import Stage, StageInput, find_piece_indexes, list_piece_buckets
 from consentry.protocol.merging import has_conflict
@@ -44,7 +45,7 @@ class TaskGraph:
         self._execution_ids: dict[str, str] = {}
         self._pieces: dict[str, dict[int, list[Piece]]] = {}  # By output id and `Piece.bucket`
         self._spent: list[TaskOutput] = []
-        self._final_inputs = list_final_inputs(scheme.plan)
+        self._final_inputs = list_final_inputs(scheme.plan) + list_saving_inputs(scheme.plan)
         inputs = [item for stage in scheme.plan.stages for item in stage.inputs]
         reader_counts = Counter(item.source_name for item in (*inputs, *self._final_inputs))
         # To load a nondeterministic bucket again for one reader would repeat its other readers.
@@ -55,7 +56,7 @@ class TaskGraph:
         ]
 
     def get_final_inputs(self) -> list[tuple[TaskOutput, ...]] | None:
-        """Return the outputs for each of `list_final_inputs`, once all exist."""
+        """Return the outputs for each of `list_final_inputs` and `list_saving_inputs`, or None."""
         if not all(self._has_input(item, ()) for item in self._final_inputs):
             return None
         return [self._select_outputs(item, ()) for item in self._final_inputs]
@@ -211,6 +212,10 @@ class TaskGraph:
         for index, byte_count in piece_bytes.items():
             buckets = list_piece_buckets(index, self._scheme.bucket_count)
             byte_counts.update(dict.fromkeys(buckets, byte_count // len(buckets)))
+        for item in stage.inputs:
+            step = self._scheme.saved_steps.get(item.source_name)
+            for saved in step.pieces if step and item.distribution != "broadcast" else ():
+                byte_counts[self._scheme.piece_buckets[saved.piece_id]] += saved.byte_count
         return byte_counts
 
     def _has_input(self, item: StageInput, buckets: Sequence[int]) -> bool:

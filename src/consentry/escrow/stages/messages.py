@@ -8,6 +8,7 @@ from consentry.consent.streams import StreamRequest
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.stages.scheme import Scheme
 from consentry.model.identity import NodeId
+from consentry.model.saved_steps import StepPiece
 from consentry.transport.interface import Request
 
 PieceId = tuple[str, int, str]  # The id of an output, and the bucket and owner of a `Piece`
@@ -36,6 +37,7 @@ class TaskOutput(Struct, frozen=True, array_like=True):
     output_id: str
     location: Location
     pieces: tuple[Piece, ...]
+    step_pieces: dict[str, tuple[StepPiece, ...]] = {}  # What the task saved, by `Step.name`
 
 
 class Task(Struct, frozen=True):

@@ -1,20 +1,24 @@
 """Decides whether a run has stages, into how many buckets its rows go, and who sends them."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from consentry.consent.messages import BUCKET_COUNT_MAX, Stripe
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Relation
 from consentry.escrow.admission import Admission
 from consentry.escrow.attempts import Execution
+from consentry.escrow.objects import SavedStep
+from consentry.escrow.saved_steps import Reuse
 from consentry.escrow.stripes import OwnerEstimate, get_stream_count_max, list_shares, list_stripes
 from consentry.model.consent import Snapshots
 from consentry.model.encoding import compute_digest
 from consentry.model.plan import Fragment
+from consentry.model.saved_steps import StepPiece
 from consentry.model.stages import FragmentLayout, Stage, StageInput, StagePlan, StageRequest
 
 # The one "bucket" of the task that divides the rows which the coordinating node has staged
@@ -32,6 +36,8 @@ _BUCKETS_PER_MEMORY = 16  # Several tasks run at once, each with three times its
 # An input below this share of a bucket is pulled in one stream instead of one for each node.
 _SOURCES_PER_BUCKET_MAX = 32
 _SMALL_INTEGERS = frozenset(map(str, range(16)))  # Plans are cached across all other values
+# Steps on several nodes are read in place once they exceed this share of the limit for one job.
+_SPREAD_STEPS_PER_LIMIT = 16
 
 
 class Source(Struct, frozen=True):
@@ -59,6 +65,8 @@ class Scheme(Struct, frozen=True):
     sources: tuple[Source, ...]  # The coordinating node stages all other rows but the shares
     # By fragment name and node index: the parts whose cells that node loads, and divides itself
     shares: dict[str, tuple[tuple[Source, ...], ...]] = {}
+    saved_steps: dict[str, SavedStep] = {}  # By `ReusedStep.name`
+    piece_buckets: dict[str, int] = {}  # The bucket of each of their pieces, by its id
 
     def compute_id(self) -> str:
         return compute_digest(self)
@@ -80,12 +88,26 @@ class Scheme(Struct, frozen=True):
     def get_relation(self, item: StageInput) -> Relation:
         if (stage := self.find_stage(item.source_name)) is not None:
             return Relation(item.name, stage.columns)
+        for reused in self.plan.reused_relations:
+            if reused.step.name == item.source_name:
+                return Relation(item.name, reused.columns)
         return Relation.from_fragment(self.get_fragment(item.source_name), item.name)
+
+    def list_step_pieces(self, item: StageInput, buckets: Sequence[int]) -> list[StepPiece]:
+        """Return the pieces that a task of `buckets` reads, if `item` is a reused step."""
+        step = self.saved_steps.get(item.source_name)
+        return [
+            piece
+            for piece in (step.pieces if step else ())
+            if item.distribution == "broadcast" or self.piece_buckets[piece.piece_id] in buckets
+        ]
 
     def list_task_buckets(self, name: str) -> Sequence[int]:
         """Return the buckets that the tasks of a stage or fragment consume together."""
         if (stage := self.find_stage(name)) is not None:
             return range(1 if stage.is_single else self.bucket_count)
+        if name in self.saved_steps:  # No task produces it
+            return ()
         has_sources = any(source.fragment_name == name for source in self.sources)
         first = STAGED_ROWS - len(self.shares.get(name, ()))
         return range(first, self.bucket_count if has_sources else 0)
@@ -99,7 +121,7 @@ class Scheme(Struct, frozen=True):
     def list_producer_buckets(self, item: StageInput, buckets: Sequence[int]) -> Sequence[int]:
         """Return the task buckets of `item`'s source whose outputs can have rows of `buckets`."""
         candidates = self.list_task_buckets(item.source_name)
-        if self.is_exchanged(item):
+        if self.is_exchanged(item) or not candidates:
             return candidates
         return [bucket for bucket in (*range(candidates[0], 0), *buckets) if bucket in candidates]
 
@@ -137,6 +159,11 @@ def list_final_inputs(plan: StagePlan) -> list[StageInput]:
     return [StageInput(name, name, "broadcast") for name in names]
 
 
+def list_saving_inputs(plan: StagePlan) -> list[StageInput]:
+    """Return an input for each stage that saves steps, whose tasks must all have an output."""
+    return [StageInput(item.name, item.name, "broadcast") for item in plan.stages if item.steps]
+
+
 def is_read_by_bucket(plan: StagePlan, name: str) -> bool:
     inputs = (item for stage in plan.stages for item in stage.inputs)
     return any(item.source_name == name and item.distribution != "broadcast" for item in inputs)
@@ -161,12 +188,16 @@ async def create_scheme(
     estimates: Sequence[OwnerEstimate],
     limit_bytes: int,
     admission: Admission,
+    reuse: Reuse | None = None,
 ) -> Scheme | None:
     """Return None if the run is one job. `estimates` are of the rows that are not staged yet."""
-    byte_count = sum(fragment_bytes.values())
-    if byte_count <= limit_bytes:
+    step_bytes = sum(step.blob.byte_count for step in reuse.sources) if reuse else 0
+    is_spread = reuse is not None and reuse.holder is None
+    is_spread &= step_bytes * _SPREAD_STEPS_PER_LIMIT > admission.partition_bytes
+    byte_count = sum(fragment_bytes.values()) + step_bytes
+    if byte_count <= limit_bytes and not is_spread:
         return None
-    roster, fragments = resources.environment.roster, execution.plan.plan.fragments
+    roster, fragments = resources.environment.roster, (reuse or execution.plan).plan.fragments
     memory_bytes = admission.large_bytes
     bucket_bytes = min(
         limit_bytes // _BUCKETS_PER_LIMIT, memory_bytes // _BUCKETS_PER_MEMORY, _BUCKET_BYTES_MAX
@@ -186,6 +217,8 @@ async def create_scheme(
         if item.type in ("INTEGER", "BIGINT") and item.value in _SMALL_INTEGERS
     )
     request = StageRequest(computation, size_classes, bucket_count, measures_groups, integers)
+    if reuse is not None:
+        request = replace(request, reuse=reuse.request, step_sizes=reuse.step_sizes)
     if (plan := await resources.engine.create_stage_plan(request)) is None:
         return None
     get_fragment = execution.plan.plan.get_fragment
@@ -229,7 +262,21 @@ async def create_scheme(
         byte_count,
         tuple(sources),
         {name: tuple(tuple(item[i]) for i in range(node_count)) for name, item in shares.items()},
+        reuse.saved_steps if reuse else {},
+        _assign_pieces(reuse.sources if reuse else (), node_count, bucket_count),
     )
+
+
+def _assign_pieces(
+    steps: Sequence[SavedStep], node_count: int, bucket_count: int
+) -> dict[str, int]:
+    """Deal each node's pieces to the buckets that it computes while all nodes take part."""
+    buckets, counts = {}, Counter[int]()
+    for piece in (piece for step in steps for piece in step.pieces):
+        index = piece.node_index
+        buckets[piece.piece_id] = (index + counts[index] * node_count) % bucket_count
+        counts[index] += 1
+    return buckets
 
 
 def _is_distributed(plan: StagePlan, fragment: Fragment) -> bool:

@@ -2,12 +2,21 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from consentry.consent.resources import Resources
-from consentry.engine.interface import Job, Relation, StagedInput, StagedPart, StageTask
+from consentry.engine.interface import (
+    Job,
+    Relation,
+    StagedInput,
+    StagedPart,
+    StageTask,
+    StepInput,
+    TaskResult,
+    count_input_bytes,
+)
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import Execution
 from consentry.escrow.retained_inputs import RetainedInputs
@@ -17,10 +26,12 @@ from consentry.escrow.stages.messages import Location, Task, TaskOutput
 from consentry.escrow.stages.pieces import PieceParts, PieceStore
 from consentry.escrow.stages.scheme import FIRST_SHARE, STAGED_ROWS, Scheme, is_read_by_bucket
 from consentry.escrow.stages.shares import ShareLoader
+from consentry.escrow.step_access import StepAccess
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
 from consentry.model.plan import Plan
 from consentry.model.retention import format_remaining_sql
+from consentry.model.saved_steps import StepPiece
 from consentry.model.sql import quote_identifier
 from consentry.model.stages import Stage, StageInput, format_fragment_hash, list_piece_buckets
 from consentry.model.tasks import TaskSet, gather_or_cancel
@@ -43,6 +54,7 @@ class Session:
         execution: Execution,
         scheme: Scheme,
         location: Location,
+        access: StepAccess,
         staged_inputs: Sequence[StagedInput] = (),
     ) -> None:
         """`staged_inputs` are the rows that the coordinating node has pulled whole."""
@@ -52,6 +64,7 @@ class Session:
         self._resources = resources
         self._admission = admission
         self._execution = execution
+        self._access = access
         self._scheme = scheme
         self._scheme_id = scheme.compute_id()
         self._staged_inputs = staged_inputs
@@ -120,11 +133,12 @@ class Session:
     async def _compute_output(
         self, task: Task, key: Hashable, execution_ids: dict[str, str]
     ) -> TaskOutput:
+        step_pieces: dict[str, tuple[StepPiece, ...]] = {}
         with Stopwatch("compute").activate():  # One task's waits are not the run's phase
             if (stage := self._scheme.find_stage(task.name)) is not None:
                 self.running_tasks[key] = task
                 try:
-                    parts = await self._compute_stage(stage, task)
+                    parts, step_pieces = await self._compute_stage(stage, task)
                 finally:
                     del self.running_tasks[key]
             elif task.buckets == (STAGED_ROWS,):
@@ -137,7 +151,14 @@ class Session:
         if not self._scheme.is_deterministic(task.name):
             execution_ids |= {format_task_key(task.name, item): output_id for item in task.buckets}
         output = TaskOutput(
-            self._scheme_id, task.name, task.buckets, execution_ids, output_id, self.location, ()
+            self._scheme_id,
+            task.name,
+            task.buckets,
+            execution_ids,
+            output_id,
+            self.location,
+            (),
+            step_pieces,
         )
         output = self.store.add_output(output, parts)
         if stage is not None:  # Unlike a fragment's bucket, it is never deleted
@@ -159,9 +180,11 @@ class Session:
         sql = f"WITH source AS (FROM {quote_identifier(name)}) SELECT * FROM ({sql})"
         task = await self._create_hash_task(name, sql)
         relations = (Relation(name, task.stage.columns),)
-        return await self._share_loader.load_share(
-            name, share_index, lambda item: self._run_stage(task, relations, [item])
-        )
+
+        async def divide_rows(item: StagedInput) -> dict[int, StagedPart]:
+            return (await self._run_stage(task, relations, [item])).parts
+
+        return await self._share_loader.load_share(name, share_index, divide_rows)
 
     async def _create_hash_task(self, name: str, sql: str) -> StageTask:
         """Return a task that hashes the output of `sql` as the fragment's owners would."""
@@ -173,16 +196,26 @@ class Session:
         stage = Stage(name, (StageInput(name, name, "split"),), sql, columns, hash_sql)
         return StageTask(stage, 0, self._scheme.bucket_count, self._scheme.plan.engine_version)
 
-    async def _compute_stage(self, stage: Stage, task: Task) -> PieceParts:
+    async def _compute_stage(
+        self, stage: Stage, task: Task
+    ) -> tuple[PieceParts, dict[str, tuple[StepPiece, ...]]]:
         copies: list[StagedPart] = []
+        saved = {
+            item.name: self._access.create_input(item.source_name, pieces)
+            for item in stage.inputs
+            if (pieces := self._scheme.list_step_pieces(item, task.buckets))
+        }
         try:
             async with self._fetch_slots:
                 inputs = await self.collect_inputs(stage.inputs, task.inputs, task.buckets, copies)
+                inputs += await self._access.stage_copies(saved)
             relations = tuple(map(self._scheme.get_relation, stage.inputs))
-            parts = await self._run_stage(self._describe_task(stage, task), relations, inputs)
+            result = await self._run_stage(
+                self._describe_task(stage, task), relations, inputs, saved
+            )
         finally:
             self._execution.workspace.delete_parts(copies)
-        return {(bucket, ""): [part] for bucket, part in parts.items()}
+        return {(bucket, ""): [part] for bucket, part in result.parts.items()}, result.steps
 
     def _describe_task(self, stage: Stage, task: Task) -> StageTask:
         scheme, input_buckets = self._scheme, {}
@@ -216,8 +249,8 @@ class Session:
         )
         return {
             (bucket, owner): [part]
-            for owner, parts in zip(by_owner, outputs, strict=True)
-            for bucket, part in parts.items()
+            for owner, result in zip(by_owner, outputs, strict=True)
+            for bucket, part in result.parts.items()
         }
 
     async def _run_stage(
@@ -225,21 +258,24 @@ class Session:
         task: StageTask,
         relations: tuple[Relation, ...],
         inputs: Sequence[StagedInput],
-    ) -> dict[int, StagedPart]:
-        scheme, input_bytes = self._scheme, sum(item.part.byte_count for item in inputs)
+        saved_steps: Mapping[str, StepInput] = {},
+    ) -> TaskResult:
+        scheme, input_bytes = self._scheme, count_input_bytes(inputs, saved_steps)
+        reused_steps = scheme.plan.list_reused_steps(task.stage)
         with self._admission.create_reservation(self.priority) as reservation:
             memory_bytes, thread_count = await reservation.reserve_slots(input_bytes)
             job = Job(
-                plan=Plan((), (), ()),
+                plan=Plan((), (), (), (), tuple(s for s in reused_steps if s.name in saved_steps)),
                 parameters=self._execution.entry.contract.parameters,
                 function=None,
                 conditions=Conditions(min_group_size=scheme.min_group_size),  # Only bound
                 inputs=tuple(inputs),
-                saved_steps={},
+                saved_steps=dict(saved_steps),
                 memory_bytes=memory_bytes,
                 requester=self.priority.requester,
                 relations=relations,
                 run_bytes=scheme.byte_count,
+                step_target=self._access.create_target() if task.stage.steps else None,
                 thread_count_max=None if task.stage.is_single else thread_count,
             )
             return await self._execution.workspace.compute_task(job, task)

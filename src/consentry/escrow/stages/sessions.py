@@ -13,6 +13,7 @@ from consentry.engine.interface import OutgoingStream, StagedInput
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.cancellations import Cancellations
+from consentry.escrow.objects import list_origins
 from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.stages.messages import (
     DeleteOutputs,
@@ -28,10 +29,14 @@ from consentry.escrow.stages.messages import (
 from consentry.escrow.stages.pieces import LostInputError
 from consentry.escrow.stages.scheme import Scheme
 from consentry.escrow.stages.session import Session
+from consentry.escrow.step_access import StepAccess
+from consentry.escrow.step_pieces import StepPieces
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.saved_steps import StepUnavailableError
 from consentry.model.tasks import wait_for_first
 from consentry.protocol.merging import check_exchange
+from consentry.protocol.releasing import are_origins_permitted
 from consentry.transport.interface import Peer
 
 # A session outlives its coordinating node by this time, so that a successor finds its outputs.
@@ -59,6 +64,7 @@ class Sessions:
         cancellations: Cancellations,
         runner: AttemptRunner,
         retained: RetainedInputs,
+        pieces: StepPieces,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
@@ -67,6 +73,7 @@ class Sessions:
         self._cancellations = cancellations
         self._runner = runner
         self._retained = retained
+        self._pieces = pieces
         self._sessions: dict[str, Session] = {}  # By session id
         self._leases: dict[str, _Lease] = {}  # By scheme id
 
@@ -94,6 +101,7 @@ class Sessions:
         location: Location | None = None,
     ) -> AsyncIterator[Session]:
         location = location or self._create_location()
+        access = StepAccess(self._pieces, execution, scheme.saved_steps)
         session = Session(
             self._resources,
             self._admission,
@@ -101,11 +109,13 @@ class Sessions:
             execution,
             scheme,
             location,
+            access,
             staged_inputs,
         )
         self._sessions[location.session_id] = session
         try:
-            yield session
+            with self._pieces.protect_pieces(execution.entry, scheme.run_id):
+                yield session
         finally:
             del self._sessions[location.session_id]
             await session.close()
@@ -129,10 +139,13 @@ class Sessions:
     async def _run_attempt(self, request: JoinRun, lease: _Lease) -> None:
         run = request.run
         entry = self._contracts.verify_contract(run.contract, run.contract.member)
+        origins = list_origins(request.scheme.saved_steps.values())
 
         async def hold_session(execution: Execution) -> None:
             if execution.conditions.min_group_size != request.scheme.min_group_size:
                 raise UnavailableError("a policy has changed min_group_size during the run")
+            if not are_origins_permitted(origins, execution.held.permits):
+                raise StepUnavailableError("an approver has withdrawn an origin during the run")
             async with self.open_session(execution, request.scheme, (), lease.location):
                 lease.is_open.set()
                 await wait_for_first([_wait_for_expiry(lease), self.watch_approvers(execution)])
@@ -141,7 +154,9 @@ class Sessions:
             # It waits in no queue: two runs that each wait for the other's node would never end.
             reservation.is_large = True
             async with self._cancellations.watch_run(entry.contract.requester, run.run_id):
-                await self._runner.run_attempt(entry, run, hold_session)
+                await self._runner.run_attempt(
+                    entry, run, hold_session, origin_ids=[item.origin_id for item in origins]
+                )
 
     def _get_lease(self, peer: Peer, session_id: str) -> _Lease:
         for lease in self._leases.values():

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from consentry.model.plan import STAGED_ROW_ID, Column
+from consentry.model.plan import STAGED_ROW_ID, Column, Step
 from consentry.model.stages import Distribution, Stage, StageInput, format_hash
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
@@ -19,7 +19,7 @@ from consentry.planner.expressions import (
     get_column_indexes,
     has_exact_equality,
 )
-from consentry.planner.lineage import Demand, demand_columns, trace_columns
+from consentry.planner.lineage import Demand
 from consentry.planner.relation_sql import format_relation
 from consentry.planner.relations import (
     Aggregate,
@@ -28,6 +28,7 @@ from consentry.planner.relations import (
     Limit,
     Project,
     Relation,
+    Saved,
     Stored,
     Window,
     list_relations,
@@ -35,7 +36,9 @@ from consentry.planner.relations import (
 )
 from consentry.planner.rewrites import unshare_scans
 from consentry.planner.stages.exchanges import Output, Read
+from consentry.planner.stages.expansions import trace_statements
 from consentry.planner.stages.placement import Placement
+from consentry.planner.stages.saved_steps import extract_steps
 
 _UNTRANSFERABLE_TYPES = (UNKNOWN_TYPE_PREFIX, NULL_TYPE, "AGGREGATE_STATE", "VARIANT")
 _EXACT_AGGREGATES = frozenset(
@@ -54,9 +57,13 @@ def format_statement(relation: Relation, names: Sequence[str]) -> str:
 
 
 class Assembler:
-    """`fragment_hashes` has the hash of each fragment that has one."""
+    """`fragment_hashes` has the hash of each fragment that has one. `steps` are by name."""
 
-    def __init__(self, placement: Placement, fragment_hashes: Mapping[str, str]) -> None:
+    def __init__(
+        self, placement: Placement, fragment_hashes: Mapping[str, str], steps: Mapping[str, Step]
+    ) -> None:
+        self._steps = steps
+        self.final_steps: list[Step] = []
         self.numbered_fragments: dict[str, None] = {}
         self.final_inputs: dict[str, None] = {}  # Names of fragments and stages
         self._demands: dict[Output, set[int]] = defaultdict(set)
@@ -66,11 +73,20 @@ class Assembler:
         for statement in placement.statements:
             relation, inputs = self._name_inputs(statement, None, is_single=True)
             self._record_demands(relation, inputs)
+            relation, final_steps = self._format_steps(relation)
+            self.final_steps += final_steps
             self.statements.append(relation)
             self.final_inputs |= dict.fromkeys(inputs)
         self._hashes = dict(fragment_hashes)
         drafts = [self._create_stage(output) for output in reversed(outputs)]
         self.stages = tuple(self._add_inputs(*draft) for draft in reversed(drafts))
+
+    def _format_steps(self, root: Relation) -> tuple[Relation, tuple[Step, ...]]:
+        root, extracted = extract_steps(root, self._steps)
+        return root, tuple(
+            structs.replace(step, sql=format_statement(rows, [c.name for c in step.columns]))
+            for step, rows in extracted
+        )
 
     def _get_source_name(self, read: Read) -> str:
         return read.name if read.output is None else self._names[read.output]
@@ -99,7 +115,7 @@ class Assembler:
         return rewrite_relations(root, name_read), inputs
 
     def _record_demands(self, root: Relation, inputs: Mapping[str, Read]) -> dict[Relation, Demand]:
-        demands = trace_columns({root: demand_columns(range(len(root.types)))})
+        demands = trace_statements(Relation((root,)))
         for leaf in list_relations([root]):
             if isinstance(leaf, Stored):
                 read = inputs[leaf.name]
@@ -133,16 +149,21 @@ class Assembler:
                 [format_key(key, lambda i: f"CAST(c{i} AS {relation.types[i]})") for key in keys],
                 list(expressions) if output.hash_keys.spreads_nulls else (),
             )
+        statement, steps = self._format_steps(root)
         stage = Stage(
             name,
             (),
-            format_statement(root, list(expressions)),
+            format_statement(statement, list(expressions)),
             columns,
             self._hashes.get(name),
             all(_is_deterministic(item, demands[item]) for item in list_relations([root])),
             round(output.byte_count),
+            steps,
         )
-        return stage, inputs, output.probe
+        # Each share of a divided input would save all rows of a step that does not read it.
+        saved = (item for item in list_relations([output.relation]) if isinstance(item, Saved))
+        is_divisible = all(output.probe in list_relations([item]) for item in saved)
+        return stage, inputs, output.probe if is_divisible else None
 
     def _add_inputs(self, stage: Stage, inputs: dict[str, Read], probe: Read | None) -> Stage:
         items = []

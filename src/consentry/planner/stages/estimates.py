@@ -48,11 +48,16 @@ def estimate_row_bytes(types: Iterable[str]) -> int:
 
 
 class RowEstimator:
-    def __init__(self, fragments: Iterable[Fragment], fragment_bytes: Mapping[str, int]) -> None:
-        self._fragment_row_counts = {
+    def __init__(
+        self,
+        fragments: Iterable[Fragment],
+        fragment_bytes: Mapping[str, int],
+        step_row_counts: Mapping[str, int],
+    ) -> None:
+        self._stored_row_counts = {
             item.name: fragment_bytes[item.name] / estimate_row_bytes(c.type for c in item.columns)
             for item in fragments
-        }
+        } | dict(step_row_counts)
         self._row_counts: dict[Relation, float] = {}
 
     def estimate(self, relation: Relation) -> float:
@@ -67,7 +72,7 @@ class RowEstimator:
         counts = list(map(self.estimate, relation.inputs))
         match relation:
             case Stored():
-                return self._fragment_row_counts[relation.name]
+                return self._stored_row_counts[relation.name]
             case SizedProject():
                 return relation.row_count
             case Values():

@@ -25,6 +25,7 @@ from consentry.planner.relations import (
     Project,
     Recursion,
     Relation,
+    Saved,
     SetOperation,
     Sort,
     Values,
@@ -42,7 +43,10 @@ from consentry.planner.stages.recursions import unroll_recursion
 
 def trace_statements(root: Relation) -> dict[Relation, Demand]:
     """Return the demand on each relation. The inputs of `root` are the statements of a plan."""
-    return trace_columns({item: demand_columns(range(len(item.types))) for item in root.inputs})
+    # A step also saves its hidden columns, by which a later run measures groups.
+    steps = (item.inputs[0] for item in list_relations([root]) if isinstance(item, Saved))
+    outputs = (*root.inputs, *steps)
+    return trace_columns({item: demand_columns(range(len(item.types))) for item in outputs})
 
 
 def find_recursive_terms(root: Relation) -> set[Relation]:

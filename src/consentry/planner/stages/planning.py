@@ -7,7 +7,15 @@ from dataclasses import replace
 import duckdb
 from msgspec import structs
 
-from consentry.model.plan import GROUP_SIZE, STAGED_ROW_ID, Column, Fragment, PlanRequest, Query
+from consentry.model.plan import (
+    GROUP_SIZE,
+    STAGED_ROW_ID,
+    Column,
+    Fragment,
+    PlanRequest,
+    Query,
+    ReusedStep,
+)
 from consentry.model.stages import (
     RECURSION_PREFIX,
     FragmentKeys,
@@ -27,7 +35,7 @@ from consentry.planner.expressions import (
 from consentry.planner.group_checks import CHECK_COLUMN_NAMES
 from consentry.planner.group_sizes import append_size
 from consentry.planner.join_order import order_joins
-from consentry.planner.planning import Draft, Planner
+from consentry.planner.planning import Draft, Planner, match_steps
 from consentry.planner.predicates import is_hashable, is_key_equality
 from consentry.planner.relations import (
     Aggregate,
@@ -52,6 +60,7 @@ from consentry.planner.stages.expansions import expand_operators
 from consentry.planner.stages.keys import get_partition_keys, trace_keys
 from consentry.planner.stages.partitionings import HashKeys
 from consentry.planner.stages.placement import FragmentFacts, PlacementSearch
+from consentry.planner.stages.saved_steps import describe_step, list_reused_relations, name_steps
 
 _RELATION_COUNT_MAX = 1000
 _SPREAD_COLUMN_COUNT_MAX = 4
@@ -82,14 +91,14 @@ class _Sources:
         self._fragments = planner.scan_fragments
         self.plan = planner.assemble_plan(planner.aggregated_drafts)
         roots = tuple(r for draft in planner.aggregated_drafts for r in (draft.root, *draft.checks))
-        relations = list_relations([self.replace_scans(Relation(roots))])
+        relations = list_relations([self.replace_scans(Relation(roots), keeps_steps=False)])
         self._leaves = {item.name: item for item in relations if isinstance(item, Stored)}
         self._subjects = {self._fragments.get_name(s): s.table.subject for s in list_scans(*roots)}
         self._keys = {item.name: self._list_columns(item) for item in self.plan.fragments}
         for relation in relations:
             self._add_derived_keys(relation)
 
-    def replace_scans(self, root: Relation) -> Relation:
+    def replace_scans(self, root: Relation, *, keeps_steps: bool) -> Relation:
         """Also replace the relations that only mark a role in the statement."""
 
         def rewrite(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
@@ -102,7 +111,7 @@ class _Sources:
                     return Filter((stored,), tuple(filters)) if filters else stored
                 case Domain():
                     return Aggregate(inputs, relation.expressions, ())
-                case Saved():
+                case Saved() if not keeps_steps:
                     return inputs[0]
             return replace(relation, inputs=inputs)
 
@@ -175,18 +184,26 @@ def _iter_keys(relation: Relation) -> Iterator[Expression]:
 
 def _create_stage_plan(request: StageRequest) -> StagePlan:
     planner = Planner(request.request)
-    drafts = planner.aggregated_drafts
+    drafts, reused_steps = planner.aggregated_drafts, tuple[ReusedStep, ...]()
+    if request.reuse is not None:
+        drafts, reused_steps = match_steps(planner, request.reuse)
     statements = [item for draft in drafts for item in _list_statements(draft, request)]
     if len(list_relations(statements)) > _RELATION_COUNT_MAX:
         raise UnsupportedError(f"the plan has more than {_RELATION_COUNT_MAX} relations")
     sources, fragment_bytes = _Sources(planner), dict(request.fragment_bytes)
-    fragments = sources.plan.fragments
-    estimator = RowEstimator(fragments, fragment_bytes)
-    root = sources.replace_scans(simplify_row_counts(Relation(tuple(statements))))
+    plan = planner.assemble_plan(drafts, reused_steps) if reused_steps else sources.plan
+    fragments, steps = plan.fragments, {step.name: step for step in plan.steps}
+    root = simplify_row_counts(Relation(tuple(statements)))
+    root = sources.replace_scans(root, keeps_steps=True)
+    reused = list_reused_relations(root, reused_steps)
+    sizes = {item.step.name: request.step_sizes[item.step.candidate_index] for item in reused}
+    row_counts = {name: size.row_count for name, size in sizes.items()}
+    estimator = RowEstimator(fragments, fragment_bytes, row_counts)
     root = expand_operators(
         order_joins(root, estimator.estimate), estimator, dict(request.integers)
     )
     facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in fragments}
+    facts |= {name: describe_step(size) for name, size in sizes.items()}
     placement = PlacementSearch(root, facts, estimator, request.bucket_count).find_placement()
     choices = placement.exchanges.choices
     layouts = tuple(sources.create_layout(f, choices.get(f.name, _NO_HASH)) for f in fragments)
@@ -195,18 +212,17 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
         for fragment, layout in zip(fragments, layouts, strict=True)
         if layout.key_indexes
     }
-    assembler = Assembler(placement, hashes)
-    relations, steps, queries = iter(assembler.statements), [], []
-    for draft in drafts:
-        for step in draft.steps.values():
-            sql = format_statement(next(relations), [column.name for column in step.columns])
-            steps.append(structs.replace(step, sql=sql))
-        queries.append(_format_query(draft, relations, request.measures_groups))
+    assembler = Assembler(placement, hashes, steps)
+    saved = [*assembler.final_steps, *(step for item in assembler.stages for step in item.steps)]
+    if sorted(step.name for step in saved) != sorted(steps):
+        raise UnsupportedError("a step is not saved by exactly one stage")
+    relations = iter(assembler.statements)
     final = structs.replace(
-        sources.plan,
+        plan,
         fragments=tuple(item for item in fragments if item.name in assembler.final_inputs),
-        queries=tuple(queries),
-        steps=tuple(steps),
+        queries=tuple(_format_query(item, relations, request.measures_groups) for item in drafts),
+        steps=tuple(assembler.final_steps),
+        reused_steps=tuple(item for item in reused_steps if item.name in assembler.final_inputs),
         key_flows=(),
     )
     return StagePlan(
@@ -216,22 +232,21 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
         tuple(name for name in assembler.final_inputs if name not in facts),
         tuple(assembler.numbered_fragments),
         duckdb.__version__,
+        tuple(reused),
     )
 
 
-def _list_statements(draft: Draft, request: StageRequest) -> list[Relation]:
-    """Return what the last stage evaluates for `draft`: its steps, its query, then its checks."""
+def _list_statements(draft: Draft, request: StageRequest) -> tuple[Relation, ...]:
+    """Return what the last stage evaluates for `draft`: its query, then its checks."""
     if not draft.has_generated_steps or (request.measures_groups and draft.has_size_query):
         raise UnsupportedError("a step or a measured query has no generated SQL")
-    saved = {item.label: item for item in list_relations([draft.root]) if isinstance(item, Saved)}
-    statements = [Project((saved[label],), saved[label].columns) for label in draft.steps]
     column_count = len(draft.query.bound.columns)
     query: Relation = Project((draft.root,), draft.root.columns[:column_count])
     if not request.measures_groups:
-        return [*statements, query]
+        return name_steps(draft, [query])
     if draft.size is not None:
         query = append_size(draft.root, column_count, draft.size)
-    return [*statements, query, *(Project((check,), check.columns) for check in draft.checks)]
+    return name_steps(draft, [query, *(Project((item,), item.columns) for item in draft.checks)])
 
 
 def _format_query(draft: Draft, relations: Iterator[Relation], measures_groups: bool) -> Query:

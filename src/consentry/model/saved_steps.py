@@ -1,0 +1,37 @@
+"""The stored pieces of a saved step, and the ways in which reading them fails."""
+
+from msgspec import Struct
+
+from consentry.model.errors import ConsentryError
+
+
+class StepPiece(Struct, frozen=True, array_like=True):
+    """The rows of a step that one query wrote, as encrypted files on one node of the escrow."""
+
+    piece_id: str
+    node_index: int
+    row_count: int
+    stripe_bytes: tuple[int, ...]  # The size of each file
+
+    @property
+    def byte_count(self) -> int:
+        return sum(self.stripe_bytes)
+
+    def list_stripe_names(self) -> list[str]:
+        return [format_stripe_name(self.piece_id, i) for i in range(len(self.stripe_bytes))]
+
+
+class StepUnavailableError(ConsentryError):
+    """A piece cannot be read now. No other node has it, so the run must do without its step."""
+
+    code = "step_unavailable"
+
+
+class DamagedStepError(StepUnavailableError):
+    """A piece is missing or fails authentication."""
+
+    code = "step_damaged"
+
+
+def format_stripe_name(piece_id: str, stripe_index: int) -> str:
+    return f"{piece_id}/{stripe_index}"
