@@ -27,8 +27,10 @@ Owners see which request follows: one bit about the others' rows, which a crafte
 it, and an undeclared check does not run, so a stored contract has none. Each permit says whether its issuer limits
 the columns of a table that is read. That, or any minimum group size, turns the check off.
 
-The bit is the choice between two requests, and has no release record of its own. Both requests appear in the owner's
-audit trail. A holder that is paused across a revocation can still send one, which the owner refuses.
+The bit is the choice between two requests. At first it had no record of its own. The escrow now logs a `key_check`
+release for each owner, under the usual guard, in one append that overlaps the first round of requests. A holder that is
+paused across a revocation can still send such a request, which the owner refuses. Making a fence wait for it was rejected: an
+escrow's outage would then block the revocation of every join, to withhold one declared bit.
 
 A join that also equates `_owner`, or that reads one owner's tables, needs no check and discloses nothing.
 
@@ -81,3 +83,14 @@ The escrow knows no size before its first request, so each owner adds one bit to
 the other owners receive. It is false under a column limit or a group size, and depends on no filter or value. The first version sent it
 also for a check that the contract did not declare. It is now part of that declaration. Owners can tell from the absence of a
 proof request that all of these tables are small. Remembering failed checks at the escrow was rejected: it carries a bit from one contract to another.
+
+That bit is a flow too, and had no record. The options for one:
+
+| Option | Verdict |
+|---|---|
+| Remove the bit | Returns the 52 ms to tiny analyses |
+| Send it as an estimate, after all permits | Every large speculative join would pay a round trip and a sync at each owner. Not built |
+| A `target_size` record in the permit's append | Chosen. No further sync. The bit can still precede another approver's refusal, which the guarantees state |
+
+The first requests of a speculative check already depend on these bits, so its `key_check` records precede them. That costs
+one sync at the escrow, also if all tables are small.

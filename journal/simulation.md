@@ -128,7 +128,8 @@ within the limit is delivered each time, and a larger one is refused each time a
 **P4, seed 431925, in the product: a fetch succeeded after it was refused as `no_trusted_escrow`.** A fetch
 asked for permits for an announced result, before the run's commit. An owner had ceased to trust that escrow and
 refused. The run then committed the result of its second escrow, which the owner trusted. The gateway now reports a
-refusal only once that result is the run's outcome. The regression test is the seed, which a code change may invalidate.
+refusal only once that result is the run's outcome. The regression test was the seed, which any code change could
+invalidate. It is now a scenario that delays the first escrow's reply, and it must fail when that wait is removed.
 
 **P3, seeds 431224, 501217 and 530871, in the checker: a decided contract is `suspended`.** A rule approved the
 contract first, so the officer's call returned the rule's decision. A later policy removed the rule. The decision is

@@ -23,6 +23,13 @@ to a table. A restored part would have been deleted 31 days after its first remo
 later. The catalog version therefore lists restored snapshots, and records up to when retention has collected.
 A deletion forbids the restoration even if it matched no row, because the replaced data may hold the rows.
 
+A purge first only deleted files. A scan that had opened them kept sending, and a run that had pinned the snapshot could
+still start from a saved step until the escrow had deleted it. A purge is now a `revoke` of one `purged/<snapshot>` key per
+snapshot. Each execution permit has its pinned snapshots' keys in its guard, and the purge closes the open ones.
+Guarding only the releases was cheaper to wire, but a run that reuses a step has no release. A new revocation scope would have
+reused more code, but would put hundreds of revocations into the audit trail for one command. The simulator detects the
+removal of either half.
+
 Rewrites happen before the change takes its turn. If a load wins meanwhile, only its parts are added to the work.
 
 An erasure does not fence running attempts, as a revocation does: a run that has received the rows may finish.
