@@ -5,7 +5,7 @@ the deletion.
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from functools import partial
 
 from consentry.consent.decisions import get_decision_prefix
@@ -28,6 +28,7 @@ from consentry.transport.hedging import call_member
 from consentry.transport.interface import Request
 
 _SWEEP_INTERVAL_SECONDS = 60.0
+_READ_DECISION_COUNT_MAX = 256  # The cells of any other contract are sent again
 _TAKEOVER_SECONDS = 2.0  # Per node index, so that usually one node collects the receipts
 
 
@@ -50,12 +51,17 @@ class RetentionTerms:
         interval_seconds = (1 + resources.environment.node.index) * _SWEEP_INTERVAL_SECONDS
         resources.tasks.start_periodic(interval_seconds, self._start_sweeps)
 
-    def get_state(self) -> OwnerState:
+    async def read_state(self, contract_ids: Iterable[str] = ()) -> OwnerState:
+        """Also read those decisions of `contract_ids` that have yet to reach this replica."""
         ledger = self._resources.ledger
+        prefixes = map(get_decision_prefix, dict.fromkeys(contract_ids))
+        missing = [prefix for prefix in prefixes if ledger.get_last_local(prefix) is None]
+        found = await ledger.read_last(missing[:_READ_DECISION_COUNT_MAX]) if missing else {}
         policy = self._policies.get_known_policy(ledger.get_last_local(POLICY_PREFIX))
 
         def find_decision(contract_id: str) -> DecisionRecord | None:
-            record = ledger.get_last_local(get_decision_prefix(contract_id))
+            prefix = get_decision_prefix(contract_id)
+            record = ledger.get_last_local(prefix) or found.get(prefix)
             return None if record is None else decode(record.value, DecisionRecord)
 
         return OwnerState(
@@ -122,7 +128,7 @@ class RetentionTerms:
         resources = self._resources
         list_objects = partial(call_member, resources.transport, escrow, ListRetainedInputs())
         objects = await retry_while_unavailable(resources.environment.random, list_objects)
-        state = self.get_state()
+        state = await self.read_state()
 
         def has_ended(item: RetainedInput) -> bool:
             decision = state.find_decision(item.contract_id)

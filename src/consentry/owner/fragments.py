@@ -83,7 +83,8 @@ class FragmentSender:
             notes: list[RetentionNote | None] = [None] * len(scans)
             for index, item in enumerate(request.inputs):
                 if index in terms and not (estimates or buckets):
-                    state, scan = self._terms.get_state(), scans[index]
+                    origin_ids = (cells.contract_id for cells in item.cells or ())
+                    state, scan = await self._terms.read_state(origin_ids), scans[index]
                     cells = create_cell_release(
                         resources, state, contract, released, attempt, terms[index], item, scan
                     )
