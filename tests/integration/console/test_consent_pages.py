@@ -2,8 +2,9 @@ import pyarrow
 from playwright.sync_api import expect
 
 from consentry.devtools.demo import approve_when_pending
-from tests.integration.consent.helpers import wait_for_review, wait_until
+from tests.integration.consent.helpers import apply_as_both_officers, wait_for_review, wait_until
 from tests.integration.console.actions import click, download_file, submit_contract
+from tests.integration.console.conftest import POLICY
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>bold</b>'
 SQL = """SELECT a.country, t.channel, count(*) AS transfer_count, sum(t.amount) AS total
@@ -217,6 +218,21 @@ def test_revocation_progress_and_reinstatement(alliance, open_console, save_scre
     click(page, "Reinstate…")
     click(page, "Reinstate")
     expect(row).to_contain_text("Reinstated")
+
+
+def test_officer_revokes_retention_from_the_holdings(alliance, open_console):
+    names = {"columns": ["*"], "escrows": ["*"], "purposes": ["*"]}
+    entry = {"table": "accounts", "retention": "1h", **names}
+    apply_as_both_officers(alliance, "bank_04", POLICY | {"retained_inputs": [entry]})
+    run = submit_contract(alliance, "SELECT country FROM bank_04.accounts", owners=["bank_04"])
+    row_count = run.fetch_result().num_rows
+    page = open_console("bank_04", "officer", "#/holdings")
+    page.get_by_role("row", name="Cells of country").get_by_role("link", name="Revoke").click()
+    click(page, "Revoke now")
+    expect(page.get_by_role("row", name="accounts")).to_contain_text("Acknowledged")
+    officer = alliance.connect("bank_04", "officer")
+    wait_until(lambda: all(item.kind != "retained_input" for item in officer.list_holdings(1000)))
+    assert run.fetch_result().num_rows == row_count
 
 
 def test_officer_sees_which_join_keys_leave(alliance, open_console, save_screenshot):

@@ -8,13 +8,20 @@ from consentry.consent.messages import DeleteDerivedData, StopAttempts
 from consentry.consent.retained_inputs import ListRetainedInputs
 from consentry.escrow.objects import RETAINED_GROUP
 from consentry.model.consent import Scope
+from consentry.model.errors import ConsentryError
 from tests.simulation.alliance.cells import OBJECT_BYTES
 from tests.simulation.alliance.consents import RETENTION_SECONDS
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.escrow_mutations import group_mutations
 from tests.simulation.alliance.scenarios import delay_requests, start_workload
 from tests.simulation.alliance.test_deletion import list_receipted_objects
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, RETAINING_POLICY
+from tests.simulation.alliance.workload import (
+    ESCROW,
+    INITIAL_POLICY,
+    OWNERS,
+    REQUESTER,
+    RETAINING_POLICY,
+)
 from tests.simulation.mutation import Edit
 
 OWNER = OWNERS[0]
@@ -23,9 +30,9 @@ _DELETION_SECONDS = 150.0  # Covers a sweep that repeats a deletion
 
 
 @contextlib.asynccontextmanager
-async def _start_retaining(seed, replicated_members=(), is_warm=True):
+async def _start_retaining(seed, replicated_members=(), is_warm=True, has_stages=False):
     """Only `OWNER` allows retention."""
-    async with start_workload(seed, replicated_members) as workload:
+    async with start_workload(seed, replicated_members, has_stages) as workload:
         workload.world.slow_work_probability = 0.0
         await workload.officers[OWNER].apply_policy(RETAINING_POLICY)
         if is_warm:
@@ -229,7 +236,88 @@ async def fill_disk(seed):
         world.require(len(machine.cell_store.objects) == 2, "quota", "the quota is not kept")
 
 
+async def use_cells_in_stages(seed):
+    """Each node loads its share. Then one fails, or the term ends, while the shares are loaded."""
+    async with _start_retaining(seed, [ESCROW, *OWNERS], has_stages=True) as workload:
+        world, officer = workload.world, workload.officers[OWNER]
+        fill_count = world.counts["retained cell sets"]
+        assert await _run_analysis(workload) >= world.storages[OWNER].part_count
+        assert world.counts["retained cell sets"] == fill_count
+        assert not world.counts["cell sets read for another node"]
+
+        def inject_fault(machines):
+            if seed % 2:
+                workload.start(officer.revoke(_RETENTION))
+            else:
+                machines[0].crash()
+
+        workload.add_trigger("load", 1, inject_fault)
+        await _run_analysis(workload)
+        await world.boot_all()
+        if seed % 2:
+            await asyncio.sleep(_DELETION_SECONDS)
+            _require_deleted(workload, lambda cells: True)
+
+
+async def _run_on_other_node(workload):
+    """Return the number of sets that a run reused on a node that has none."""
+    world = workload.world
+    [holder] = [item for item in world.list_machines(ESCROW) if item.cell_store.objects]
+    await asyncio.sleep(1.0)
+    world.network.cut_links.update(
+        (item.node, holder.node) for item in world.list_machines(REQUESTER)
+    )
+    return await _run_analysis(workload)
+
+
+async def use_cells_of_other_node(seed):
+    """That node is healthy, has damaged cells, or fails or deletes them while it is asked."""
+    async with _start_retaining(seed, [ESCROW]) as workload:
+        world, object_ids = workload.world, set(_list_objects(workload))
+        [holder] = [item for item in world.list_machines(ESCROW) if item.cell_store.objects]
+
+        def inject_fault(machines):
+            if seed % 4 == 1:
+                holder.cell_store.corrupt_ids.update(object_ids)
+            elif seed % 4 == 2:
+                holder.crash()
+            elif seed % 4 == 3:
+                world.slow_work_probability = 1.0
+                workload.start(workload.officers[OWNER].revoke(_get_first_contract(workload)))
+
+        workload.add_trigger("load", 1, inject_fault)
+        assert await _run_on_other_node(workload)
+        await world.boot_all()
+        await asyncio.sleep(_DELETION_SECONDS if seed % 4 == 3 else 1.0)
+        if seed % 4 == 0:
+            assert world.counts["cell sets read for another node"]
+            assert set(_list_objects(workload)) == object_ids
+        elif seed % 2:
+            is_deleted = object_ids.isdisjoint(_list_objects(workload))
+            world.require(is_deleted, "deletion", "damaged or revoked cells remain")
+
+
+async def fetch_cells_as_requester(seed):
+    """Another member repeats a request that the escrow's nodes send to each other."""
+    async with _start_retaining(seed, [ESCROW]) as workload:
+        [requester], repetitions = workload.world.list_machines(REQUESTER), []
+
+        async def repeat_request(sender):
+            workload.world.network.cut_links.clear()
+            for stream in [item for item in sender.engine.streams if item.is_exchange]:
+                repetitions.append(stream)
+                with contextlib.suppress(ConsentryError):
+                    await requester.engine.create_workspace().pull(sender.node, stream.request)
+
+        workload.add_trigger("exchange", 1, lambda nodes: workload.start(repeat_request(nodes[0])))
+        await _run_on_other_node(workload)
+        assert repetitions
+
+
 RETENTION_SCENARIOS = [
+    use_cells_in_stages,
+    use_cells_of_other_node,
+    fetch_cells_as_requester,
     use_cells_under_other_terms,
     expire_cells,
     use_cells_before_their_deletion,
@@ -247,6 +335,33 @@ _TERMS = "policy.retention:iter_terms"
 _STORE = "escrow.retained_inputs:RetainedInputs"
 
 MUTATIONS = {
+    **group_mutations(
+        use_cells_in_stages,
+        share_has_other_parts=[
+            Edit("owner.scans:create_release_scan", "if part.blob_id in part_ids", "")
+        ],
+        share_not_awaited=[
+            Edit(
+                "escrow.stages.scheme:Scheme.list_producer_buckets", "candidates[0]", "STAGED_ROWS"
+            )
+        ],
+    ),
+    **group_mutations(
+        use_cells_of_other_node,
+        damaged_cells_of_other_node_kept=[
+            Edit(f"{_STORE}._handle_fetch", "self.delete_damaged_objects", "list")
+        ],
+    ),
+    **group_mutations(
+        fetch_cells_as_requester,
+        cells_leave_the_escrow=[
+            Edit(
+                f"{_STORE}._handle_fetch",
+                "resources.environment.node, stream",
+                "stream.peer, stream",
+            )
+        ],
+    ),
     **group_mutations(
         use_cells_under_other_terms,
         cells_retained_for_any_purpose=[

@@ -9,6 +9,11 @@ import {
 } from "../components/widgets.js";
 import { hasRole, session } from "../core/session.js";
 
+function createRevokeAction({ kind, tables, contract_id }) {
+  if (kind !== "retained_input") return createRevokeLink("contract", contract_id, "Revoke…");
+  return createRevokeLink("retention", tables[0], "Revoke retention…");
+}
+
 const COLUMNS = [
   ["Object", (holding) => holding.label, "wide"],
   ["Kind", (holding) => createBadge(holding.kind)],
@@ -16,10 +21,7 @@ const COLUMNS = [
   ["From our tables", (holding) => holding.tables.join(", ")],
   ["Contract", (holding) => createContractLink(holding.contract_id)],
   ["Expires", (holding) => createTime(holding.expires_at)],
-  [
-    "Action",
-    (holding) => hasRole("officer") && createRevokeLink("contract", holding.contract_id, "Revoke…"),
-  ],
+  ["Action", (holding) => hasRole("officer") && createRevokeAction(holding)],
 ];
 
 export async function renderPage({ signal }) {
