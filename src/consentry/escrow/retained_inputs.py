@@ -200,9 +200,9 @@ class RetainedInputs:
         self.record_uses(object_ids)
         priority = Priority(request.requester, request.run_bytes)
         cells = resources.engine.cells
-        self.delete_damaged_objects(
-            await cells.send_cells(stream, request.columns, request.reads, priority)
-        )
+        if damaged_ids := await cells.send_cells(stream, request.columns, request.reads, priority):
+            self.delete_damaged_objects(damaged_ids)
+            raise UnavailableError(f"the cells at {resources.environment.node} are damaged")
 
     async def _handle_listing(
         self, peer: Peer, request: ListRetainedInputs
