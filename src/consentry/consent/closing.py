@@ -100,6 +100,7 @@ class PermitCloser:
         self._closures: list[tuple[str, ClosureRoute]] = []  # Key and route; not recorded yet
         self._all_closed = asyncio.Event()
         self._tasks = TaskSet()
+        self.last_peer: str | None = None  # Whose answer has most recently closed a permit
         self._apply_rules(entries)
 
     @property
@@ -225,7 +226,10 @@ class PermitCloser:
                     if batch := list(filter(query.is_pending, batch)):
                         await ask(query, batch)
                         query.error = ""
+                        open_count = self.open_count
                         self._apply_rules(batch)
+                        if self.open_count < open_count:
+                            self.last_peer = query.peer
             except ConsentryError as error:
                 query.error = str(error)[:_ERROR_LENGTH_MAX]
             else:

@@ -1,6 +1,7 @@
 """Revocation: records it, closes every permit that it covers, then acknowledges it."""
 
 import asyncio
+import logging
 import re
 from dataclasses import dataclass, field
 
@@ -38,6 +39,9 @@ REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
 _RESUME_DELAY_SECONDS = 1.0
 _LIST_LIMIT = 1000
+_SLOW_SECONDS = 0.5
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -299,11 +303,14 @@ class Revocations:
         resources = self._resources
         ledger, random = resources.ledger, resources.environment.random
         value = decode(record.value, ScopeRecord)
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
         # Always `revoke`: an `append` followed by a `read` could miss a permit.
         with ledger.expedite_operations():
             permits = await retry_while_unavailable(
                 random, lambda: ledger.revoke(record, PERMIT_GROUP)
             )
+        recorded_at = get_time()
         covered = select_covered(permits, value.target)
         progress.permit_count = len(covered)
         progress.closer = PermitCloser(
@@ -317,6 +324,7 @@ class Revocations:
         waits = [self._older_attempts.wait_until_closed(), self._witnesses.publish()]
         recovery_checks = resources.tasks.start(gather_or_cancel(waits))
         records = await progress.closer.close_permits()
+        closed_at = get_time()
         await recovery_checks
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
         records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
@@ -324,6 +332,17 @@ class Revocations:
         with ledger.expedite_operations():
             await retry_while_unavailable(random, lambda: ledger.append(records))
         resources.tasks.start(self._holdings.request_deletions(value.target))
+        if get_time() - started_at > _SLOW_SECONDS:
+            _logger.warning(
+                "the revocation of %s was slow: recording=%.2f s, closing=%.2f s, "
+                "acknowledgment=%.2f s, permit_count=%d, last_peer=%s",
+                value.target.scope,
+                recorded_at - started_at,
+                closed_at - recorded_at,
+                get_time() - closed_at,
+                len(covered),
+                progress.closer.last_peer,
+            )
 
 
 def _normalize_scope(scope: Scope) -> Scope:

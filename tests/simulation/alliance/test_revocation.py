@@ -1,6 +1,7 @@
 """A revocation costs a call per peer, and a copy of its request undoes no reinstatement."""
 
 import asyncio
+import re
 from dataclasses import replace
 from unittest import mock
 
@@ -73,11 +74,12 @@ def test_fences_do_not_wait_one_loop_iteration_per_contract(monkeypatch):
     run_simulation(run_scenario())
 
 
-def test_repeated_call_joins_the_running_request(monkeypatch):
+def test_repeated_call_joins_the_running_request(monkeypatch, caplog):
     slow_computations(monkeypatch, 30)
 
     async def run_scenario():
         async with start_workload(0) as workload:
+            workload.world.slow_work_probability = 0.0
             await submit_draft(workload)
             await asyncio.sleep(1)
             delay_requests(workload, StopAttempts, FenceAttempts, seconds=2.0)
@@ -98,6 +100,8 @@ def test_repeated_call_joins_the_running_request(monkeypatch):
                 await revoke(0.2)
             assert error_info.value.recorded
             assert (await revoke(5.0)).state == "acknowledged"
+            [message] = [text for text in caplog.messages if "was slow" in text]
+            assert re.search(rf"closing=2\.0\d s, .* permit_count=1, last_peer={ESCROW}/0", message)
 
     run_simulation(run_scenario())
 
