@@ -18,12 +18,12 @@ _ESCROW = "bank_04"
 _PARTITION_BYTES = {"bank_02": 800, "bank_03": 60_000}
 _LARGE_PART_BYTES = 50_000
 _RULE = {"name": "all", "when": "true", "action": "approve", "allow_join_keys": True}
-# Plain runs use what earlier queries left in the escrow. Other runs get fresh releases.
+# Runs of this purpose use what earlier queries left in the escrow. Others get fresh releases.
 _RETAINED_PURPOSE = "retained_comparison"
 _RETENTION = {
     "table": "*",
     "columns": ["*"],
-    "escrows": [_ESCROW],
+    "escrows": ["*"],
     "purposes": [_RETAINED_PURPOSE],
     "retention": "1h",
 }
@@ -108,9 +108,13 @@ class AllianceTarget:
         if len(statement.sql) % self._partition_period:
             return []
         is_large = any(name in statement.sql for name in self._large_tables)
-        run, table = self._run_contract(statement, escrows=[list(_PARTITION_BYTES)[is_large]])
-        is_partitioned = any("buckets" in r.details for r in list_releases(self._alliance, run))
-        return [Run(table, is_mode_used=is_partitioned)]
+        escrows = [list(_PARTITION_BYTES)[is_large]]
+        run, table = self._run_contract(statement, escrows=escrows)
+        if not any("buckets" in item.details for item in list_releases(self._alliance, run)):
+            return [Run(table, is_mode_used=False)]
+        # The escrow hashes the cells of the owners that let it retain them.
+        _, retained = self._run_contract(statement, escrows=escrows, purpose=_RETAINED_PURPOSE)
+        return [Run(table), Run(retained)]
 
     def run_with_local_joins(self, statement):
         """Running nodes apply them in every plain run."""
