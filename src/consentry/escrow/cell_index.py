@@ -23,9 +23,6 @@ class CellIndex:
         self._local_node = local_node
         self._sets: dict[str, dict[str, dict[str, list[HeldSet]]]] = {}  # By owner, table and part
 
-    def has_cells(self, owner: str) -> bool:
-        return any(self._sets.get(owner, {}).values())
-
     def iter_sets_by_part(
         self, owner: str, table: str, part_ids: Sequence[str]
     ) -> Iterator[Sequence[HeldSet]]:

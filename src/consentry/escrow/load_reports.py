@@ -10,7 +10,6 @@ from consentry.escrow.admission import Admission
 from consentry.escrow.executions import Executions
 from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import GetNodeLoad, Level, NodeLoad, Offer, ProbeEscrow
-from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.saved_steps import SavedSteps
 from consentry.model.errors import PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
@@ -34,14 +33,12 @@ class LoadReports:
         admission: Admission,
         executions: Executions,
         saved_steps: SavedSteps,
-        retained: RetainedInputs,
     ) -> None:
         self._resources = resources
         self._policies = policies
         self._admission = admission
         self._executions = executions
         self._saved_steps = saved_steps
-        self._retained = retained
         # The time, the run id and the offered node
         self._offers: deque[tuple[float, str, NodeId]] = deque(maxlen=_OFFER_COUNT_MAX)
 
@@ -101,11 +98,7 @@ class LoadReports:
 
     def _has_inputs(self, requester: str, probe: ProbeEscrow) -> bool:
         """Return whether the run may share data with earlier or concurrent runs at this escrow."""
-        return (
-            probe.saves_steps
-            or self._saved_steps.has_steps(requester, probe.approvers)
-            or any(map(self._retained.index.has_cells, probe.approvers))
-        )
+        return probe.saves_steps or self._saved_steps.has_steps(requester, probe.approvers)
 
     def _count_offers(self, node: NodeId) -> int:
         oldest_time = asyncio.get_running_loop().time() - _OFFER_SECONDS

@@ -47,7 +47,7 @@ def start_escrow(
     )
     executions = Executions(resources, contracts, policies, cancellations, jobs, saved_steps)
     executions.start()
-    LoadReports(resources, policies, admission, executions, saved_steps, retained).start()
+    LoadReports(resources, policies, admission, executions, saved_steps).start()
     cancellations.start()
     sessions.start()
     ResultSender(resources, attempts, releases).start()
