@@ -30,7 +30,7 @@ from bench.reference.driver import PASS_KINDS, Load, run_pass
 from bench.reference.faults import FAULT_KINDS
 from bench.reference.records import list_pass_paths, read_pass, read_usage
 from bench.reference.report import BANK_MBIT_S, summarize_pass, summarize_revocations
-from bench.reference.trino_replay import replay_pass
+from bench.reference.trino_replay import replay_passes
 from bench.reference.workload import select_templates
 from bench.report import Report, format_report, log_progress
 from consentry.devtools.alliance import LocalAlliance
@@ -392,16 +392,18 @@ def report_passes(**options: Any) -> None:
 
 
 @main.command("trino")
-@click.argument("pass_path", type=_path)
+@click.argument("pass_paths", type=_path, nargs=-1, required=True)
 @click.option("--trino-home", type=_path, required=True, help="Conda environment of trino-server.")
 @click.option("--warm-up", "warm_up_count", default=300, help="Untimed analyses, run first.")
 @_cache
 @_threads
-def replay_on_trino(pass_path: Path, **options: Any) -> None:
-    """Replay the pass in the file PASS_PATH on Trino, and check its results."""
-    report = replay_pass(read_pass(pass_path), **options)
-    click.echo(format_report(report))
-    if report["differences"]:
+def replay_on_trino(pass_paths: list[Path], **options: Any) -> None:
+    """Replay the passes in the files PASS_PATHS on one Trino server, and check its results."""
+    reports, is_valid = replay_passes(list(map(read_pass, pass_paths)), **options), True
+    for path, report in zip(pass_paths, reports, strict=True):
+        click.echo(format_report({path.stem: report}))
+        is_valid &= not report["differences"]
+    if not is_valid:
         raise click.ClickException("Trino's results differ from pooled DuckDB's")
 
 

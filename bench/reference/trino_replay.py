@@ -1,6 +1,7 @@
-"""Replays a pass on Trino: the same analyses at the same offsets, on the same Parquet files."""
+"""Replays passes on Trino: the same analyses at the same offsets, on the same Parquet files."""
 
 import time
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,15 +17,40 @@ from bench.trino import TrinoServer, start_trino
 from consentry.devtools.pooled import find_difference
 
 
-def replay_pass(
-    record: Pass, cache_directory: Path, trino_home: Path, warm_up_count: int, thread_count: int
+def replay_passes(
+    records: Sequence[Pass],
+    cache_directory: Path,
+    trino_home: Path,
+    warm_up_count: int,
+    thread_count: int,
+) -> Iterator[Report]:
+    """Trino runs `thread_count` analyses at a time, and queues the others in order of arrival.
+
+    One server has the tables of the latest pass. No analysis reads a later pass's appends.
+    """
+    dataset, appended_hours = records[0].dataset, max(item.appended_hours for item in records)
+    tables = PooledTables(dataset, cache_directory, appended_hours, thread_count)
+    names = dict.fromkeys(outcome.name for record in records for outcome in record.outcomes)
+    workload = Workload(dataset, [TEMPLATES[name] for name in names], "warm-up", appended_hours)
+    with start_trino(trino_home) as server:
+        log_progress("Collecting Trino's statistics")
+        for table in TABLE_NAMES:
+            paths = {bank: tables.list_files(bank, table) for bank in dataset.banks}
+            server.create_table(table, paths)
+        log_progress("Warming Trino up")
+        with ThreadPoolExecutor(thread_count) as executor:
+            drawn = workload.draw_analyses(warm_up_count)
+            list(executor.map(lambda a: _run_contract(server, a.template.name, a.contract), drawn))
+        for record in records:
+            log_progress(f"Replaying a pass: {record.kind}")
+            yield _replay_pass(server, record, cache_directory, thread_count)
+
+
+def _replay_pass(
+    server: TrinoServer, record: Pass, cache_directory: Path, thread_count: int
 ) -> Report:
-    """Trino runs `thread_count` analyses at a time, and queues the others in order of arrival."""
     tables = PooledTables(record.dataset, cache_directory, record.appended_hours, thread_count)
-    outcomes = record.outcomes
-    templates = [TEMPLATES[name] for name in dict.fromkeys(item.name for item in outcomes)]
-    workload = Workload(record.dataset, templates, "warm-up", record.appended_hours)
-    is_sequential = record.kind in SEQUENTIAL_KINDS
+    outcomes, is_sequential = record.outcomes, record.kind in SEQUENTIAL_KINDS
 
     def time_analysis(outcome: Outcome) -> tuple[float, pa.Table]:
         scheduled_at = time.monotonic() if is_sequential else started_at + outcome.offset_seconds
@@ -32,16 +58,7 @@ def replay_pass(
         result = _run_contract(server, outcome.name, outcome.contract)
         return time.monotonic() - scheduled_at, result
 
-    with (
-        start_trino(trino_home) as server,
-        ThreadPoolExecutor(1 if is_sequential else thread_count) as executor,
-    ):
-        log_progress("Collecting Trino's statistics, and warming it up")
-        for table in TABLE_NAMES:
-            paths = {bank: tables.list_files(bank, table) for bank in record.dataset.banks}
-            server.create_table(table, paths)
-        warm_up = workload.draw_analyses(warm_up_count)
-        list(executor.map(lambda a: _run_contract(server, a.template.name, a.contract), warm_up))
+    with ThreadPoolExecutor(1 if is_sequential else thread_count) as executor:
         cpu_seconds, started_at = server.get_cpu_seconds(), time.monotonic()
         timed = list(zip(outcomes, executor.map(time_analysis, outcomes), strict=True))
         wall_seconds = time.monotonic() - started_at
