@@ -55,7 +55,9 @@ def encode_index(stored: Sequence[StoredCellSet]) -> bytes:
 def read_index(file: io.FileIO) -> list[StoredCellSet]:
     """Raises `ValueError` or `OSError` if the index is damaged or has another format version."""
     file.seek(-_FOOTER.size, os.SEEK_END)
-    byte_count, version = _FOOTER.unpack(file.read(_FOOTER.size))
+    if len(footer := file.read(_FOOTER.size)) < _FOOTER.size:
+        raise ValueError("the object has no footer")
+    byte_count, version = _FOOTER.unpack(footer)
     if version != _FORMAT_VERSION:
         raise ValueError(f"the object has format version {version}, not {_FORMAT_VERSION}")
     file.seek(-_FOOTER.size - byte_count, os.SEEK_END)

@@ -274,6 +274,16 @@ def test_cells_survive_a_restart_unless_they_were_deleted(table):
     assert table.run_query("note") > cold_bytes * 0.7
 
 
+def test_object_that_is_missing_at_a_restart_costs_no_other(table):
+    table.run_query("note")
+    (path,) = table.list_files(table.list_holdings())
+    cold_bytes = table.run_query()
+    path.unlink()
+    table.alliance.restart_node(ESCROW, 0)
+    wait_until(lambda: len(table.list_holdings()) == 1)
+    assert table.run_query(retain_inputs=False) < cold_bytes / 20
+
+
 def test_officer_reads_the_term_before_approving(table):
     run = table.submit_query("SELECT reference FROM payments", purpose="audit")
     wait_for_review(table.alliance.connect(OTHER_OWNER, "officer"), run)
