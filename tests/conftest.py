@@ -1,11 +1,39 @@
-"""Fixtures that run real node processes.
+"""The rule for skipped tests, and fixtures that run real node processes.
 
-They import the launcher on first use, so that unit tests do not load the whole package.
+The fixtures import the launcher on first use, so that unit tests do not load the whole package.
 """
 
+import os
 from contextlib import ExitStack, contextmanager
 
 import pytest
+
+# What CI cannot install. With `CI` set, a test that is skipped for any other reason fails.
+ALLOWED_SKIP_REASONS = (
+    "200 nodes need at least 8 cores",
+    "CONSENTRY_AMLSIM_DIRECTORY is unset",
+    "mounting a tmpfs is not permitted; run under `unshare -rm`",
+    "the kernel has no transparent huge pages",
+)
+
+
+def fail_unlisted_skip(report):
+    if report.skipped and os.environ.get("CI") and not hasattr(report, "wasxfail"):
+        reason = report.longrepr[2].removeprefix("Skipped: ")
+        if reason not in ALLOWED_SKIP_REASONS:
+            report.outcome = "failed"
+            report.longrepr = f"skipped in CI, and not in ALLOWED_SKIP_REASONS: {reason}"
+    return report
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    return fail_unlisted_skip((yield))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    return fail_unlisted_skip((yield))
 
 
 @contextmanager

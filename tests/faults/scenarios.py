@@ -137,6 +137,21 @@ def hold_requests(testbed, bank):
     return testbed.stall_traffic(testbed.nodes, testbed.list_nodes(bank), channel="data")
 
 
+def wait_for_held_request(testbed, bank):
+    """Under `hold_requests`. A holder that sends one has every permit."""
+    nodes = testbed.list_nodes(bank)
+    wait_until(lambda: testbed.count_stalled_requests(nodes), f"a request to {bank}")
+
+
+def wait_for_release_write(testbed, bank, permit_records):
+    """Return once a sender has opened its parts and tries to log a release, with no majority."""
+    prefixes = [f"release/{record.attempt_id}/" for record in permit_records]
+    wait_until(
+        lambda: any(testbed.has_written(n, p) for n in testbed.list_nodes(bank) for p in prefixes),
+        f"a release record at {bank}",
+    )
+
+
 def hold_transfers(testbed, bank, receivers=None, **options):
     """Stall each transfer from `bank` after its first bytes."""
     senders = testbed.list_nodes(bank)

@@ -21,9 +21,12 @@ from tests.faults.scenarios import (
     assert_stalled,
     hold_requests,
     hold_transfers,
+    list_records,
     revoke_scope,
     submit_analysis,
+    wait_for_held_request,
     wait_for_permits,
+    wait_for_release_write,
     wait_for_transfer,
     wait_until,
 )
@@ -149,9 +152,10 @@ def test_part_that_is_corrupted_after_its_verification_is_not_used(testbed, user
         with hold_requests(testbed, BANK):
             proposal = submit_analysis(users, "rows")
             wait_for_permits(users, proposal, "execution")
-            time.sleep(STALL_SECONDS / 4)  # The permits reach the holder
+            wait_for_held_request(testbed, BANK)
+            permit_records = list_records(users, BANK, proposal, "permit")
             partition.enter_context(testbed.stall_traffic(nodes, nodes))
-        time.sleep(STALL_SECONDS / 10)  # The request reaches the sender
+        wait_for_release_write(testbed, BANK, permit_records)
         for node in nodes[:2]:  # Callers prefer these
             testbed.corrupt_file(max(testbed.list_parts(node), key=os.path.getsize), position)
     assert assert_delivered(users, proposal) == expected

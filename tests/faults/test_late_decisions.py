@@ -62,7 +62,10 @@ def test_decision_refused_before_the_contract_arrives_never_takes_effect(
     proposal = submit_analysis(users, purpose=REVIEW_PURPOSE)
     with connect(testbed.alliance.get_profile_path(OWNER, "officer")) as officer:
         call = executor.submit(getattr(officer, operation), proposal.run.contract_id)
-        time.sleep(STALL_SECONDS / 2)  # The first node now waits for the contract
+        wait_until(
+            lambda: testbed.has_waited_for_contract(f"{OWNER}/0", proposal.run.contract_id),
+            "the request to reach the first node",
+        )
         with testbed.pause_nodes([f"{OWNER}/0"]):
             with pytest.raises(NotFoundError):
                 call.result()
@@ -120,6 +123,7 @@ def test_submission_refused_after_a_roster_change_starts_no_run(testbed, users, 
             with pytest.raises(InvalidContractError, match="not in the roster"):
                 analyst.submit(proposal.create_contract())
             removal.result()
+            assert testbed.has_written(first_node, proposal.key)  # The title of its vote
         admin.add_members(entries)
         time.sleep(2 * ABANDONED_SECONDS + STALL_SECONDS)  # Node 0 completes its decision
         assert proposal.key not in [run.status.title for run in analyst.list_runs()]

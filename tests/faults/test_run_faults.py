@@ -10,14 +10,16 @@ from tests.faults.scenarios import (
     ESCROW,
     OWNERS,
     REQUESTER,
-    STALL_SECONDS,
     assert_delivered,
     assert_stalled,
     hold_requests,
     hold_transfers,
+    list_records,
     list_transfers,
     submit_analysis,
+    wait_for_held_request,
     wait_for_permits,
+    wait_for_release_write,
     wait_for_transfer,
     wait_until,
 )
@@ -68,9 +70,11 @@ def test_owner_that_cannot_log_a_release_sends_nothing(testbed, users):
         with hold_requests(testbed, OWNER):
             proposal = submit_analysis(users, "rows")
             wait_for_permits(users, proposal, "execution")
-            time.sleep(STALL_SECONDS / 2)  # The permits reach the holder
+            wait_for_held_request(testbed, OWNER)
+            permit_records = list_records(users, OWNER, proposal, "permit")
             partition.enter_context(testbed.stall_traffic(nodes, nodes))
             started_at = time.time()
+        wait_for_release_write(testbed, OWNER, permit_records)
         assert_stalled(users, proposal)
         assert list_transfers(testbed, OWNER, started_at) == []
     assert_delivered(users, proposal)

@@ -32,6 +32,11 @@ def get_contract_key(contract_id: str) -> str:
     return f"contract/{contract_id}"
 
 
+def create_contract_record(resources: Resources, entry: SignedContract) -> Record:
+    key = get_contract_key(entry.contract_id)
+    return resources.create_record(key, entry.signed, topic=CONTRACT_TOPIC)
+
+
 class Contracts:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
@@ -55,9 +60,7 @@ class Contracts:
         return SignedContract(signed.digest, contract, signed)
 
     def create_record(self, entry: SignedContract) -> Record:
-        return self._resources.create_record(
-            get_contract_key(entry.contract_id), entry.signed, topic=CONTRACT_TOPIC
-        )
+        return create_contract_record(self._resources, entry)
 
     def cache_contract(self, entry: SignedContract) -> None:
         """Spare `get_contract` the decoding of a contract that this member has stored."""

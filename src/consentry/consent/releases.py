@@ -116,13 +116,21 @@ class ReleaseLog:
         return list(keyed)
 
     async def log_releases(
-        self, releases: Sequence[ReleaseRecord], permit_set: PermitSet, guard: Sequence[str]
+        self,
+        releases: Sequence[ReleaseRecord],
+        permit_set: PermitSet,
+        guard: Sequence[str],
+        evidence: Sequence[Record],
     ) -> None:
-        """Like `open_releases`, for releases that have no stream which a fence could stop."""
+        """Like `open_releases`, for releases that have no stream which a fence could stop.
+
+        `evidence` is what an audit export needs to verify them, even if no result follows.
+        """
         resources = self._resources
+        records = self._create_records(releases, permit_set)
         await resources.hold.check_release(permit_set)
         try:
-            await resources.ledger.append(self._create_records(releases, permit_set), guard)
+            await resources.ledger.append([*records, *evidence], guard)
         except GuardError as error:
             raise UnavailableError(f"{resources.member} did not start the release") from error
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from consentry.consent.contracts import create_contract_record
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
@@ -34,4 +35,5 @@ async def log_key_checks(
                     columns=(join.target_key,),
                 )
             )
-    await releases.log_releases(records, held.permit_set, list(dict.fromkeys(guard)))
+    evidence = [create_contract_record(resources, entry)]
+    await releases.log_releases(records, held.permit_set, list(dict.fromkeys(guard)), evidence)

@@ -39,6 +39,9 @@ def check_operations(history):
         verdict.evidence["fetches around a restore"] += 1
         if entry["outcome"] not in _RESTORE_OUTCOMES[entry["case"]]:
             verdict.violations.append(f"a fetch around a {entry['kind']} was {entry}")
+    if archives := history.list_entries("read_archive"):
+        verdict.evidence["archive files"] = sum(entry["file_count"] for entry in archives)
+        verdict.require_evidence("archive files")
     verdict.require_audit_trails(history)
     return verdict
 

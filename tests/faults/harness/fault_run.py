@@ -23,10 +23,13 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     """Start `testbed`, and inject faults under `load`."""
     for bank in testbed.banks:
         testbed.mount_tmpfs(f"{bank}/0")
-    testbed.start()
+    testbed.start(archive_age_seconds=min(max(load.duration_seconds / 20, 4), 60))
     users = _set_up_users(testbed.alliance, recorder, load.seed)
     with Workload(users, load), Injector(testbed, recorder, load.seed, fault_seconds_max):
         recorder.has_error.wait(load.duration_seconds)
+    for bank in testbed.banks:
+        with recorder.record_interval("read_archive", bank=bank) as entry:
+            entry["file_count"] = len(testbed.list_archive_files(testbed.list_nodes(bank)[0]))
     record_observations(testbed, users)
     _record_operations(users)
     with recorder.record_errors():

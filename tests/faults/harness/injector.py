@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 
+from tests.faults.harness.testbed import split_node
+
 _MINORITY_COUNT = 2
 _CORRUPT_RESULT_COUNT = 20
 _FIRST_HASH_SECONDS = 1  # A part that is still being loaded or merged has no checksum yet
@@ -50,6 +52,7 @@ class Injector:
             "failed_sync": lambda nodes: testbed.fail_sync(nodes[0]),
             "corrupt": self._corrupt_part,
             "corrupt_objects": self._corrupt_objects,
+            "corrupt_archive": self._corrupt_archive,
             **({"fill": self._fill_disk} if testbed.tmpfs_nodes else {}),
         }
         minority_faults = {
@@ -180,6 +183,16 @@ class Injector:
             for path in results + testbed.list_saved_steps(node):
                 with suppress(FileNotFoundError):
                     testbed.corrupt_file(path)
+        yield
+
+    @contextmanager
+    def _corrupt_archive(self, nodes):
+        """A copy that no node reads is not repaired, so only nodes 0 and 1 of a bank get this."""
+        bank, index = split_node(nodes[0])
+        node = f"{bank}/{index % _MINORITY_COUNT}"
+        for path in self._testbed.list_archive_files(node):
+            with suppress(FileNotFoundError):
+                self._testbed.corrupt_file(path)
         yield
 
     def _fill_disk(self, nodes):

@@ -6,11 +6,13 @@ forwards nothing after either end has reset the connection. A stalled direction 
 like a link that drops packets until the partition ends.
 """
 
+import fcntl
 import json
 import resource
 import select
 import socket
 import struct
+import termios
 import time
 from dataclasses import dataclass
 
@@ -114,6 +116,18 @@ class Relay:
 
     def list_transfers(self):
         return self._transfers
+
+    def count_stalled_requests(self, receivers):
+        """Count the data connections on which bytes for one of `receivers` are stalled."""
+        ends = [
+            end.socket
+            for end in self._ends.values()
+            if (end.channel, end.is_data_sender) == ("data", False)
+            and end.other.node in receivers
+            and not end.is_reset
+            and self._find_rule(end, is_cut=False)
+        ]
+        return sum(fcntl.ioctl(end, termios.FIONREAD, bytes(4)) != bytes(4) for end in ends)
 
     def _accept_connection(self, listener, node, channel, port):
         try:

@@ -30,7 +30,7 @@ _CLOCK_POLL_SECONDS = 0.05  # Of the hook that reads a node's clock offset
 _TMPFS_SIZE = "4g"
 _FILLER_BYTES = 16 << 20
 _OBJECT_HEADER = b"CONSENTRY-OBJECT"
-_STATE_PATTERNS = ("ledger.db*", "blobs", "engine")
+_STATE_PATTERNS = ("ledger.db*", "archive", "blobs", "engine")
 
 
 def split_node(node):
@@ -89,7 +89,8 @@ class Testbed:
         self.tmpfs_nodes.append(node)
         return True
 
-    def start(self):
+    def start(self, archive_age_seconds=None):
+        """`archive_age_seconds` replaces the age from which the nodes archive records."""
         for node in self.nodes:
             path = self.get_directory(node) / "node.toml"
             pattern = rf'((?:peer|data)_address = "){re.escape(ADVERTISED_HOST)}'
@@ -107,6 +108,8 @@ class Testbed:
             "PYTHONPATH": str(_HOOK_DIRECTORY),
             "CONSENTRY_FAULTS": str(self._control_root),
         }
+        if archive_age_seconds is not None:
+            variables["CONSENTRY_FAULTS_ARCHIVE_AGE"] = str(archive_age_seconds)
         self._cleanup.enter_context(mock.patch.dict(os.environ, variables))
         self.alliance.start()
 
@@ -118,6 +121,20 @@ class Testbed:
 
     def list_transfers(self):
         return self._call_relay("list_transfers")
+
+    def count_stalled_requests(self, receivers):
+        return self._call_relay("count_stalled_requests", receivers)
+
+    def has_written(self, node, text):
+        """Return whether `text` is in the files of the ledger of `node`, on a majority or not."""
+        paths = self.get_directory(node).glob("ledger.db*")
+        return any(text.encode() in path.read_bytes() for path in paths)
+
+    def has_waited_for_contract(self, node, contract_id):
+        return (self._control_root / node / f"waited_for_{contract_id}").exists()
+
+    def list_archive_files(self, node):
+        return sorted(self.get_directory(node).glob("archive/[!.]*"))
 
     def kill_nodes(self, nodes):
         for node in nodes:

@@ -148,6 +148,19 @@ def test_outcome_of_a_key_check_is_a_release_that_the_export_verifies(alliance, 
         assert_export_verifies(alliance, member, tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("kind", "fields"),
+    [("key_check", {}), ("join_keys", {"share_join_keys": ["payments_integer.account"]})],
+)
+def test_export_of_an_escrow_verifies_after_a_run_without_result(alliance, tmp_path, kind, fields):
+    contract = create_lookup("integer", IDS) | fields | {"conditions": {"max_result_rows": 1}}
+    run = alliance.connect("bank_01").submit(contract)
+    assert run.wait(TIMEOUT_SECONDS).reason == "postcondition_failed"
+
+    assert list_flows(alliance, ESCROW, run, kind)
+    assert_export_verifies(alliance, ESCROW, tmp_path)
+
+
 def test_join_on_the_owner_needs_no_proof(alliance):
     name_bytes, has_proof = run_lookup(
         alliance, "uuid", [*IDS, FOREIGN_ID], "AND a._owner = p._owner"

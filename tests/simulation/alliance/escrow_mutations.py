@@ -255,6 +255,18 @@ MUTATIONS = {
         ],
         key_check_under_min_group_size=[Edit(_CHECK_RULES, "item.allows_single_values", "True")],
         key_check_under_column_limits=[Edit(_CHECK_RULES, "permit.has_column_limits", "False")],
+        key_check_not_logged=[
+            Edit(_CHECKS, "log_key_checks(unlogged_joins)", "log_key_checks([])")
+        ],
+    ),
+    **group_mutations(
+        flow_scenarios.check_keys_speculatively,
+        target_size_not_logged=[
+            Edit("consent.target_sizes:create_size_records", "in tables:", "in ():")
+        ],
+        proof_requested_before_log=[
+            Edit("escrow.reductions:stage_plan", "certain_joins != joins", "False")
+        ],
     ),
     **group_mutations(
         flow_scenarios.share_keys,

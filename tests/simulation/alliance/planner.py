@@ -48,6 +48,13 @@ _LOCAL_JOIN = LocalJoin(
     KeyCheck(_PROOF, "", True),
 )
 LOCAL_JOIN_ROW_COUNT = 11  # A query of both tables with this limit has a local join
+SPECULATIVE_JOIN_ROW_COUNT = 12  # With this limit, the join's check is speculative
+_LOCAL_JOINS = {
+    str(LOCAL_JOIN_ROW_COUNT): (_LOCAL_JOIN,),
+    str(SPECULATIVE_JOIN_ROW_COUNT): (
+        replace(_LOCAL_JOIN, check=KeyCheck(_PROOF, "", True, True)),
+    ),
+}
 UNSTAGED_REUSE_ROW_COUNT = 2  # With this limit, one job reads all pieces of a step
 
 
@@ -76,7 +83,7 @@ def create_plan(request):
         tuple(ColumnUsage(None, table, "account_id", ("output",)) for _, table in tables),
         tuple(Step("_step_0", label, "", COLUMNS, tables, b"") for label in request.saved_steps),
         key_flows=(_KEY_FLOW,) if request.shared_join_keys else (),
-        local_joins=(_LOCAL_JOIN,) * request.queries[0][1].endswith(f" {LOCAL_JOIN_ROW_COUNT}"),
+        local_joins=_LOCAL_JOINS.get(request.queries[0][1].rpartition(" ")[2], ()),
     )
 
 

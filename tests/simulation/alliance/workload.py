@@ -32,6 +32,7 @@ class Workload:
         self.tasks = []
         self.is_stopped = False
         self.may_reject = True
+        self.row_limits = (None, None, 5)  # An officer's approval adds one of these
         self._triggers = []  # [event name, remaining count, action]
         self._draft_count = 0
         world.event_listeners.append(self._handle_event)
@@ -118,7 +119,7 @@ class Workload:
     def _review(self, officer, contract_id):
         draw = self.random.random() if self.may_reject else 0.0
         if draw < 0.9:
-            self.start(officer.approve(contract_id, self.random.choice([None, None, 5])))
+            self.start(officer.approve(contract_id, self.random.choice(self.row_limits)))
         if draw > 0.8:
             self.start(officer.reject(contract_id))
 

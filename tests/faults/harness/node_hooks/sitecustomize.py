@@ -1,5 +1,7 @@
 """Lets the testbed set a node's wall clock, fail one of its syncs, and identify its connections.
 
+The hooks also make a node archive early, and report that an officer's request waits for a contract.
+
 Python imports this from PYTHONPATH. It acts only in the processes that the supervisor forks, which
 read their control files from `<alliance>/faults/<bank>/<index>/`.
 """
@@ -11,6 +13,7 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import quote
 
 _POLL_SECONDS = 0.05
 
@@ -58,5 +61,30 @@ def _install_hooks():
     socket.socket.connect = connect_from_node_host
 
 
+def _report_contract_waits():
+    from consentry.consent.reviews import Reviews
+
+    wait_for_contract = Reviews._wait_for_contract
+
+    async def report_and_wait(reviews, contract_id):
+        path = _find_control_path(f"waited_for_{quote(contract_id[:64], safe='')}")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+        return await wait_for_contract(reviews, contract_id)
+
+    Reviews._wait_for_contract = report_and_wait
+
+
+def _archive_early(age_seconds):
+    from consentry.ledger.archive import archiver, rule
+
+    assert archiver.SEGMENT_PERIOD_SECONDS > archiver.CHECK_INTERVAL_SECONDS > age_seconds
+    rule.AGE_SECONDS_MIN = archiver.AGE_SECONDS_MIN = archiver.SEGMENT_PERIOD_SECONDS = age_seconds
+    archiver.CHECK_INTERVAL_SECONDS = age_seconds / 2
+
+
 if "consentry.devtools.supervisor" in sys.orig_argv:
     _install_hooks()
+    _report_contract_waits()
+    if age_text := os.environ.get("CONSENTRY_FAULTS_ARCHIVE_AGE"):
+        _archive_early(float(age_text))
