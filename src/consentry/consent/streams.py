@@ -8,6 +8,7 @@ from msgspec import Struct
 from consentry.engine.interface import Engine, OutgoingStream
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.runtime.pacing import Pacer
 from consentry.transport.dispatch import DECODE_ERRORS
 
 RequestT = TypeVar("RequestT", bound="StreamRequest")
@@ -24,6 +25,7 @@ class _Header(Struct):
 class StreamRouter:
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
+        self._pacer = Pacer()
         self._handlers: dict[str, tuple[Any, Callable[[OutgoingStream, Any], Awaitable[None]]]] = {}
 
     def register(
@@ -35,6 +37,7 @@ class StreamRouter:
         self._engine.serve_streams(self._handle_stream)
 
     async def _handle_stream(self, stream: OutgoingStream, payload: bytes) -> None:
+        await self._pacer.wait_for_turn(stream.peer.member)
         try:
             if (name := decode(payload, _Header).type) not in self._handlers:
                 raise UnavailableError("the node does not serve this type of stream")
