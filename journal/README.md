@@ -13,7 +13,7 @@ failed. An entry describes the code of its time, and a later entry may replace i
 | Releasing less | [static-inference](static-inference.md), [local-joins](local-joins.md), [join-key-reduction](join-key-reduction.md), [join-key-releases](join-key-releases.md), [reuse](reuse.md), [reuse-speed](reuse-speed.md), [retained-inputs](retained-inputs.md) |
 | Owner | [tables](tables.md), [loading](loading.md), [table-upkeep](table-upkeep.md), [verified-reads](verified-reads.md), [part-pruning](part-pruning.md), [column-cache](column-cache.md), [scheduling](scheduling.md), [scan-cpu](scan-cpu.md), [encodings](encodings.md), [streams](streams.md), [large-streams](large-streams.md) |
 | Escrow | [sandbox](sandbox.md), [compute](compute.md), [placement](placement.md), [escrow-slots](escrow-slots.md), [job-limits](job-limits.md), [partitioned-joins](partitioned-joins.md), [exchange](exchange.md) |
-| Nodes and network | [transport](transport.md), [partial-failures](partial-failures.md), [client-failover](client-failover.md), [overload](overload.md), [control-plane](control-plane.md), [cold-members](cold-members.md), [idle-memory](idle-memory.md) |
+| Nodes and network | [transport](transport.md), [partial-failures](partial-failures.md), [client-failover](client-failover.md), [overload](overload.md), [control-plane](control-plane.md), [wave-control-plane](wave-control-plane.md), [cold-members](cold-members.md), [idle-memory](idle-memory.md) |
 | Interfaces | [interfaces](interfaces.md), [console](console.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) |
 | Correctness | [promises](promises.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md) |
 | Measurements | [benchmark-method](benchmark-method.md), [full-size-workload](full-size-workload.md), [full-size-results](full-size-results.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) |

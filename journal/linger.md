@@ -1,5 +1,7 @@
 # Sharing ledger batches under load
 
+This mechanism was [removed later](wave-control-plane.md#lingering-is-removed).
+
 ## Problem
 
 The roofline assumes that messages arrive in batches. Counters in every node showed that they do not, even
