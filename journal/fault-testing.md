@@ -430,6 +430,32 @@ A run of 330 s with that relay delivered 910 of 910, and found [a refusal after 
 With both fixes (f6488f5), the run of 600 s with seed 67367 passed, again beside the test suite: 3,775 analyses, 595 acknowledged
 revocations, 2,156 results compared, and 1,590 of 1,590 delivered (median 0.62 s, p99 12.9 s).
 
+## Revocations that wait for a failed node
+
+Three waits have no route around them: an escrow that fails during a fetch, a gateway that holds result bytes, and any node
+after a restore of the revoking member. `test_revocation_liveness.py` checks that each ends without a repeated request. The same
+cases with an outage of 100 s, once each, on 5 banks of 5 nodes and a stalled download:
+
+| Outage | Acknowledged, after the repair began | No open permit, after the nodes served |
+|---|--:|--:|
+| The escrow is partitioned | 0.07 s | 0.20 s |
+| The same, and the revoking bank restarts meanwhile | 0.14 s | 0.37 s |
+| The escrow is paused | 0.20 s | 0.32 s |
+| The escrow is killed, and two nodes get empty disks | 1.51 s | 0.90 s |
+| The escrow is killed, and restored from backups | 1.84 s | 0.81 s |
+| The gateway is partitioned | 0.04 s | 0.16 s |
+| The gateway is killed, and gets an empty disk | 1.51 s | 0.45 s |
+| The revoking bank is restored, and another bank's node is lost and replaced | 1.73 s | 0.30 s |
+
+The times above a second are the nodes' start. The relay stalls bytes and drops no packet, so these figures
+do not include TCP's retransmission delays. Nothing needed a fix.
+
+## Archives
+
+No record of a fault run was 30 days old, so no fault met the archive. A hook now lowers that age to seconds, and a
+fault corrupts archive files. The run is `unknown` if no file was written. Its first run failed for another reason: an escrow's export
+lacked the contract behind a `key_check` record, if the run had no result.
+
 ## Changes to the tests after a failure
 
 | Change | Why it is as strict |
