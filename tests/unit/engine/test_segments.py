@@ -236,3 +236,14 @@ def test_row_order_does_not_depend_on_the_slots_of_nulls():
         for item in (batch.set_column(0, "key", dirty_key), batch)
     )
     assert actual.equals(expected)
+
+
+def test_slice_is_not_padded_with_the_slot_of_a_later_null():
+    hidden = b"excluded"
+    buffers = [pyarrow.py_buffer(item) for item in (bytes([0b1101]), bytes(8) + hidden + bytes(16))]
+    batch = pyarrow.record_batch(
+        {"number": pyarrow.Array.from_buffers(pyarrow.int64(), 4, buffers)}
+    )
+    pieces = list(split_batch(batch, target_bytes=9))
+    assert len(pieces) == 4
+    assert not any(hidden in encode_batch(piece)[1] for piece in pieces)

@@ -136,6 +136,9 @@ def encode_segment(
     """With `is_unordered`, the segment may have the rows in another order."""
     row_count = batch.num_rows
     if row_count not in _PACKED_ROW_COUNTS or not any(map(is_encodable, batch.schema.types)):
+        # Arrow pads a slice with the next slots, which may be those of NULLs.
+        arrays = [pyarrow.concat_arrays([c]) if is_encodable(c.type) else c for c in batch.columns]
+        batch = pyarrow.RecordBatch.from_arrays(arrays, schema=batch.schema)
         stream = _write_stream(_clear_columns(batch, is_encodable))
         data = encode_block(stream, is_compressed)
         return Segment(row_count, len(data), None if data is stream else len(stream)), data
