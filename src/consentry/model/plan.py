@@ -217,6 +217,15 @@ class LocalJoin(Struct, frozen=True):
     check: KeyCheck | None  # None if the query joins only rows of the same owner
 
 
+class SegmentFilter(Struct, frozen=True):
+    """A row of the target matters only if its value is a key. No key leaves the escrow."""
+
+    source_fragment: str
+    target_fragment: str
+    target_column: str
+    keys_sql: str  # At the escrow: SELECT over the source, with one column of the same type
+
+
 class KeySuggestion(Struct, frozen=True):
     """Entries of `share_join_keys` that would probably narrow a fragment a lot."""
 
@@ -234,6 +243,7 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     key_flows: tuple[KeyFlow, ...] = ()  # Each after those whose targets its keys come from
     local_joins: tuple[LocalJoin, ...] = ()
     key_suggestions: tuple[KeySuggestion, ...] = ()
+    segment_filters: tuple[SegmentFilter, ...] = ()
 
     @property
     def proofs(self) -> list[Fragment]:

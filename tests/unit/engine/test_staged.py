@@ -1,5 +1,6 @@
 import contextlib
 import io
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow
@@ -8,7 +9,7 @@ import pytest
 from consentry.engine.messages import InputPart, SegmentFile
 from consentry.engine.worker import relations
 from consentry.engine.worker.segments import encode_segment
-from consentry.engine.worker.staged import create_fragment_source
+from consentry.engine.worker.staged import ColumnKeys, create_fragment_source
 from consentry.model.errors import RefusedError
 from consentry.model.plan import STAGED_ROW_ID
 
@@ -63,3 +64,17 @@ def test_invalid_values_are_attributed_to_their_owner_within_a_group(stage_part)
         pyarrow.table(source)
     assert isinstance(source.error, RefusedError)
     assert str(source.error).startswith("b sent data that is not valid")
+
+
+@pytest.mark.parametrize("create_id", [int, str, lambda number: uuid.UUID(int=number)])
+@pytest.mark.parametrize(("numbers", "expected_indexes"), [([], []), ([9001, 5, 10**6], [0, 3])])
+def test_segments_without_a_key_are_omitted(stage_part, create_id, numbers, expected_indexes):
+    ids = pyarrow.array([create_id(number) if number % 7 else None for number in range(12_000)])
+    batches = [pyarrow.record_batch({"id": ids.slice(3000 * i, 3000)}) for i in range(4)]
+    keys = pyarrow.chunked_array([pyarrow.array(map(create_id, numbers), ids.type)])
+    parts = [stage_part("a", batches, is_compressed=True)]
+    source = create_fragment_source(
+        batches[0].schema, parts, False, 0, None, keys=ColumnKeys("id", keys)
+    )
+    expected_row_ids = [3000 * index + row for index in expected_indexes for row in range(3000)]
+    assert pyarrow.table(source)[STAGED_ROW_ID].to_pylist() == expected_row_ids

@@ -42,3 +42,21 @@ def test_recursive_term_reads_a_materialized_fragment(banks):
     plan = banks.plan(TRACE)
     assert "_shared_0 AS MATERIALIZED" in plan.queries[0].sql
     banks.assert_matches_pooled(plan, TRACE)
+
+
+@pytest.mark.parametrize(
+    ("join", "expected_tables"),
+    [
+        ("JOIN", ["accounts", "payments"]),
+        ("LEFT JOIN", ["accounts"]),
+        ("RIGHT JOIN", ["payments"]),
+        ("FULL JOIN", []),
+    ],
+)
+def test_segments_are_filtered_only_where_unmatched_rows_are_dropped(banks, join, expected_tables):
+    plan = banks.plan(
+        f"SELECT p.amount, a.name FROM alliance.payments p {join} alliance.accounts a "
+        "ON a.id = p.account"
+    )
+    tables = (plan.get_fragment(item.target_fragment).table for item in plan.segment_filters)
+    assert sorted(tables) == expected_tables

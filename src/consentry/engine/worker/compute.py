@@ -10,16 +10,16 @@ from pathlib import Path
 import pyarrow
 
 from consentry.engine import database
-from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys, Relation
+from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys
 from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary, StepSummaries
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
 from consentry.engine.worker.key_lists import create_join_keys, format_key_list_sql
 from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.saved_steps import open_saved_step, write_saved_step
+from consentry.engine.worker.segment_filters import add_staged_sources
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
-from consentry.engine.worker.staged import create_relation_source
 from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
@@ -154,11 +154,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     with database.disable_optimizers(optimizers), open_job_session(request) as session:
         for reused_step in request.plan.reused_steps:
             add_reused_step(session, request, reused_step)
-        for relation in (*map(Relation.from_fragment, request.plan.fragments), *request.relations):
-            source = create_relation_source(
-                relation, request.inputs, request.memory_bytes, session.prefetcher
-            )
-            session.add_source(relation.name, source, relation.columns)
+        add_staged_sources(session, request)
         yield session, save_steps(session, request, request.plan.steps, request.steps)
 
 

@@ -7,8 +7,10 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import cache, partial
+from itertools import compress
 
 import pyarrow
+import pyarrow.compute
 
 from consentry.engine import database
 from consentry.engine.interface import Relation
@@ -25,6 +27,12 @@ _ROW_ID_FIELD = pyarrow.field(STAGED_ROW_ID, pyarrow.int64())
 _OWNER_FIELD = pyarrow.field("_owner", DICTIONARY_TYPE)
 _ALL_SEGMENTS = slice(None)
 _MALFORMED_DATA_ERRORS = (ValueError, OSError, pyarrow.ArrowException)
+
+
+@dataclass(frozen=True, slots=True)
+class ColumnKeys:
+    column_name: str
+    values: pyarrow.ChunkedArray
 
 
 @dataclass(slots=True)
@@ -49,6 +57,7 @@ def create_relation_source(
     memory_bytes: int,
     executor: Executor | None,
     segments: slice = _ALL_SEGMENTS,
+    keys: ColumnKeys | None = None,
 ) -> BatchSource:
     """Return those of `parts` that have the name of `relation`."""
     return create_fragment_source(
@@ -59,6 +68,7 @@ def create_relation_source(
         executor,
         has_row_ids=relation.has_row_ids,
         segments=segments,
+        keys=keys,
     )
 
 
@@ -71,9 +81,16 @@ def create_fragment_source(
     *,
     has_row_ids: bool = True,
     segments: slice = _ALL_SEGMENTS,
+    keys: ColumnKeys | None = None,
 ) -> BatchSource:
-    """Concatenate `parts` in order. Each batch is checked against `schema` before it is read."""
+    """Concatenate `parts` in order. Each batch is checked against `schema` before it is read.
+
+    A segment that has none of `keys` is omitted.
+    """
     staged = list(_map_segments(parts, schema.types))[segments]
+    if keys is not None:
+        has_key = partial(_has_key, schema.get_field_index(keys.column_name), keys.values)
+        staged = list(compress(staged, (executor.map if executor else map)(has_key, staged)))
     arrow_bytes = sum(map(_get_arrow_bytes, staged))
     # Parsing is fastest on one thread. It reads from disk, and copies a misaligned buffer.
     if arrow_bytes < memory_bytes:
@@ -90,6 +107,18 @@ def create_fragment_source(
         [partial(_load_group, output_types, group) for group in groups],
         executor,
     )
+
+
+def _has_key(index: int, keys: pyarrow.ChunkedArray, item: _StagedSegment) -> bool:
+    with _refuse_malformed_data(item.owner):
+        column = item.decode().read_column(index, item.column_types[index])
+    if isinstance(column, pyarrow.ExtensionArray):
+        column, keys = column.storage, keys.cast(column.storage.type)
+    elif pyarrow.types.is_integer(column.type):  # Ids are often in order, and hashing is slower.
+        bounds = pyarrow.compute.min_max(column)
+        keys = keys.filter(pyarrow.compute.greater_equal(keys, bounds["min"]))
+        keys = keys.filter(pyarrow.compute.less_equal(keys, bounds["max"]))
+    return len(keys) > 0 and bool(pyarrow.compute.is_in(column, value_set=keys).true_count)
 
 
 def _get_arrow_bytes(item: _StagedSegment) -> int:

@@ -13,6 +13,7 @@ from consentry.planner.inference.narrowing import (
     add_unmeasured_sql,
 )
 from consentry.planner.inference.reads import FragmentReads, names_values
+from consentry.planner.inference.segment_filters import add_segment_filters
 from consentry.planner.lineage import demand_columns
 from consentry.planner.relation_sql import ScanFormatter
 from consentry.planner.relations import Relation, Scan, list_scans
@@ -42,6 +43,7 @@ def reduce_fragments(
     plan = add_encoding_hints(plan, reads)
     if routes:
         return add_key_flows(plan, routes, format_scan)
+    plan = add_segment_filters(plan, reads)
     plan = add_local_joins(plan, reads, allows_checks=not is_measured)
     return plan if is_measured else replace(plan, key_suggestions=_suggest_keys(plan, reads))
 
