@@ -35,6 +35,8 @@ _TAKEOVER_SECONDS = 2.0  # Per node index, so that usually one node collects the
 class ListRetainedInputs(Request[tuple[RetainedInput, ...]], frozen=True):
     """Owner to escrow."""
 
+    may_be_stale: bool = False  # For a periodic sweep, since the next finds what this one misses
+
 
 class RetentionTerms:
     def __init__(self, resources: Resources, policies: Policies, holdings: Holdings) -> None:
@@ -115,7 +117,7 @@ class RetentionTerms:
 
         async def sweep_escrow(escrow: str) -> None:
             try:
-                await self._sweep_escrow(escrow)
+                await self._sweep_escrow(escrow, is_periodic=True)
             finally:
                 self._swept_escrows.remove(escrow)
 
@@ -124,9 +126,9 @@ class RetentionTerms:
                 self._swept_escrows.add(escrow)
                 self._resources.tasks.start(sweep_escrow(escrow))
 
-    async def _sweep_escrow(self, escrow: str) -> None:
-        resources = self._resources
-        list_objects = partial(call_member, resources.transport, escrow, ListRetainedInputs())
+    async def _sweep_escrow(self, escrow: str, is_periodic: bool = False) -> None:
+        resources, request = self._resources, ListRetainedInputs(is_periodic)
+        list_objects = partial(call_member, resources.transport, escrow, request)
         objects = await retry_while_unavailable(resources.environment.random, list_objects)
         state = await self.read_state()
 

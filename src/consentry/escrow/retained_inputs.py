@@ -207,7 +207,11 @@ class RetainedInputs:
     async def _handle_listing(
         self, peer: Peer, request: ListRetainedInputs
     ) -> tuple[RetainedInput, ...]:
-        records = await self._resources.ledger.list_open(RETAINED_GROUP)
+        ledger = self._resources.ledger
+        if request.may_be_stale:
+            records = ledger.list_open_local(RETAINED_GROUP)
+        else:
+            records = await ledger.list_open(RETAINED_GROUP)
         return tuple(
             RetainedInput(
                 item.blob.blob_id, item.contract_id, item.terms, item.part_ids, item.expires_at

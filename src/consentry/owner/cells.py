@@ -23,8 +23,8 @@ from consentry.model.retention import (
 from consentry.protocol.retaining import OwnerState, grant_cells, select_column_terms
 
 _VALUE_BYTES = 8
-# If DISTINCT would leave fewer rows, releasing those is cheaper than loading the cells of all.
-_ROWS_PER_DISTINCT_ROW_MAX = 4
+# If the filter and DISTINCT leave fewer rows, releasing those is cheaper than loading all cells.
+_ROWS_PER_DISTINCT_ROW_MAX = 16
 _SELECTION_ROW_BYTES = 1 / 8
 
 
