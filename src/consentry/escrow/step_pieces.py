@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import ClassVar
+from typing import ClassVar, NoReturn
 
 from consentry.consent.contracts import SignedContract
 from consentry.consent.resources import Resources
@@ -15,13 +15,15 @@ from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.saved_steps import StepPiece, StepUnavailableError
-from consentry.model.tasks import gather_or_cancel
+from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.protocol.merging import check_exchange
 from consentry.runtime.priority import Priority
+from consentry.transport.hedging import wait_until_unreachable
 from consentry.transport.interface import Peer, Request
 
 _PEER_TIMEOUT_SECONDS = 2.0
 _PREFIX_LENGTH = 24
+_SILENCE_SECONDS = 2.0  # A large run saturates the holder's link
 
 
 class FetchStepPieces(StreamRequest, frozen=True):
@@ -117,8 +119,13 @@ class StepPieces:
         async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
             return await workspace.pull(node, encode(request), len(names), True, stalled)
 
+        async def watch_holder() -> NoReturn:
+            await wait_until_unreachable(self._resources.transport, [holder], _SILENCE_SECONDS)
+            raise UnavailableError("the node is silent")
+
         try:
-            stream = await pull_from_replicas(self._resources, [holder], pull_from_node)
+            pull = pull_from_replicas(self._resources, [holder], pull_from_node)
+            stream = await wait_for_first([pull, watch_holder()])
         except DiskWriteError:
             raise
         except UnavailableError as error:

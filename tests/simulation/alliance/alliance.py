@@ -19,6 +19,7 @@ from tests.simulation.alliance.cells import FakeCellStore
 from tests.simulation.alliance.checker import Checker
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.engine import FakeEngine
+from tests.simulation.alliance.step_checker import observe_key_shares
 from tests.simulation.alliance.steps import FakeStepStore
 from tests.simulation.alliance.storage import FakeStorage, MemberStorage
 from tests.simulation.world import ClockMachine, World, get_member_key
@@ -144,6 +145,7 @@ class Alliance(World):
         self.checker = Checker(self)
         self.cell_checker = CellChecker(self)
         self.event_listeners = []
+        observe_key_shares(self)
 
     def enlarge_tables(self, owners):
         """Make runs have stages. Call this before the nodes boot."""

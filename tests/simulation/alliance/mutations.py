@@ -11,6 +11,7 @@ from tests.simulation.alliance import (
     retention_scenarios,
     returns,
     scenarios,
+    step_scenarios,
 )
 from tests.simulation.alliance.escrow_mutations import group_mutations
 from tests.simulation.mutation import Edit
@@ -35,6 +36,7 @@ MUTATIONS = {
     **purge_scenarios.MUTATIONS,
     **restore_scenarios.MUTATIONS,
     **retention_scenarios.MUTATIONS,
+    **step_scenarios.MUTATIONS,
     **group_mutations(
         scenarios.revoke_during_execution,
         acknowledged_without_closing=[

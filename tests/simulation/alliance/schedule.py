@@ -7,6 +7,7 @@ from tests.simulation.alliance.alliance import Alliance, use_hash_signatures
 from tests.simulation.alliance.dishonest import DishonestRequester
 from tests.simulation.alliance.outages import run_outage, wait_for_closed_permits
 from tests.simulation.alliance.restores import run_rollback, take_snapshot
+from tests.simulation.alliance.step_checker import check_recorded_pieces
 from tests.simulation.alliance.workload import MEMBERS, OWNERS, RETAINING_POLICY, Workload
 from tests.simulation.faults import FaultInjector
 
@@ -71,6 +72,7 @@ async def run_schedule(seed):
             await run_outage(workload)
         await finish_workload(workload, injector)
         await wait_for_closed_permits(world, LIVENESS_SECONDS)
+        await check_recorded_pieces(world)
         if random.random() < _ROLLBACK_PROBABILITY and world.checker.dishonest_member is None:
             await world.wait_for(run_rollback(workload, snapshot), LIVENESS_SECONDS, "a hold")
             await world.wait_for(_wait_for_tasks(workload), LIVENESS_SECONDS, "a refusal")

@@ -9,6 +9,7 @@ from tests.simulation.alliance.restore_scenarios import RESTORE_SCENARIOS
 from tests.simulation.alliance.retention_scenarios import RETENTION_SCENARIOS
 from tests.simulation.alliance.returns import RETURN_SCENARIOS
 from tests.simulation.alliance.scenarios import ALL_SCENARIOS
+from tests.simulation.alliance.step_scenarios import STEP_SCENARIOS
 from tests.simulation.runner import find_violation, run_seed, run_seeds, run_simulation
 
 
@@ -31,6 +32,7 @@ def test_seed_replays_identically():
         *RETURN_SCENARIOS,
         *RESTORE_SCENARIOS,
         *RETENTION_SCENARIOS,
+        *STEP_SCENARIOS,
         *PURGE_SCENARIOS,
     ],
 )
