@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from itertools import pairwise
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 from msgspec.structs import replace
 
@@ -34,7 +34,7 @@ from consentry.engine.sockets import are_remote
 from consentry.engine.spawner import Spawner
 from consentry.engine.step_writes import StepWrites, TaskPieces
 from consentry.engine.supervisor import Activity, Supervisor, format_size
-from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
+from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions, list_parallel_shares
 from consentry.engine.workers import (
     WORKER_FAILURE_COUNT_MAX,
     Worker,
@@ -48,6 +48,7 @@ from consentry.runtime.priority import Priority
 from consentry.runtime.timings import enter_phase
 
 ResultT = TypeVar("ResultT")
+_TaskReply: TypeAlias = tuple[list[BucketSegment], list[StepSummaries]]
 
 _LOAD_ERROR_LENGTH_MAX = 500
 _MEDIUM_IDLE_TIMEOUT_SECONDS = 10.0
@@ -200,9 +201,10 @@ class JobRunner:
     async def _compute_task(
         self, inputs: list[InputPart], task: StageTask, job: Job
     ) -> tuple[dict[int, SegmentFile], TaskPieces]:
-        """Only the last retry, on one thread and with all memory, divides the task."""
-        is_last_retry = (job.thread_count_max, job.memory_bytes) == (1, self._config.memory_bytes)
-        divisions = list_divisions(task.stage)[: None if is_last_retry else 1]
+        """Only the last retry, on one thread and with all memory, runs shares in sequence."""
+        divisions = [list_parallel_shares(task.stage, job)]
+        if (job.thread_count_max, job.memory_bytes) == (1, self._config.memory_bytes):
+            divisions = list_divisions(task.stage)
         nodes = self._environment.roster.get_member(self._environment.member).nodes
         is_compressed = are_remote([node.data_address for node in nodes])
         first_index = task.first_bucket * SHARE_COUNT_MAX
@@ -227,21 +229,48 @@ class JobRunner:
     async def _call_task(
         self, job: Job, request: TaskRequest, stripe_files: Sequence[io.FileIO]
     ) -> tuple[dict[int, SegmentFile], list[StepSummaries]]:
-        with contextlib.ExitStack() as cleanup:
-            file = cleanup.enter_context(
-                tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
-            )
-            async with self._acquire_worker(
-                job, request.job.inputs, [file, *stripe_files]
-            ) as worker:
-                items, summaries = await worker.call(
-                    "stages:compute_task",
-                    (request, file),
-                    tuple[list[BucketSegment], list[StepSummaries]],
+        """With several threads, each of the request's shares runs in a worker of its own."""
+        requests = [request]
+        if job.thread_count_max != 1 and (count := len(request.shares)) > 1:
+            job = replace(job, memory_bytes=job.memory_bytes // count)
+            job_request = replace(request.job, memory_bytes=job.memory_bytes, thread_count_max=1)
+            requests = [
+                TaskRequest(
+                    job_request, request.task, [share], index, request.is_compressed, [steps]
                 )
-            if items:
+                for index, (share, steps) in enumerate(
+                    zip(request.shares, request.steps, strict=True), request.first_task_index
+                )
+            ]
+
+        async def call_worker(item: TaskRequest, file: io.FileIO) -> _TaskReply:
+            async with self._acquire_worker(job, item.job.inputs, [file, *stripe_files]) as worker:
+                return await worker.call("stages:compute_task", (item, file), _TaskReply)  # type: ignore[arg-type]
+
+        with contextlib.ExitStack() as cleanup:
+            directory = self._config.spill_directory
+            files = [
+                cleanup.enter_context(tempfile.TemporaryFile(buffering=0, dir=directory))
+                for _ in requests
+            ]
+            try:  # Unlike `gather_or_cancel`, this returns only once all workers have exited
+                async with asyncio.TaskGroup() as group:
+                    calls = list(map(group.create_task, map(call_worker, requests, files)))
+            except ExceptionGroup as errors:
+                raise errors.exceptions[0] from None
+            replies = [call.result() for call in calls]
+            segments = replies[0][0]
+            if len(files) > 1:
+                arguments = files, [items for items, _ in replies]
+                async with self._acquire_worker(job, [], files) as worker:
+                    segments = await worker.call(
+                        "stages:concatenate_outputs", arguments, list[BucketSegment]
+                    )
+            if segments:
                 cleanup.pop_all()
-            return group_by_bucket(file, items), summaries
+        for file in files[1:]:
+            file.close()
+        return group_by_bucket(files[0], segments), [s for _, items in replies for s in items]
 
     async def _compute(self, inputs: list[InputPart], job: Job) -> JobOutput:
         result_id = self._environment.create_id()

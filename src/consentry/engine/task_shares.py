@@ -1,9 +1,29 @@
-"""The ways to compute a stage's task as several smaller queries, when it does not fit in memory."""
+"""The ways to compute a stage's task as several queries: in less memory, or in parallel."""
 
+from collections import Counter
+
+from consentry.engine.interface import Job
 from consentry.engine.messages import TaskShare
 from consentry.model.stages import Stage
 
 SHARE_COUNT_MAX = 64
+
+_DIVIDED_BYTES_FACTOR_MIN = 4  # Times the other inputs, which every share reads
+
+
+def list_parallel_shares(stage: Stage, job: Job) -> list[TaskShare]:
+    """Return a share for each of the job's threads if most rows can be divided, as a hot key's."""
+    count = min(job.thread_count_max or 1, SHARE_COUNT_MAX)
+    split_names = [item.name for item in stage.inputs if item.distribution == "split"]
+    if split_names and any(item.distribution == "hash" for item in stage.inputs):
+        return [TaskShare()]
+    byte_counts: Counter[bool] = Counter()
+    names = split_names or [item.name for item in stage.inputs if item.is_divisible]
+    for staged in job.inputs:
+        byte_counts[staged.fragment_name in names] += staged.part.byte_count
+    if byte_counts[True] <= _DIVIDED_BYTES_FACTOR_MIN * byte_counts[False]:
+        return [TaskShare()]
+    return [TaskShare(i, count) if split_names else TaskShare(0, 1, i, count) for i in range(count)]
 
 
 def list_divisions(stage: Stage) -> list[list[TaskShare]]:

@@ -10,7 +10,7 @@ from consentry.model.contract import Conditions
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, RefusedError
 from consentry.model.plan import Column, Plan, Query
-from consentry.model.stages import Stage, StageInput, find_piece_indexes
+from consentry.model.stages import TASK_INDEX_PARAMETER, Stage, StageInput, find_piece_indexes
 from tests.integration.engine.harness import create_scan, open_workspace, read_result
 
 VALUES = {
@@ -148,3 +148,30 @@ def test_small_output_has_fewer_pieces(run_scenario, piece_bytes, piece_count):
                 escrow, workspace, outputs.values(), NUMBERS, CHECKSUM_SQL.format("r")
             )
             assert [(checksum,)] == duckdb.sql(sql).fetchall()
+
+
+@pytest.mark.parametrize(
+    ("distribution", "is_divisible", "expected_share_count"),
+    [("hash", True, 3), ("split", False, 3), ("hash", False, 1)],
+)
+def test_rows_of_a_hot_key_are_divided_among_workers(
+    run_scenario, distribution, is_divisible, expected_share_count
+):
+    hash_sql = "hash(n)" if distribution == "hash" else None
+    inputs = (StageInput("r", "f", distribution, hash_sql, is_divisible),)
+    sql = f"SELECT count(*) * 1000 + ${TASK_INDEX_PARAMETER} AS n FROM r"
+    task = StageTask(Stage("s", inputs, sql, NUMBERS, "hash(n)"), 0, 4, duckdb.__version__)
+
+    @run_scenario()
+    async def _(escrow, owner):
+        async with open_workspace(escrow) as workspace:
+            serve_buckets(owner, "SELECT 7::BIGINT AS n FROM range(500000)", NUMBERS)
+            parts = await pull_buckets(workspace, owner, [0, 1, 2, 3])
+            staged = [StagedInput("r", owner.name, part) for part in parts]
+            job = replace(create_job(staged, (Relation("r", NUMBERS),)), thread_count_max=3)
+            parts = (await workspace.compute_task(job, task)).parts.values()
+            for sql, expected in [
+                ("SELECT sum(n // 1000)::BIGINT FROM r", 500_000),
+                ("SELECT count(DISTINCT n % 1000) FROM r WHERE n > 1000", expected_share_count),
+            ]:
+                assert await query_parts(escrow, workspace, parts, NUMBERS, sql) == expected

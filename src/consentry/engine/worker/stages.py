@@ -1,6 +1,7 @@
 """Runs one task of a stage in the compute worker's sandbox, and writes its output by bucket."""
 
 import io
+import os
 from collections.abc import Iterator
 from itertools import chain
 
@@ -47,6 +48,22 @@ def compute_task(
                 outputs.append(BucketSegment(bucket, segment, offset))
                 offset += segment.padded_byte_count
     return outputs, summaries
+
+
+def concatenate_outputs(
+    files: list[io.FileIO], outputs: list[list[BucketSegment]]
+) -> list[BucketSegment]:
+    """Append the other `files` to the first, and return all segments with their offsets in it."""
+    target, segments = files[0], outputs[0]
+    offset = sum(item.segment.padded_byte_count for item in segments)
+    for file, items in zip(files[1:], outputs[1:], strict=True):
+        for item in items:
+            target.seek(offset)
+            data = os.pread(file.fileno(), item.segment.byte_count, item.offset)
+            write_fully(target, memoryview(data))
+            segments.append(BucketSegment(item.bucket, item.segment, offset))
+            offset += item.segment.padded_byte_count
+    return segments
 
 
 def _add_input(
