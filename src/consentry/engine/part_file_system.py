@@ -89,24 +89,27 @@ def register_file_system() -> None:
 
 
 class _PartReader(io.RawIOBase):
+    """DuckDB's threads share a reader, and each calls `seek` and then `read` without a lock."""
+
     def __init__(self, mount: _Mount) -> None:
         self._mount = mount
-        self._position = 0
+        # By thread id. A `threading.local` of a foreign thread ends when it releases the GIL.
+        self._positions: dict[int, int] = {}
         # The last verified ranges, with their offsets. DuckDB alternates between columns and
         # its Bloom filters, which are a few bytes at the end of the file.
         self._ranges = {is_small: (0, memoryview(b"")) for is_small in (False, True)}
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
         assert whence == os.SEEK_SET
-        self._position = offset
+        self._positions[threading.get_ident()] = offset
         return offset
 
     def tell(self) -> int:
-        return self._position
+        return self._positions.get(threading.get_ident(), 0)
 
     def read(self, byte_count: int = -1, /) -> memoryview:
-        start = self._position
-        end = self._position = min(start + byte_count, self._mount.part.byte_count)
+        start = self.tell()
+        end = self.seek(min(start + byte_count, self._mount.part.byte_count))
         for offset, blocks in self._ranges.values():
             if offset <= start <= end <= offset + len(blocks):
                 return blocks[start - offset : end - offset]
