@@ -72,6 +72,7 @@ QUERIES = {
             WHEN id = 113 THEN '-{LARGEST_DECIMAL}'::DECIMAL(38,10) ELSE amount END) AS total,
             sum(amount::DECIMAL(38,2)) FILTER (id < 0) AS no_total
         FROM alliance.facts_0""",
+    "ordered_wide_sum": "SELECT sum(amount::DECIMAL(38,2) ORDER BY id) FROM alliance.facts_0",
     "key_filter_that_fails_on_the_other_table": f"""
         SELECT f.id FROM range(3) AS r(n) SEMI JOIN alliance.lookups_0 l
             ON n = l.id AND (n {OVERFLOW}) % 2 = 0, alliance.facts_0 f WHERE f.id = n""",

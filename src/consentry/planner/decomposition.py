@@ -85,9 +85,10 @@ def is_wide_sum(call: Expression) -> bool:
 
 
 def _merge_decimal_sums(call: Expression, store: PartialStore) -> Expression:
-    if not is_wide_sum(call):
+    if not is_wide_sum(call) or call.children[CallClause.ARGUMENT_ORDER].children:
         return create_generated(call.type, "sum({})", store(call))
-    # The state is the unscaled sum in 128 bits, which DuckDB's threads exchange too.
+    # The state is the unscaled sum in 128 bits, which DuckDB's threads exchange too. The state of
+    # an ordered call holds its rows instead.
     partial = create_generated("HUGEINT", "CAST({} EXPORT_STATE AS HUGEINT)", call)
     unit = f"CAST('1e-{call.type[:-1].partition(',')[2]}' AS {call.type})"
     return create_generated(
