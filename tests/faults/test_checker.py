@@ -114,6 +114,19 @@ def add_reuse_of_cells(script, retained_until=1000):
     return add_cells(script, "opening", 130, ["account_id"])
 
 
+def add_cell_copy(script, time=133, sender="e/0", reused_columns=("account_id",)):
+    """The cells that e/0 received at time 102 serve e/1, which gets their keys at 132."""
+    add_cells(script, "filling", 100)
+    release = add_cells(script, "opening", 130, reused_columns)
+    for record in (item for records in script.records.values() for item in records):
+        if record.get("attempt_id") == release["attempt_id"]:
+            record["details"] |= {
+                n: "e/1" for n in ("holder", "receiver") if n in record["details"]
+            }
+    script.transfers[-1]["receiver"] = "e/1"
+    script.add_transfer(time, time + 0.1).update(sender=sender, receiver="e/1")
+
+
 def add_cells_without_a_term(script):
     add_cells(script, "filling", 100)
     for entry in script.entries:
@@ -159,6 +172,9 @@ VIOLATIONS = {
         "key_check_under_a_group_size": lambda s: add_key_proof(s, "false_group_size"),
         "exchange_before_its_permits": lambda s: add_exchange(s, 13),
         "exchange_with_another_member": lambda s: add_exchange(s, 11, "a/1"),
+        "cell_copy_before_its_keys": lambda s: add_cell_copy(s, time=131.5),
+        "cell_copy_without_keys": lambda s: add_cell_copy(s, reused_columns=()),
+        "cell_copy_from_a_node_without_cells": lambda s: add_cell_copy(s, sender="e/2"),
         "failed_approval_applies": lambda s: add_endorsement(s, 100.5, outcome="failed"),
         "conflicting_approval_applies": lambda s: add_endorsement(
             s, 100.5, outcome="failed", code="conflict"
@@ -306,6 +322,7 @@ PERMITTED = {
     "estimate": lambda s: add_estimate(s, 11),
     "key_check": lambda s: add_key_proof(s, None),
     "reuse_of_cells": add_reuse_of_cells,
+    "cell_copy": add_cell_copy,
     "cells_of_a_new_term": lambda s: (
         s.add_revocation(80, RETENTION_SCOPE),
         s.add_call("reinstate", 90, **RETENTION_SCOPE),

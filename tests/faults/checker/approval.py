@@ -24,6 +24,7 @@ def check_approval(history):
             verdict.violations += _check_release_records(analysis)
     verdict.evidence.update(f"{t['kind']} transfers" for t in history.list_entries("transfer"))
     verdict.evidence["exchanges within an escrow"] = len(history.list_entries("exchange"))
+    verdict.evidence["copies of cells within an escrow"] = len(history.list_entries("cell_copy"))
     for transfer in list_unexplained_transfers(history):
         verdict.violations.append(f"{describe_transfer(transfer)} with no earlier release record")
     verdict.require_evidence("release records")

@@ -269,8 +269,11 @@ class History:
     def _classify_transfers(self):
         """Add `exchange` entries for what may be rows of stages, and `transfer` for the rest.
 
-        An exchange needs no release record, but both its ends must hold permits for one run.
+        An exchange needs no release record, but both its ends must hold permits for one run. Nor
+        does a `cell_copy`, but an owner must just have sent its receiver keys of retained cells,
+        of a table of which its sender was allowed to keep some.
         """
+        key_times = self._find_cell_key_times()
         start_times = defaultdict(list)  # By pair of nodes: when both came to hold such permits
         for analysis in self.analyses.values():
             for first, second in permutations(analysis.list_permitted_holders(), 2):
@@ -282,7 +285,25 @@ class History:
                     -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
                     for time in start_times[ends]
                 )
-                self._entries["exchange" if is_exchange else "transfer"].append(item)
+                is_copy = any(  # The relay takes a large request for join keys.
+                    -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
+                    for time in key_times[ends if item["kind"] == "release" else ends[::-1]]
+                )
+                name = "exchange" if is_exchange else "cell_copy" if is_copy else "transfer"
+                self._entries[name].append(item)
+
+    def _find_cell_key_times(self):
+        """Return, by holder and reader in one escrow, when the reader got keys of its cells."""
+        holders, key_times = defaultdict(set), defaultdict(list)
+        for record in self.list_audit_records("release"):
+            if (note := record["details"].get("retention")) is not None:
+                reader = record["details"]["receiver"]
+                nodes = holders[record["bank"], record["table"], record["destination"]]
+                for holder in nodes - {reader} if note["reused_columns"] else ():
+                    key_times[holder, reader].append(record["start"])
+                if note["retained_until"]:
+                    nodes.add(reader)
+        return key_times
 
     def _index_analyses(self):
         for entry in self._entries["submit"]:
