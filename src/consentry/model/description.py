@@ -55,8 +55,9 @@ def describe_terms(contract: Contract, owner: str, terms: Iterable[RetentionTerm
         if contract.retain_inputs:
             yield (
                 f"The policy of {owner} lets {escrows} keep the released cells of {cells}, "
-                f"encrypted, for {format_duration(term.retention_seconds)}. Another run can read "
-                f"them only under its own approval, for which {owner} sends the keys again."
+                "or their released partial aggregates, encrypted, for "
+                f"{format_duration(term.retention_seconds)}. Another run can read them only under "
+                f"its own approval, for which {owner} sends the keys again."
             )
         else:
             yield (

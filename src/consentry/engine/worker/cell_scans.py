@@ -94,7 +94,7 @@ class _PartScan:
         self._part_id = scan.parts[0].blob_id
         self._derivation = cells.derivation
         if cells.derivation:  # Equal for two filters only if they select the same rows of the part
-            context = proof.unproved_terms, duckdb.__version__
+            context = proof.unproved_terms, scan.table_columns, duckdb.__version__
             self._derivation += compute_digest(context)[:32]
 
     def create_messages(self) -> list[PartCells] | None:
