@@ -70,7 +70,7 @@ def _parse_templates(_context: click.Context, _option: click.Parameter, text: st
 
 
 def _parse_node_faults(_context: click.Context, _option: click.Parameter, texts: list[str]) -> Any:
-    kinds = click.Choice([*FAULT_KINDS, "killed"])
+    kinds = click.Choice([*FAULT_KINDS, "killed", "crashing"])
     try:
         triples = [text.split(":") for text in texts]
         return [host.NodeFault(node, kinds(kind), float(delay)) for node, kind, delay in triples]
@@ -147,13 +147,15 @@ _fault_options = _combine(
         "node_faults",
         multiple=True,
         callback=_parse_node_faults,
-        help="A lasting fault after a delay, as in bank_01/0:killed:10.",
+        help="A lasting fault after a delay, as in bank_01/0:killed:10. A `crashing` node is "
+        "killed and restarted whenever it has begun to scan or compute.",
     ),
 )
 _report_options = _combine(
     click.option("--check-every", "stride", default=1, help="Check each Nth result; 0 for none."),
     click.option("--by-analysis", "is_detailed", is_flag=True),
     click.option("--json", "is_json", is_flag=True, help="One line per pass."),
+    click.option("--require-delivery", is_flag=True, help="Fail if an analysis has no result."),
 )
 
 
@@ -275,6 +277,7 @@ def _print_reports(
     stride: int,
     is_detailed: bool,
     is_json: bool,
+    require_delivery: bool,
     thread_count: int,
     usage_directory: Path | None = None,
     baseline_directory: Path | None = None,
@@ -299,10 +302,11 @@ def _print_reports(
             report["over_baseline"] = f"{baseline_path} does not exist"
         print_report({path.stem: report})
         is_valid &= not (record.violations or (verdict and verdict.differences))
+        is_valid &= not require_delivery or all(item.result for item in record.outcomes)
     if revocations := summarize_revocations(list(records.values())):
         print_report({"purpose_revocations": revocations})
     if not is_valid:
-        raise click.ClickException("a result was wrong or a guarantee was violated")
+        raise click.ClickException("a result was wrong or missing, or a guarantee was violated")
 
 
 @main.command("prepare")

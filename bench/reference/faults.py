@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from consentry.devtools.alliance import signal_node
+from consentry.devtools.alliance import LocalAlliance, signal_node
 from consentry.devtools.layout import NodeEntry
 from consentry.devtools.processes import send_signal
 
@@ -30,6 +30,7 @@ FAULT_KINDS = {
 }
 FAULT_SECONDS = 10
 _SOCKET_POLL_SECONDS = 0.25
+_BUSY_POLL_SECONDS, _BUSY_POLL_COUNT = 0.1, 5
 
 active_faults: list[tuple[str, str]] = []  # The node and kind of each that this process injects
 
@@ -60,6 +61,25 @@ async def inject_fault(nodes: Sequence[NodeEntry], node: NodeEntry, kind: str) -
         await _apply_fault(nodes, node, kind)
     finally:
         active_faults.remove((str(node), kind))
+
+
+async def crash_busy_node(alliance: LocalAlliance, bank: str, index: int) -> None:
+    """Until cancelled, kill the node whenever it has begun to scan or compute, and restart it."""
+    while True:
+        node, busy_count = alliance.get_node(bank, index), 0
+        while busy_count < _BUSY_POLL_COUNT:
+            await asyncio.sleep(_BUSY_POLL_SECONDS)
+            busy_count += await asyncio.to_thread(_is_busy, node)
+        print(f"{time.time():.1f} {node} crashing", flush=True)
+        await asyncio.to_thread(alliance.restart_node, bank, index)
+
+
+def _is_busy(node: NodeEntry) -> bool:
+    for process in list_node_processes(node):
+        with suppress(psutil.NoSuchProcess):
+            if process.name() in ("scanner", "compute") and process.status() == "running":
+                return True
+    return False
 
 
 async def _apply_fault(nodes: Sequence[NodeEntry], node: NodeEntry, kind: str) -> None:

@@ -113,7 +113,9 @@ async def observe(
     async def inject_later(fault: NodeFault) -> None:
         node = {str(node): node for node in nodes}[fault.node]
         await asyncio.sleep(fault.delay_seconds)
-        if node.is_running:
+        if node.is_running and fault.kind == "crashing":
+            await faults.crash_busy_node(LocalAlliance(directory), node.member, node.index)
+        elif node.is_running:
             await faults.inject_fault(nodes, node, fault.kind)
 
     with open(usage_path, "ab", buffering=0) as file:
