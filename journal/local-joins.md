@@ -94,3 +94,12 @@ That bit is a flow too, and had no record. The options for one:
 
 The first requests of a speculative check already depend on these bits, so its `key_check` records precede them. That costs
 one sync at the escrow, also if all tables are small.
+
+## The build side
+
+DuckDB estimates parts with a declared schema at one row. It therefore built the semi join's hash table from the target, and probed it with the keys. To
+release 186 of 2.8 million accounts, a scanner took 0.32 to 0.77 s and touched 136 to 221 MB of new pages. A scan with keys now keeps the sides as written,
+and takes 0.13 to 0.14 s and 1 MB. With 158,000 keys, 0.34 to 0.47 s became 0.19. Shared join keys had the same fault.
+
+With 760,000 keys the scan still takes 0.7 s, against 0.14 for the whole fragment, because every task parses the keys. The limit on the source's size
+excludes most such joins.
