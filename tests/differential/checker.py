@@ -3,7 +3,8 @@
 import re
 import shutil
 import threading
-from dataclasses import dataclass, field
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from itertools import count
 from random import Random
 
@@ -228,11 +229,27 @@ class Checker:
                     ) from None
                 if find_difference(other, expected, statement.is_ordered):
                     raise _VerdictError("undefined", "the result depends on the order of the rows")
+            if self._has_type_of_unknown_parameter(statement, actual, expected):
+                raise _VerdictError("undefined", "a type depends on a parameter's value")
             if self._is_try_skipped(statement, actual):
                 raise _VerdictError("undefined", "statistics remove an error that TRY would catch")
             if find_difference(actual, expected, statement.is_ordered, ignores_spelling=True):
                 raise _VerdictError("differing", f"{mode}: {difference}")
             self._outcome.has_other_spelling = True
+
+    def _has_type_of_unknown_parameter(self, statement, actual, expected):
+        """`date_part` is a DOUBLE if the binder folds its argument to NULL, else a BIGINT."""
+        if actual.schema.names != expected.schema.names or actual.schema == expected.schema:
+            return False
+        text = re.sub(r"(?i)\btry\(", "(", statement.reference_sql)  # TRY admits no subquery
+        for name in statement.parameters:
+            sql = re.sub(rf"\${name}\b", f"(SELECT ${name})", text)
+            with suppress(*QUERY_ERRORS):
+                other = self.reference.run(replace(statement, reference_sql=sql))
+                other = other.rename_columns(expected.schema.names)
+                if find_difference(actual, other, statement.is_ordered) is None:
+                    return True
+        return False
 
     def _is_try_skipped(self, statement, actual):
         """In `TRY((x + y) % 7 < 8)`, the comparison becomes true, even if the sum overflows."""

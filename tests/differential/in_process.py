@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from consentry.engine import database
 from consentry.engine.encryption import ObjectReader
 from consentry.engine.interface import JoinKeys, KeyFilter, Scan
+from consentry.engine.jobs import may_fail_outside_correlation
 from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
 from consentry.engine.worker import compute
 from consentry.engine.worker.scans import collect_keys, iter_segments
@@ -281,7 +282,14 @@ class InProcessTarget:
 
     def _compute_result(self, request):
         target = self._create_object()
-        compute.compute_result(request, target)
+        try:
+            compute.compute_result(request, target)
+        except RefusedError as error:
+            if request.keeps_correlation or not may_fail_outside_correlation(request.plan, error):
+                raise
+            for stripes in request.steps.values():  # As the node does
+                stripes[:] = [self._create_object()]
+            return self._compute_result(replace(request, keeps_correlation=True))
         reader, chunks = ObjectReader(target), []
         for index in count():
             chunk, is_last = reader.read_result_chunk(index)

@@ -3,6 +3,7 @@
 import math
 import re
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 import duckdb
@@ -75,6 +76,10 @@ class Reference:
             self.run(statement, is_optimized=False)
         except QUERY_ERRORS:
             return True
+        if statement.sql != statement.reference_sql and self.has_data_error(
+            replace(statement, reference_sql=statement.sql)
+        ):
+            return True  # An ASOF join evaluates its keys for all rows, unlike its replacement
         names = self.connection.execute("FROM duckdb_optimizers()").fetchall()
         # Either of these may skip a row that is read from an escrow's Arrow input.
         names.append(("statistics_propagation", "join_filter_pushdown"))

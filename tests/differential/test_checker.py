@@ -39,7 +39,7 @@ class StubTarget:
         with closing(Reference(self._parts)) as reference:
             return [Run(reference.run(Statement(self._sql, self._sql, {})))]
 
-    run_partitioned = run_with_local_joins = run_plain
+    run_partitioned = run_with_local_joins = run_with_reuse = run_with_staged_reuse = run_plain
 
 
 @pytest.mark.parametrize(

@@ -73,6 +73,9 @@ QUERIES = {
             sum(amount::DECIMAL(38,2)) FILTER (id < 0) AS no_total
         FROM alliance.facts_0""",
     "ordered_wide_sum": "SELECT sum(amount::DECIMAL(38,2) ORDER BY id) FROM alliance.facts_0",
+    "subquery_that_fails_on_rows_that_no_outer_row_selects": f"""
+        SELECT l.id FROM alliance.lookups_0 l WHERE l.score > l.score AND l.id <= ANY(
+            SELECT f.id {OVERFLOW} FROM alliance.facts_0 f WHERE f.id = l.id GROUP BY ALL)""",
     "key_filter_that_fails_on_the_other_table": f"""
         SELECT f.id FROM range(3) AS r(n) SEMI JOIN alliance.lookups_0 l
             ON n = l.id AND (n {OVERFLOW}) % 2 = 0, alliance.facts_0 f WHERE f.id = n""",

@@ -41,8 +41,10 @@ from consentry.engine.workers import (
     WorkerFailedError,
     retry_if_hung,
 )
+from consentry.model.description import is_data_failure
 from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
+from consentry.model.plan import Plan
 from consentry.model.storage import Blob
 from consentry.runtime.priority import Priority
 from consentry.runtime.timings import enter_phase
@@ -93,7 +95,13 @@ class JobRunner:
         self._oversized_job_lock = asyncio.Lock()
 
     async def run(self, job: Job, inputs: list[InputPart]) -> JobOutput:
-        return await self._run_with_limits(job, partial(self._compute, inputs))
+        compute = partial(self._compute, inputs)
+        try:
+            return await self._run_with_limits(job, compute)
+        except RefusedError as error:
+            if not may_fail_outside_correlation(job.plan, error):
+                raise
+        return await self._run_with_limits(replace(job, keeps_correlation=True), compute)
 
     async def collect_keys(self, job: Job, inputs: list[InputPart]) -> JoinKeys | None:
         return await self._run_with_limits(job, partial(self._collect_keys, inputs))
@@ -378,6 +386,11 @@ class JobRunner:
         return RefusedError(RefusalReason.EXECUTION_FAILED, self._environment.member, message)
 
 
+def may_fail_outside_correlation(plan: Plan, error: RefusedError) -> bool:
+    """DuckDB evaluates a correlated subquery for all of its rows, then joins the outer rows."""
+    return is_data_failure(error) and any(query.has_correlation for query in plan.queries)
+
+
 async def _call_untrusted(
     worker: Worker, function: str, arguments: tuple[object, ...], result_type: object
 ) -> object:
@@ -411,4 +424,5 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
         memory_bytes=job.memory_bytes,
         relations=job.relations,
         thread_count_max=job.thread_count_max,
+        keeps_correlation=job.keeps_correlation,
     )

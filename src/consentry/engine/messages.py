@@ -135,6 +135,7 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     memory_bytes: int
     relations: tuple[Relation, ...] = ()
     thread_count_max: int | None = None
+    keeps_correlation: bool = False
 
 
 class TaskShare(Struct, frozen=True, array_like=True):

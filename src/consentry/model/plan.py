@@ -160,6 +160,7 @@ class Query(Struct, frozen=True, omit_defaults=True):
     measured_sql: str | None = None
     # Under a `GroupGuard`, in place of both: see `planner.group_checks`.
     group_checks: tuple[str, ...] = ()
+    has_correlation: bool = False  # `sql` is the author's text, and has a correlated subquery
 
 
 class ColumnUsage(Struct, frozen=True):

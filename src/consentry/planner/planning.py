@@ -50,6 +50,7 @@ from consentry.planner.relation_sql import (
 )
 from consentry.planner.relations import (
     Aggregate,
+    Domain,
     Relation,
     Saved,
     Scan,
@@ -207,7 +208,16 @@ class Planner:
         else:
             sql = self._format_statement(draft, step_queries)
         checks = (format_relation(item, CHECK_COLUMN_NAMES, format_scan) for item in draft.checks)
-        query = Query(draft.query.name, sql, columns, group_checks=tuple(checks))
+        has_correlation = not draft.is_generated and any(
+            isinstance(relation, Domain) for relation in list_relations([draft.query.bound.root])
+        )
+        query = Query(
+            draft.query.name,
+            sql,
+            columns,
+            group_checks=tuple(checks),
+            has_correlation=has_correlation,
+        )
         if draft.size is None:
             return query
         if not draft.has_size_query:

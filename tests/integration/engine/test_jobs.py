@@ -204,6 +204,21 @@ def test_failed_or_forbidden_sql_is_refused_without_cell_values(run_scenario, sq
         assert "secret" not in str(caught.value)
 
 
+def test_subquery_does_not_fail_on_rows_that_no_outer_row_selects(run_scenario):
+    sql = f"""
+        SELECT a.id FROM alliance.t a WHERE a.text > a.text AND a.id <= ANY(
+            SELECT b.id + {2**63 - 1} FROM alliance.t b WHERE b.id = a.id GROUP BY ALL)"""
+
+    @run_scenario()
+    async def _(escrow, owner):
+        owner.write_part(ROWS_SQL.format(10))
+        async with open_workspace(escrow) as workspace:
+            job = await stage_job(escrow, [owner], workspace, sql)
+            with pytest.raises(RefusedError):  # This drops `has_correlation`
+                await workspace.compute(replace_query(job, job.plan.queries[0].sql))
+            assert (await workspace.compute(job)).row_count == 0
+
+
 @pytest.mark.parametrize(
     "expression", ["count(*)", "count(_owner)", f"count(DISTINCT {STAGED_ROW_ID})"]
 )

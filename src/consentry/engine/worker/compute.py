@@ -151,7 +151,11 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     # out-of-memory error hashes the working table instead, and scans the other in each iteration.
     has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
     optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
-    with database.disable_optimizers(optimizers), open_job_session(request) as session:
+    with (
+        database.disable_optimizers(optimizers),
+        database.disable_optimizers("deliminator" if request.keeps_correlation else ""),
+        open_job_session(request) as session,
+    ):
         for reused_step in request.plan.reused_steps:
             add_reused_step(session, request, reused_step)
         add_staged_sources(session, request)
