@@ -187,3 +187,15 @@ The last two failures were in the author's own SQL at the escrow. Pooled DuckDB 
 filter, whichever is enabled, and the escrow's Arrow inputs have neither. The checker now also disables both.
 One query had other rows: statistics turn `TRY((x + y) % 7 < 8)` into true, although the sum overflows. That is
 `undefined` only if the product's rows equal the reference's without statistics.
+
+## The fourth run
+
+100,800 new queries on 58d8901, and one seed from a smaller run: 10 differed, and none returned a wrong row.
+
+| Count | Cause | Outcome |
+|---|---|---|
+| 4 | DuckDB's `deliminator` evaluates a correlated subquery for all of its rows. Pooled, an empty outer side ended the join first. The escrow's smaller inputs got the other join order | A job with such a subquery that fails on a value runs once more without that rewrite. Disabling it always would slow every `EXISTS` |
+| 2 | The 128-bit state above does not exist for `sum(x ORDER BY y)`. A new fault, which the amplified generator missed | An ordered sum keeps its decimal type |
+| 2 | `date_part` is a `DOUBLE` if the binder folds its argument to NULL, and otherwise a `BIGINT`. Generated SQL has the contract's type, which holds for every parameter value | `undefined`, if DuckDB gives the product's result when it cannot fold the parameter |
+| 1 | An ASOF join converts its keys for all rows, and the reference's range join does not | The checker also tries the ASOF join itself |
+| 1 | The reference alone takes 37 s | The case's timeout had not yet grown with that |
