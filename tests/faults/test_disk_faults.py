@@ -167,12 +167,13 @@ def test_function_whose_disk_fills_up_runs_on_another_node(testbed, users):
     owners, peers = ("bank_04", "bank_05"), set(testbed.list_nodes(BANK)) - {NODE_A}
     with ExitStack() as full_disk:
         with testbed.stall_traffic(testbed.list_nodes(REQUESTER), peers):
+            assert not testbed.has_sleeping_worker(NODE_A)
             started_at = time.time()
             proposal = submit_analysis(users, "rows", owners, [BANK], function="add_nonce_slowly")
             approve_contract(users, proposal, proposal.approvers)
             for owner in owners:
                 wait_for_transfer(testbed, owner, started_at, [NODE_A])
-            time.sleep(SLOW_FUNCTION_SECONDS / 2)  # The function has its input, and sleeps
+            wait_until(lambda: testbed.has_sleeping_worker(NODE_A), "the start of the function")
             full_disk.enter_context(testbed.fill_disk(NODE_A))
             users.wait_for_run(proposal, SLOW_FUNCTION_SECONDS)
         assert_delivered(users, proposal)

@@ -133,6 +133,15 @@ class Testbed:
     def has_waited_for_contract(self, node, contract_id):
         return (self._control_root / node / f"waited_for_{contract_id}").exists()
 
+    def has_sleeping_worker(self, node):
+        """Return whether a thread of a worker of `node` is in `time.sleep`."""
+        for worker in self._list_workers([node]):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                paths = Path(f"/proc/{worker.pid}/task").glob("*/wchan")
+                if any("nanosleep" in path.read_text() for path in paths):
+                    return True
+        return False
+
     def list_archive_files(self, node):
         return sorted(self.get_directory(node).glob("archive/[!.]*"))
 
@@ -252,12 +261,7 @@ class Testbed:
     @contextmanager
     def stop_workers(self, nodes):
         """Stop the workers that the nodes have now, and yield them. The nodes keep running."""
-        node_ids = {self.alliance.get_node(*split_node(node)).pid for node in nodes}
-        workers = []
-        for process_id in set(psutil.pids()) - node_ids:
-            with suppress(psutil.NoSuchProcess, ProcessLookupError):
-                if os.getpgid(process_id) in node_ids:
-                    workers.append(psutil.Process(process_id))
+        workers = self._list_workers(nodes)
         send_signal(workers, signal.SIGSTOP)
         try:
             yield workers
@@ -333,6 +337,15 @@ class Testbed:
             yield
         finally:
             path.unlink(missing_ok=True)
+
+    def _list_workers(self, nodes):
+        node_ids = {self.alliance.get_node(*split_node(node)).pid for node in nodes}
+        workers = []
+        for process_id in set(psutil.pids()) - node_ids:
+            with suppress(psutil.NoSuchProcess, ProcessLookupError):
+                if os.getpgid(process_id) in node_ids:
+                    workers.append(psutil.Process(process_id))
+        return workers
 
     def _list_files(self, node, pattern, header):
         change_times = {}
