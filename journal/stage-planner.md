@@ -60,6 +60,19 @@ groups, unless its keys are a subject or the keys of a join of two large tables.
 | Grouping sets | Each row is paired with each set, which gives a plain aggregate |
 | `NOT IN` | A hash join, and two broadcast counts that tell false from NULL |
 | Join | A row with a NULL key is hashed by other columns. The probe side of a hot key can be divided |
+| `max(x, n)`, `min(x, n)` | Each task's list, then the first `n` of their sorted concatenation. Exchanging the rows took 8.9 instead of 3.8 CPU s at scale 0.1 |
+
+## Recursion
+
+DuckDB builds the hash table of a recursive join on the table, so that it can reuse it, and cannot spill it. `trace_funds` was
+refused at 100 MiB a node, and its last job took 11 to 13 s on the testbed. For three hops from 50 accounts over 12 million rows:
+
+| Option | CPU s | Verdict |
+|---|---|---|
+| As DuckDB plans it | 3.3 | One node, and refused if the table does not fit |
+| Hash the working table, with `build_side_probe_side` disabled | 0.26 | It scans the table in every iteration, so a deep recursion is slow. Now the retry after an out-of-memory error |
+| **Unroll it, if a counter bounds its depth** | 2.8 with decoding, extrapolated from a tenth of the rows | Chosen, since all nodes share that work. The owners hash the table once, and only each hop's rows are exchanged |
+| Peel a few iterations of any recursion | Not built | The remaining recursion still needs the whole table on one node |
 
 ## Checks
 
@@ -88,6 +101,5 @@ rows. Another 2,171 had no work to divide, and 3,826 had no generated SQL, since
 - A query with a lambda, a row value, a table function, `PIVOT` or `COLLATE` has no generated SQL, and runs as
   one job.
 - `list`, `mode`, ordered calls and quantiles of other types than numbers need a whole group in one task. So
-  does a window's partition. Recursion runs in the last stage, where DuckDB cannot spill the hash table of a
-  recursive join.
+  does a window's partition. A recursion without a bound on its depth runs in the last stage.
 - An exact median's SQL costs three times a sum's, since it stores the join's output and reads it three times.

@@ -31,6 +31,7 @@ FAULT_KINDS = {
 FAULT_SECONDS = 10
 _SOCKET_POLL_SECONDS = 0.25
 _BUSY_POLL_SECONDS, _BUSY_POLL_COUNT = 0.1, 5
+_BUSY_ROLES = ("scanner", "sender", "compute")
 
 active_faults: list[tuple[str, str]] = []  # The node and kind of each that this process injects
 
@@ -64,7 +65,7 @@ async def inject_fault(nodes: Sequence[NodeEntry], node: NodeEntry, kind: str) -
 
 
 async def crash_busy_node(alliance: LocalAlliance, bank: str, index: int) -> None:
-    """Until cancelled, kill the node whenever it has begun to scan or compute, and restart it."""
+    """Until cancelled, kill the node whenever it has begun to work, and restart it."""
     while True:
         node, busy_count = alliance.get_node(bank, index), 0
         while busy_count < _BUSY_POLL_COUNT:
@@ -77,7 +78,7 @@ async def crash_busy_node(alliance: LocalAlliance, bank: str, index: int) -> Non
 def _is_busy(node: NodeEntry) -> bool:
     for process in list_node_processes(node):
         with suppress(psutil.NoSuchProcess):
-            if process.name() in ("scanner", "compute") and process.status() == "running":
+            if process.name() in _BUSY_ROLES and process.status() == "running":
                 return True
     return False
 
