@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.engine.interface import Scan, ScanEstimate
+from consentry.model.part_files import PartFile
 
 # Encoding and sending a byte costs about as much CPU time as filtering this many.
 OUTPUT_COST_FACTOR = 4
@@ -68,11 +69,20 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         parts = tuple(scan.parts[index] for index in indexes)
         yield ScanTask(
             input_index,
-            replace(scan, parts=parts, estimate=None, is_selective=is_selective),
+            replace(_select_parts(scan, parts), estimate=None, is_selective=is_selective),
             row_count * row_cost,
             row_count * estimate.output_row_bytes,
             tuple(estimate.content_keys[index] for index in indexes if estimate.content_keys),
         )
+
+
+def _select_parts(scan: Scan, parts: tuple[PartFile, ...]) -> Scan:
+    """The descriptors of all parts' retained cells can take megabytes in each call."""
+    if (cells := scan.cells) is not None:
+        part_ids = {part.blob_id for part in parts}
+        retained = {i: item for i, item in cells.retained.items() if item.part_id in part_ids}
+        cells = replace(cells, retained=retained)
+    return replace(scan, parts=parts, cells=cells)
 
 
 def _group_parts(estimate: ScanEstimate, row_count_max: float) -> Iterator[list[int]]:

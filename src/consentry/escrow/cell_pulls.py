@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NoReturn
@@ -108,18 +108,22 @@ class CellPuller:
         terms = select_column_terms(permit.retention, fragment, request.keys is not None)
         sets: list[HeldSet] = []
         object_ids: set[str] = set()
-        omitted_bytes = 0
-        for item in self._iter_sets(fragment, terms, request.stripe.part_ids) if terms else ():
-            byte_count = len(item.stored.cells.rows) + _DESCRIPTOR_OVERHEAD_BYTES
+        omitted_bytes, part_ids = 0, request.stripe.part_ids
+        # Concurrent runs store similar sets. Those of one part must not crowd out another's.
+        part_bytes_max, part_bytes = byte_count_max // max(len(part_ids), 1), Counter[str]()
+        for item in self._iter_sets(fragment, terms, part_ids) if terms else ():
+            cells = item.stored.cells
+            byte_count = len(cells.rows) + _DESCRIPTOR_OVERHEAD_BYTES
             object_count = len(object_ids) + (item.object_id not in object_ids)
             if (
-                byte_count > byte_count_max
+                byte_count > min(byte_count_max, part_bytes_max - part_bytes[cells.part_id])
                 or len(sets) >= CELL_SET_COUNT_MAX
                 or object_count > _OFFERED_OBJECT_COUNT_MAX
             ):
                 omitted_bytes += byte_count
             else:
                 byte_count_max -= byte_count
+                part_bytes[cells.part_id] += byte_count
                 sets.append(item)
                 object_ids.add(item.object_id)
         is_useful = terms and (sets or omitted_bytes or execution.entry.contract.retain_inputs)
