@@ -235,7 +235,13 @@ MUTATIONS = {
         scenarios.attack_as_requester,
         incomplete_permit_set=[Edit(_VERIFY, "if approver not in permits", "if False")],
         permit_of_another_attempt=[Edit(_VERIFY, "permit.attempt_id != attempt_id", "False")],
-        signature_not_verified=[Edit("model.signing:verify_signature", "key.verify(", "slice(")],
+        signature_not_verified=[
+            Edit(
+                "model.signing:verify_signature",
+                "(_check_recent_signature if is_small else _check_signature)",
+                "slice",
+            )
+        ],
         holder_not_checked=[Edit(f"{_ISSUING}:check_holder", "node != attempt.holder", "False")],
         escrow_not_checked=[Edit(_REQUEST, "member != attempt.escrow", "False")],
         recipient_not_checked=[
