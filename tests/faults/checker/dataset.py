@@ -44,6 +44,13 @@ _WIRES_COLUMNS = {
     "payments": ("batch", "amount", "account_id", "payment_id"),
     "wires": ("account_id", "bucket", "note"),
 }
+# Large enough for stages, each of which saves pieces
+_WIRES_STEP_SQL = """
+    WITH {step} AS (
+      SELECT p._owner AS owner, p.batch, p.payment_id, w.note
+      FROM alliance.payments p JOIN alliance.wires w
+        ON w.account_id = p.account_id AND w.bucket = p.amount % 50
+      WHERE p.amount >= $min_amount)"""
 
 TEMPLATES = {
     "totals": Template(
@@ -82,6 +89,19 @@ TEMPLATES = {
     # Large enough to be partitioned. Only the inner join may send all payments to each partition.
     "wires_inner": Template(_WIRES_SQL.format(join_type="INNER"), _WIRES_COLUMNS),
     "wires_outer": Template(_WIRES_SQL.format(join_type="LEFT"), _WIRES_COLUMNS),
+    "wires_step": Template(
+        f"""{_WIRES_STEP_SQL}
+        SELECT owner, batch, sum((hash(note, payment_id) % 1000)::BIGINT)::BIGINT AS checksum
+        FROM {{step}} GROUP BY ALL""",
+        _WIRES_COLUMNS,
+    ),
+    "wires_step_counts": Template(
+        f"""{_WIRES_STEP_SQL}
+        SELECT owner, batch, count(*) AS pair_count, count(DISTINCT note) AS note_count,
+               max(payment_id) AS last_id
+        FROM {{step}} GROUP BY ALL""",
+        _WIRES_COLUMNS,
+    ),
     "wires_by_key": Template(
         """SELECT p._owner AS owner, p.batch, count(*) AS pair_count,
                sum(hash(w.account_id, w._owner, p.amount) % 1000)::BIGINT AS checksum

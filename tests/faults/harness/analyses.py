@@ -15,12 +15,14 @@ _TEMPLATE_WEIGHTS = {
     "wires_inner": 3,
     "wires_outer": 4,
     "wires_by_key": 7,
+    "wires_step": 4,
+    "wires_step_counts": 6,
     "local_join": 8,
     "trace": 5,
 }
 _FUNCTION_WEIGHTS = {None: 91, "add_nonce": 8, "read_outside": 1}
 _CONDITION_WEIGHTS = {None: 88, **dict.fromkeys(CONDITIONS, 1), "true_conditions": 8}
-_SHARED_JOIN_TEMPLATES = ("join", "join_counts")
+_SHARED_JOIN_TEMPLATES = ("join", "join_counts", "wires_step", "wires_step_counts")
 _SHARED_JOIN_PURPOSES = RULE_PURPOSES[:2]
 
 
@@ -32,7 +34,7 @@ def draw_proposal(generator, users):
         min_amount=generator.choice([0, 250, 500]),
         function=draw_weighted(generator, _FUNCTION_WEIGHTS),
         condition=draw_weighted(generator, _CONDITION_WEIGHTS),
-        is_saved=template == "join",
+        is_saved=template in ("join", "wires_step"),
         max_runs=generator.randint(1, 2),
         **draw_terms(generator, users.banks),
     )
