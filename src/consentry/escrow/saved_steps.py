@@ -159,7 +159,7 @@ class SavedSteps:
         )
 
     async def find_reuse(self, contract: Contract, snapshots: Snapshots) -> Reuse | None:
-        """Return a plan over steps whose nodes all answer, preferring newer steps."""
+        """Return a plan over steps whose nodes answer. Equal parameters, then newer steps win."""
         transport, now = self._resources.transport, self._resources.environment.get_time()
         usable = [
             item
@@ -175,6 +175,7 @@ class SavedSteps:
                 for node in item.list_holders()
             )
         ]
+        usable.sort(key=lambda item: item.parameters != contract.parameters)
         best: Reuse | None = None
         for start in range(0, len(usable), _CANDIDATE_BATCH_SIZE):
             items = (

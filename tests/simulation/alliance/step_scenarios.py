@@ -10,6 +10,7 @@ from tests.simulation.alliance import scenarios
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.escrow_mutations import group_mutations
 from tests.simulation.alliance.planner import UNSTAGED_REUSE_ROW_COUNT
+from tests.simulation.alliance.restores import end_hold, force_recovery, take_snapshot
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.step_checker import check_recorded_pieces
 from tests.simulation.alliance.test_deletion import list_receipted_objects, list_step_ids
@@ -87,6 +88,25 @@ async def delete_step_during_outage(seed):
         await world.boot_all()
         await asyncio.sleep(5.0)
         await _require_deleted(workload, step_ids)
+
+
+async def restore_whole_escrow(seed):
+    """Most nodes return from before a deletion, so that the step's record is open again."""
+    async with _start_saving(seed) as workload:
+        world = workload.world
+        await _run_analysis(workload, reuse=_REUSE)
+        snapshot = take_snapshot(world, ESCROW)
+        piece_ids = {machine: set(machine.step_store.piece_ids) for machine in snapshot}
+        await workload.officers[OWNERS[0]].revoke(SCOPE)
+        await asyncio.sleep(_DELETION_SECONDS)
+        for machine in snapshot:
+            machine.restore(snapshot[machine])
+            machine.step_store.piece_ids = piece_ids[machine]
+        await force_recovery(snapshot)
+        await world.boot_all()
+        await asyncio.sleep(_DELETION_SECONDS)
+        world.require(not _list_holders(workload), "deletion", "a restored piece remains")
+        await end_hold(world, ESCROW)
 
 
 async def expire_step_while_owner_is_down(seed):
@@ -192,6 +212,7 @@ async def exceed_quota(seed):
 STEP_SCENARIOS = [
     reuse_after_restart,
     delete_step_during_outage,
+    restore_whole_escrow,
     expire_step_while_owner_is_down,
     damage_piece,
     reuse_while_holder_is_silent,
@@ -238,6 +259,12 @@ MUTATIONS = {
         damage_piece,
         damaged_step_kept=[
             Edit("escrow.jobs:Jobs.compute_result", "isinstance(error, DamagedStepError)", "False")
+        ],
+    ),
+    **group_mutations(
+        restore_whole_escrow,
+        step_from_before_hold_kept=[
+            Edit("escrow.saved_steps:SavedSteps.is_readable", ">= resources.hold.epoch", ">= 0")
         ],
     ),
     **group_mutations(refuse_run_after_saving, pieces_of_refused_run_kept=[_UNSWEPT]),
