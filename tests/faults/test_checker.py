@@ -88,6 +88,16 @@ def add_exchange(script, permitted_at, receiver="e/1"):
     script.add_transfer(12.5, 12.6).update(sender="e/0", receiver=receiver)
 
 
+def add_step_copy(script, permitted_at=101, sender="e/0", **terms):
+    """The node e/1 fetches a piece of the step that e/0 saved, for a run that is then cancelled."""
+    terms = {**script.reusing["terms"], "step": "unused", **terms}
+    script.add_status("submit", "copy", 100, "refused", "cancelled", bank="a", terms=terms)
+    for bank in "ab":
+        script.add_record(bank, "approval", 100, contract_id="contract_copy")
+    script.add_permits("copy", "execution", permitted_at, holder="e/1")
+    script.add_transfer(102, 102.1).update(sender=sender, receiver="e/1")
+
+
 def add_estimate(script, time):
     script.records["b"].append({**script.first["release"], "kind": "estimate", "time": time})
 
@@ -172,6 +182,9 @@ VIOLATIONS = {
         "key_check_under_a_group_size": lambda s: add_key_proof(s, "false_group_size"),
         "exchange_before_its_permits": lambda s: add_exchange(s, 13),
         "exchange_with_another_member": lambda s: add_exchange(s, 11, "a/1"),
+        "step_copy_before_its_permits": lambda s: add_step_copy(s, 103),
+        "step_copy_from_a_node_without_pieces": lambda s: add_step_copy(s, sender="e/2"),
+        "step_copy_for_other_tables": lambda s: add_step_copy(s, template="totals"),
         "cell_copy_before_its_keys": lambda s: add_cell_copy(s, time=131.5),
         "cell_copy_without_keys": lambda s: add_cell_copy(s, reused_columns=()),
         "cell_copy_from_a_node_without_cells": lambda s: add_cell_copy(s, sender="e/2"),
@@ -323,6 +336,7 @@ PERMITTED = {
     "key_check": lambda s: add_key_proof(s, None),
     "reuse_of_cells": add_reuse_of_cells,
     "cell_copy": add_cell_copy,
+    "step_copy": add_step_copy,
     "cells_of_a_new_term": lambda s: (
         s.add_revocation(80, RETENTION_SCOPE),
         s.add_call("reinstate", 90, **RETENTION_SCOPE),

@@ -25,6 +25,7 @@ def check_approval(history):
     verdict.evidence.update(f"{t['kind']} transfers" for t in history.list_entries("transfer"))
     verdict.evidence["exchanges within an escrow"] = len(history.list_entries("exchange"))
     verdict.evidence["copies of cells within an escrow"] = len(history.list_entries("cell_copy"))
+    verdict.evidence["copies of steps within an escrow"] = len(history.list_entries("step_copy"))
     for transfer in list_unexplained_transfers(history):
         verdict.violations.append(f"{describe_transfer(transfer)} with no earlier release record")
     verdict.require_evidence("release records")

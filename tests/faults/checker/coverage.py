@@ -20,6 +20,9 @@ def count_features(history):
             "reuses for another purpose": any(
                 o.terms["purpose"] != terms["purpose"] for o in origins
             ),
+            "reuses of a step that stages saved": any(
+                "buckets" in item["details"] for origin in origins for item in origin.releases
+            ),
             "partitioned": any("buckets" in item["details"] for item in analysis.releases),
             "with estimates": analysis.estimates,
             "with join keys": analysis.key_releases,

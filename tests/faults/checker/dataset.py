@@ -44,13 +44,17 @@ _WIRES_COLUMNS = {
     "payments": ("batch", "amount", "account_id", "payment_id"),
     "wires": ("account_id", "bucket", "note"),
 }
-# Large enough for stages, each of which saves pieces
+# Stages save pieces of it on every node. Its tables do not grow, so it serves many runs.
 _WIRES_STEP_SQL = """
     WITH {step} AS (
-      SELECT p._owner AS owner, p.batch, p.payment_id, w.note
-      FROM alliance.payments p JOIN alliance.wires w
-        ON w.account_id = p.account_id AND w.bucket = p.amount % 50
-      WHERE p.amount >= $min_amount)"""
+      SELECT w.account_id, w.bucket, w.note, h.region
+      FROM alliance.wires w JOIN alliance.holders h
+        ON h.account_id = w.account_id AND h._owner = w._owner)
+    SELECT p._owner AS owner, p.batch, {aggregates}
+    FROM alliance.payments p JOIN {step} s
+      ON s.account_id = p.account_id AND s.bucket = p.amount % 50
+    WHERE p.amount >= $min_amount GROUP BY ALL"""
+_WIRES_STEP_COLUMNS = {**_WIRES_COLUMNS, "holders": ("account_id", "region")}
 
 TEMPLATES = {
     "totals": Template(
@@ -90,17 +94,16 @@ TEMPLATES = {
     "wires_inner": Template(_WIRES_SQL.format(join_type="INNER"), _WIRES_COLUMNS),
     "wires_outer": Template(_WIRES_SQL.format(join_type="LEFT"), _WIRES_COLUMNS),
     "wires_step": Template(
-        f"""{_WIRES_STEP_SQL}
-        SELECT owner, batch, sum((hash(note, payment_id) % 1000)::BIGINT)::BIGINT AS checksum
-        FROM {{step}} GROUP BY ALL""",
-        _WIRES_COLUMNS,
+        _WIRES_STEP_SQL.format(
+            step="{step}", aggregates="sum(hash(s.note, region, payment_id) % 97)::BIGINT AS total"
+        ),
+        _WIRES_STEP_COLUMNS,
     ),
     "wires_step_counts": Template(
-        f"""{_WIRES_STEP_SQL}
-        SELECT owner, batch, count(*) AS pair_count, count(DISTINCT note) AS note_count,
-               max(payment_id) AS last_id
-        FROM {{step}} GROUP BY ALL""",
-        _WIRES_COLUMNS,
+        _WIRES_STEP_SQL.format(
+            step="{step}", aggregates="count(DISTINCT s.note) AS note_count, max(region) AS region"
+        ),
+        _WIRES_STEP_COLUMNS,
     ),
     "wires_by_key": Template(
         """SELECT p._owner AS owner, p.batch, count(*) AS pair_count,

@@ -271,9 +271,10 @@ class History:
 
         An exchange needs no release record, but both its ends must hold permits for one run. Nor
         does a `cell_copy`, but an owner must just have sent its receiver keys of retained cells,
-        of a table of which its sender was allowed to keep some.
+        of a table of which its sender was allowed to keep some. Nor does a `step_copy`, but its
+        receiver must hold permits for a run that could reuse a step that its sender saved.
         """
-        key_times = self._find_cell_key_times()
+        key_times, step_times = self._find_cell_key_times(), self._find_step_key_times()
         start_times = defaultdict(list)  # By pair of nodes: when both came to hold such permits
         for analysis in self.analyses.values():
             for first, second in permutations(analysis.list_permitted_holders(), 2):
@@ -289,8 +290,33 @@ class History:
                     -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
                     for time in key_times[ends if item["kind"] == "release" else ends[::-1]]
                 )
-                name = "exchange" if is_exchange else "cell_copy" if is_copy else "transfer"
+                is_step_copy = any(
+                    -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
+                    for time in step_times[ends]
+                )
+                name = "cell_copy" if is_copy else "step_copy" if is_step_copy else "transfer"
+                name = "exchange" if is_exchange else name
                 self._entries[name].append(item)
+
+    def _find_step_key_times(self):
+        """Return, by holder and reader in one escrow, when the reader got a step's key."""
+        holders, key_times = defaultdict(dict), defaultdict(list)
+        runs = [
+            (time, node, item)
+            for item in self.analyses.values()
+            for node, time in item.list_permitted_holders()
+        ]
+        for time, node, item in sorted(runs, key=itemgetter(0)):
+            tables = tuple(list_tables(item.terms["template"]))
+            nodes = holders[node.partition("/")[0], frozenset(item.terms["owners"]), tables]
+            attempt_ids = {permit["attempt_id"] for permit in item.list_permits("execution")}
+            is_fresh = len(attempt_ids) == 1 and item.ready_at < math.inf and not item.reused_steps
+            for holder, origins in () if is_fresh else nodes.items():
+                if holder != node and any(o.approvers <= item.approvers for o in origins):
+                    key_times[holder, node].append(time)
+            if item.terms["is_saved"]:
+                nodes.setdefault(node, []).append(item)
+        return key_times
 
     def _find_cell_key_times(self):
         """Return, by holder and reader in one escrow, when the reader got keys of its cells."""

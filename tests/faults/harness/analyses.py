@@ -15,8 +15,8 @@ _TEMPLATE_WEIGHTS = {
     "wires_inner": 3,
     "wires_outer": 4,
     "wires_by_key": 7,
-    "wires_step": 4,
-    "wires_step_counts": 6,
+    "wires_step": 6,
+    "wires_step_counts": 8,
     "local_join": 8,
     "trace": 5,
 }
