@@ -22,8 +22,8 @@ from consentry.model.stages import Stage, StageInput, find_piece_indexes, list_p
 from consentry.protocol.merging import has_conflict
 
 # For each stage and node. Few transfers at a time make the buckets arrive in order.
-_LOADING_BUCKET_COUNT_MAX = 4
-_STAGED_BUCKET_COUNT_MAX = 16  # Bounds the disk space of buckets that wait for a worker
+_LOADING_BUCKET_COUNT_MAX = 8  # More than a large source sends for one request, so requests overlap
+_STAGED_BUCKET_COUNT_MAX = 32  # Bounds the disk space of buckets that wait for a worker
 
 Assignment = tuple[Location, Task]
 
