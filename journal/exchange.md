@@ -118,4 +118,5 @@ A task is then divided by more bits of its hash, and by segments of its probe si
 
 - All rows of one key go to one node. The reference data's hottest key has 0.9% of the rows, and its five shares
   lie between 19.5 and 20.5%. Spreading a hot bucket over nodes would need its size before it is sent.
-- Fragments that join keys or a semi-join narrow cross only the coordinating node's link.
+- Fragments that join keys or a semi-join narrow cross only the coordinating node's link, as do the sources of the keys. In buckets,
+  every request would carry the keys again. The worst case, a target that is released whole for having too many keys, now uses all links.

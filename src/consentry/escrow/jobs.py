@@ -3,6 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 from consentry.consent.attempts import notify_driver
 from consentry.consent.contracts import Contracts, SignedContract
@@ -154,11 +155,10 @@ class Jobs:
         enter_phase("transfer")
 
         async def admit_inputs(
-            fragment_bytes: Mapping[str, int], estimates: Sequence[OwnerEstimate]
+            is_last: bool, fragment_bytes: Mapping[str, int], estimates: Sequence[OwnerEstimate]
         ) -> set[tuple[str, str]]:
             nonlocal scheme
-            # Join keys need their whole source, and would travel with every bucket's request.
-            if may_use_stages and not flows:
+            if may_use_stages and is_last:
                 scheme = await create_scheme(
                     resources, execution, fragment_bytes, estimates, limit_bytes, admission, reuse
                 )
@@ -167,12 +167,13 @@ class Jobs:
                 await history.record_placement()
             return scheme.list_pulled_inputs() if scheme else set()
 
-        if flows := list_key_flows(execution, plan):
+        if list_key_flows(execution, plan):
             # The audit trail needs the contract behind a release, even if no result follows.
             await resources.ledger.append([self._contracts.create_record(execution.entry)])
         memory_bytes = self._admission.job_bytes_min
+        get_observer = partial(partial, admit_inputs)
         inputs = await self._stager.run_staging(
-            execution, lambda staging: stage_plan(staging, plan, admit_inputs, memory_bytes)
+            execution, lambda staging: stage_plan(staging, plan, get_observer, memory_bytes)
         )
         if may_use_stages and scheme is None:
             staged_bytes: Counter[str] = Counter()

@@ -1,7 +1,7 @@
 """Stages the fragments that other fragments narrow, after those."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -18,14 +18,17 @@ _CHECKED_SOURCE_BYTES_MAX = 256 << 20
 _HOP_COUNT_MAX = 16
 _TRACED_KEY_COUNT_MAX = 200_000
 
+# Receives whether the round is the last. Join keys need all rows of the earlier ones on this node.
+ObserverFactory = Callable[[bool], EstimateObserver]
+
 
 async def stage_plan(
-    staging: Staging, plan: Plan, observer: EstimateObserver, memory_bytes: int
+    staging: Staging, plan: Plan, get_observer: ObserverFactory, memory_bytes: int
 ) -> None:
     """Stage every row of the fragments of `plan` that can affect its result."""
     execution = staging.execution
     if list_key_flows(execution, plan):
-        await _stage_with_keys(staging, plan, observer, memory_bytes)
+        await _stage_with_keys(staging, plan, get_observer, memory_bytes)
         return
     joins = list_checked_joins(execution.entry.contract, plan, execution.held.permits)
     certain_joins = [join for join in joins if join.check and not join.check.is_speculative]
@@ -39,7 +42,7 @@ async def stage_plan(
         await _stage_with_checks(staging, plan, joins, unlogged_joins, memory_bytes)
     else:
         await staging.stage_small_inputs(plan.fragments)
-    await staging.stage_large_inputs(observer)
+    await staging.stage_large_inputs(get_observer(True))
 
 
 async def _stage_with_checks(
@@ -75,7 +78,7 @@ async def _stage_with_checks(
 
 
 async def _stage_with_keys(
-    staging: Staging, plan: Plan, observer: EstimateObserver, memory_bytes: int
+    staging: Staging, plan: Plan, get_observer: ObserverFactory, memory_bytes: int
 ) -> None:
     """Stage each target of a key flow once the fragments behind its keys are complete."""
     targets = {
@@ -83,10 +86,12 @@ async def _stage_with_keys(
         for name, flows in itertools.groupby(plan.key_flows, lambda flow: flow.target_fragment)
     }
 
-    async def stage_fragments(fragments: Sequence[Fragment], key_set: KeySet | None = None) -> None:
+    async def stage_fragments(
+        fragments: Sequence[Fragment], key_set: KeySet | None = None, *, is_last: bool = False
+    ) -> None:
         key_sets = {fragments[0].name: key_set} if key_set else {}
         await staging.stage_small_inputs(fragments, key_sets)
-        await staging.stage_large_inputs(observer)
+        await staging.stage_large_inputs(get_observer(is_last))
 
     async def collect_flow_keys(flow: KeyFlow) -> JoinKeys | None:
         key_plan = plan.create_key_plan(flow)
@@ -110,9 +115,9 @@ async def _stage_with_keys(
 
     await stage_fragments([item for item in plan.fragments if item.name not in targets])
     for name, flows in targets.items():
-        target = plan.get_fragment(name)
+        target, is_last = plan.get_fragment(name), name == next(reversed(targets))
         if flows[0].first_hop_sql is None:
             keys = await collect_flow_keys(flows[0])
-            await stage_fragments([target], KeySet(flows, keys) if keys else None)
+            await stage_fragments([target], KeySet(flows, keys) if keys else None, is_last=is_last)
         elif not await trace_fragment(target, flows):
-            await stage_fragments([target])
+            await stage_fragments([target], is_last=is_last)
