@@ -180,6 +180,7 @@ class StreamServer:
         self.senders = SharedPool(create_worker, 1, _STREAM_COUNT_MAX)
         self._config = config
         self._connections: dict[int, _Connection] = {}
+        self._handshakes: set[int] = set()  # The indexes of unauthenticated connections
         self._indexes = itertools.count()
         self._stream_count = 0
         self._tasks: set[asyncio.Task[None]] = set()
@@ -221,27 +222,29 @@ class StreamServer:
                 self._start_task(self._serve_connection(tcp_socket))
 
     async def _serve_connection(self, tcp_socket: socket.socket) -> None:
-        handshake_count = sum(item.peer is None for item in self._connections.values())
         if (
-            handshake_count >= _HANDSHAKE_COUNT_MAX
+            len(self._handshakes) >= _HANDSHAKE_COUNT_MAX
             or len(self._connections) >= _CONNECTION_COUNT_MAX
         ):
             reset_connection(tcp_socket)
             return
         index = next(self._indexes)
         connection = self._connections[index] = _Connection(tcp_socket, index)
+        self._handshakes.add(index)
         sender = self.senders.acquire()
         try:
             configure_socket(tcp_socket)
             connection.is_remote = is_remote(tcp_socket)
             worker = await asyncio.shield(sender.started)
             connection.peer = await worker.call("sender:accept", (index, tcp_socket), NodeId)
+            self._handshakes.remove(index)
             await self._serve_requests(connection, worker)
         except (ConsentryError, OSError) as error:
             _logger.debug("data connection of peer=%s ended: %r", connection.peer, error)
         finally:
             reset_connection(tcp_socket)
             del self._connections[index]
+            self._handshakes.discard(index)
             self.senders.release(sender)
 
     async def _serve_requests(self, connection: _Connection, worker: Worker) -> None:

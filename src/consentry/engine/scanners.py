@@ -24,7 +24,6 @@ from consentry.runtime.priority import Priority
 
 # Below this stored size, an estimate costs about as much as the scan.
 _ESTIMATED_BYTES_MIN = 4 << 20
-_ESTIMATOR_COUNT = 2
 _IDLE_BYTES_MAX = 640 << 20  # With the libraries. A new worker would fault the same pages in again
 _LONG_TASK_THREAD_COUNT = 4
 _KEY_SOURCE_BYTES_MIN = 16 << 20  # An estimate below this can ignore the row filter
@@ -46,7 +45,7 @@ class Scanners:
         )
         self.pool = create_pool(self._create_worker, count)
         # Each process loads the parts' bounds for itself, so few of them should estimate.
-        self._estimators = create_pool(self._create_worker, _ESTIMATOR_COUNT)
+        self.estimators = create_pool(partial(self._create_worker, "estimator"), max(count // 2, 2))
         self.cache = ScanCache(config)
         # The kernel prefers small scans to these, including those of other nodes on the host.
         self._bulk_pool = create_pool(self._create_bulk_worker, count)
@@ -60,7 +59,7 @@ class Scanners:
         if sum(part.byte_count for part in scan.parts) < _ESTIMATED_BYTES_MIN:
             return scan
         try:
-            async with self._acquire_worker(Priority(scan.requester), self._estimators) as worker:
+            async with self._acquire_worker(Priority(scan.requester), self.estimators) as worker:
                 estimate = await worker.call("scanner:estimate_scan", (scan,), ScanEstimate)
         except (LimitError, RefusedError, ScannerFailedError):
             return scan  # Such a failure depends on the rows, so it must follow a logged release.
@@ -191,9 +190,9 @@ class Scanners:
         worker.move_to_background()
         return worker
 
-    async def _create_worker(self) -> Worker:
+    async def _create_worker(self, role: str = "scanner") -> Worker:
         self._spawner.check_sandbox()
-        worker = await self._spawner.spawn("scanner")
+        worker = await self._spawner.spawn(role)
         directory = str(self._spawner.create_spill_directory(worker))
         # The other half is for what DuckDB does not account for, such as the exported batches.
         arguments = (self._member, directory, self._config.scanner_memory_bytes // 2)

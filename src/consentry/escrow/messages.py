@@ -35,6 +35,7 @@ class Level(IntEnum):
     LIGHT = 2
     BUSY = 3
     FULL = 4
+    SATURATED = 5  # Its machine has more work than cores, whoever that work belongs to
 
 
 class Offer(Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""Chooses the escrow and node of a run from up to two probes. See journal/placement.md."""
+"""Chooses the escrow and node of a run from a few probes. See journal/placement.md."""
 
 import asyncio
 import zlib
@@ -16,6 +16,7 @@ from consentry.transport.hedging import call_member
 from consentry.transport.interface import Transport
 
 _PROBE_TIMEOUT_SECONDS = 1.5
+_PROBE_COUNT_MAX = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +39,8 @@ async def place_run(
 ) -> Placement:
     """Probe the first of `escrows` and, if all its workers are taken, one of the others.
 
+    A third probe follows if neither has a machine with CPU time to spare.
+
     The first is where contracts of the same owners meet. The rest depends only on `run_id`, so that
     a second driver finds the job of the first.
     """
@@ -46,9 +49,13 @@ async def place_run(
     first, *others = escrows
     digest = zlib.crc32(run_id.encode())
     offers = {first: await _probe_escrow(resources, first, probe)}
-    if others and (may_have_started or _get_level(offers[first]) >= Level.BUSY):
-        second = others[digest // 2 % len(others)]
-        offers[second] = await _probe_escrow(resources, second, probe)
+    start = digest // 2 % max(len(others), 1)
+    for name in (others[start:] + others[:start])[: _PROBE_COUNT_MAX - 1]:
+        level = min(map(_get_level, offers.values()))
+        threshold = Level.BUSY if len(offers) == 1 else Level.SATURATED
+        if level is Level.HAS_RUN or not (may_have_started or level >= threshold):
+            break
+        offers[name] = await _probe_escrow(resources, name, probe)
     # Busy escrows share the runs for which their levels are equal.
     is_reversed = digest % 2 and Level.BUSY <= _get_level(offers[first]) <= Level.FULL
     names = reversed(offers) if is_reversed else offers
@@ -59,7 +66,7 @@ async def place_run(
 
 
 def _get_level(offer: Offer | None) -> int:
-    return Level.FULL + 1 if offer is None else offer.level
+    return Level.SATURATED + 1 if offer is None else offer.level
 
 
 async def _probe_escrow(resources: Resources, escrow: str, probe: ProbeEscrow) -> Offer | None:

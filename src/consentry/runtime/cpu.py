@@ -1,10 +1,12 @@
-"""Tells a node that its event loop is busy, or is kept from running."""
+"""Tells a node that its event loop or its machine is busy."""
 
 import asyncio
 import logging
 import math
+import os
 from collections import deque
 from collections.abc import Callable
+from pathlib import Path
 from time import monotonic, process_time
 
 _CPU_WINDOW_SECONDS = 0.25
@@ -14,8 +16,18 @@ _LATE_SECONDS = 0.05
 _TICK_COUNT = 5
 _LATE_TICK_COUNT_MIN = 4  # Of the last `_TICK_COUNT`, so that one pause does not count
 _ACTIVE_SECONDS = 1.0
+_SATURATED_THREADS_PER_CORE = 1.75
 
 _logger = logging.getLogger(__name__)
+
+
+def is_host_saturated() -> bool:
+    """Return whether threads wait for a core now, or did so for much of the last minute."""
+    fields, core_count = Path("/proc/loadavg").read_text().split(), os.cpu_count() or 1
+    runnable_count = int(fields[3].partition("/")[0])
+    return (
+        runnable_count > _SATURATED_THREADS_PER_CORE * core_count or float(fields[0]) > core_count
+    )
 
 
 class CpuMeter:

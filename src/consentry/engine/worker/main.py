@@ -28,8 +28,10 @@ from consentry.engine.worker import sandbox, warm_up
 from consentry.model.errors import ConsentryError
 
 _PLANNER_MEMORY_BYTES = 2 << 30
-# Nodes must answer pings and revocations however busy their workers are.
-_NICENESS = 5
+# Nodes must answer pings and revocations however busy their workers are. The roles here have
+# short calls that other nodes time, so they come next.
+_NICENESS_BY_ROLE = {"sender": 0, "receiver": 3, "planner": 3, "estimator": 3, "task": 3}
+_DEFAULT_NICENESS = 10
 
 _CallBody = tuple[str, msgspec.Raw]
 
@@ -44,6 +46,7 @@ def answer_ping() -> None:
 
 def join_node(role: str, lock_file: io.FileIO) -> None:
     Path("/proc/self/comm").write_text(role)  # The name that `ps` and `top` show
+    os.nice(_NICENESS_BY_ROLE.get(role, _DEFAULT_NICENESS))
     # If the machine runs out of memory, the kernel kills the largest worker and not the node.
     Path("/proc/self/oom_score_adj").write_text("1000")
     os.dup2(lock_file.fileno(), sandbox.LOCK_DESCRIPTOR)
@@ -157,7 +160,6 @@ def _run_worker(is_concurrent: bool, socket_descriptor: int, liveness_descriptor
         _exit_with_node(liveness_descriptor)
         control_socket = socket.socket(fileno=socket_descriptor)
         _join_node_group(control_socket)
-        os.nice(_NICENESS)
         channel = Channel(control_socket)
         if is_concurrent:
             uvloop.run(_serve_concurrently(channel))
