@@ -38,6 +38,7 @@ StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
 _CONNECTION_COUNT_MAX = 4096
 _HANDSHAKE_COUNT_MAX = 256
 _STREAM_COUNT_MAX = 2048
+_ACCEPT_BATCH_SIZE = 32
 _ACCEPT_RETRY_SECONDS = 0.1
 
 _logger = logging.getLogger(__name__)
@@ -215,11 +216,15 @@ class StreamServer:
             while True:
                 try:
                     tcp_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    self._start_task(self._serve_connection(tcp_socket))
+                    # A busy event loop would otherwise accept a few dozen connections a second.
+                    for _ in range(_ACCEPT_BATCH_SIZE):
+                        self._start_task(self._serve_connection(listener.accept()[0]))
+                except BlockingIOError:
+                    continue
                 except OSError as error:
                     _logger.warning("cannot accept a data connection: %r", error)
                     await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
-                    continue
-                self._start_task(self._serve_connection(tcp_socket))
 
     async def _serve_connection(self, tcp_socket: socket.socket) -> None:
         if (

@@ -83,12 +83,15 @@ class Scanners:
         # Nearly every row of the target matches a source that is about as large.
         source_bytes_max = min(max(target_bytes / 4, _KEY_SOURCE_BYTES_MIN), _KEY_SOURCE_BYTES_MAX)
         # The estimate of one part ignores the row filter.
-        is_large = len(parts) > 1 and scan.estimate_output_bytes() > source_bytes_max
-        if is_large or cost > max(_CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes):
+        source_bytes = scan.estimate_output_bytes() if len(parts) > 1 else 0
+        if source_bytes > source_bytes_max or cost > max(
+            _CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes
+        ):
             return None
         arguments = (replace(scan, parts=parts, estimate=None), keys_sql)
+        pool = self._get_pool(is_bulk=source_bytes > _KEY_SOURCE_BYTES_MIN)
         try:
-            async with self._acquire_worker(Priority(scan.requester, cost)) as worker:
+            async with self._acquire_worker(Priority(scan.requester, cost), pool) as worker:
                 (keys,) = await worker.call(
                     "scanner:collect_keys", arguments, tuple[JoinKeys | None]
                 )

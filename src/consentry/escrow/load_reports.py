@@ -15,7 +15,6 @@ from consentry.model.errors import PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.runs import get_requester
 from consentry.policy.document import matches_member
-from consentry.runtime.cpu import is_host_saturated
 from consentry.transport.interface import Peer
 
 _PEER_TIMEOUT_SECONDS = 0.5
@@ -65,7 +64,8 @@ class LoadReports:
         run_id = probe.run_id if get_requester(probe.run_id) == peer.member else ""
         level, node = await self._choose_node(peer.member, run_id, probe)
         if level is not Level.HAS_RUN:
-            if not self._has_inputs(peer.member, probe) and is_host_saturated():
+            is_saturated = self._resources.environment.is_host_saturated()
+            if is_saturated and not self._has_inputs(peer.member, probe):
                 level = Level.SATURATED
             self._offers.append((asyncio.get_running_loop().time(), run_id, node))
         return Offer(level, node.index)

@@ -44,6 +44,8 @@ async def pull_from_owner(
     nodes: Sequence[NodeId],
     pull: Callable[[NodeId, asyncio.Event], Awaitable[StagedStream]],
     offset: int = 0,
+    *,
+    is_spooled: bool = False,
 ) -> StagedStream:
     """Like `pull_from_replicas`, with the errors on which a run's driver acts."""
 
@@ -54,7 +56,9 @@ async def pull_from_owner(
             return error
 
     try:
-        stream = await pull_from_replicas(resources, nodes, pull_from_node, offset)
+        stream = await pull_from_replicas(
+            resources, nodes, pull_from_node, offset, is_spooled=is_spooled
+        )
     except UnavailableError as error:
         raise MemberUnavailableError(str(error), nodes[0].member) from None
     if isinstance(stream, DiskWriteError):

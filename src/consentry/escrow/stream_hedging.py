@@ -14,6 +14,7 @@ ResultT = TypeVar("ResultT")
 
 # Giving up discards what the attempt has staged from the other members.
 _TOTAL_STALL_SECONDS_MAX = 5.0
+_SPOOL_SILENCE_SECONDS = 1.5
 
 
 async def pull_from_replicas(
@@ -21,11 +22,16 @@ async def pull_from_replicas(
     nodes: Sequence[NodeId],
     pull: Callable[[NodeId, asyncio.Event], Awaitable[ResultT]],
     offset: int = 0,
+    *,
+    is_spooled: bool = False,
 ) -> ResultT:
     """Call `pull` with the healthy one of `nodes` at `offset`, and with the next on each stall.
 
     `pull` passes its event to `Workspace.pull`. Each call is a request of its own, which the sender
     checks and logs. Raises `UnavailableError` once all of `nodes` have failed or stalled.
+
+    With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
+    whole stripe. It is then always asked first, and a late ping does not count against it.
     """
     transport, member = resources.transport, nodes[0].member
     stalls = {node: asyncio.Event() for node in nodes}
@@ -54,9 +60,9 @@ async def pull_from_replicas(
         await wait_for_first([wait_for_total_stall(), wait_until_unreachable(transport, nodes)])
         raise UnavailableError(f"no node of {member} delivers the stream")
 
-    pulling = hedge(
-        transport, _rank_nodes(resources, nodes, offset), pull_from_node, wait_until_stalled
-    )
+    ranked = nodes if is_spooled else _rank_nodes(resources, nodes, offset)
+    silence_seconds = is_spooled * _SPOOL_SILENCE_SECONDS
+    pulling = hedge(transport, ranked, pull_from_node, wait_until_stalled, silence_seconds)
     return await wait_for_first([pulling, watch_member()])
 
 

@@ -20,6 +20,7 @@ class Environment:
     get_time: Callable[[], float]  # Wall clock, Unix seconds
     random: Random  # `random.SystemRandom` in production
     get_cpu_time: Callable[[], float] = lambda: 0.0  # Seconds of CPU used by the event loop
+    is_host_saturated: Callable[[], bool] = lambda: False
 
     @property
     def member(self) -> str:

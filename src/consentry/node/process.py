@@ -41,6 +41,7 @@ from consentry.node.logs import configure_logging
 from consentry.node.memory import limit_malloc_arenas, trim_heap_periodically
 from consentry.node.roster_store import RosterStore, read_bootstrap_roster
 from consentry.node.services import Services
+from consentry.runtime.cpu import is_host_saturated
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.store import TableStore
 from consentry.transport.addresses import split_address
@@ -142,7 +143,13 @@ def _create_context(
     blob_directory = config.directory / BLOB_DIRECTORY_NAME
     blob_directory.mkdir(exist_ok=True)
     environment = Environment(
-        config.node, secrets.token_hex(16), roster, clock.get_time, SystemRandom(), time.thread_time
+        config.node,
+        secrets.token_hex(16),
+        roster,
+        clock.get_time,
+        SystemRandom(),
+        time.thread_time,
+        is_host_saturated,
     )
     transport = TlsTransport(config.node, roster, identity)
     node_count = len(roster.get_member(config.member).nodes)

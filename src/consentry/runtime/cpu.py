@@ -16,7 +16,8 @@ _LATE_SECONDS = 0.05
 _TICK_COUNT = 5
 _LATE_TICK_COUNT_MIN = 4  # Of the last `_TICK_COUNT`, so that one pause does not count
 _ACTIVE_SECONDS = 1.0
-_SATURATED_THREADS_PER_CORE = 1.75
+_SATURATED_THREADS_PER_CORE = 1.5
+_SATURATED_LOAD_PER_CORE = 0.5  # A burst of half a minute, in the average of one
 
 _logger = logging.getLogger(__name__)
 
@@ -26,7 +27,8 @@ def is_host_saturated() -> bool:
     fields, core_count = Path("/proc/loadavg").read_text().split(), os.cpu_count() or 1
     runnable_count = int(fields[3].partition("/")[0])
     return (
-        runnable_count > _SATURATED_THREADS_PER_CORE * core_count or float(fields[0]) > core_count
+        runnable_count > _SATURATED_THREADS_PER_CORE * core_count
+        or float(fields[0]) > _SATURATED_LOAD_PER_CORE * core_count
     )
 
 

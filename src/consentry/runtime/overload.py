@@ -61,7 +61,9 @@ def get_confirmation_seconds(elapsed_seconds: float) -> float:
 
 
 async def confirm_silence(
-    wait_until_silent: Callable[[], Awaitable[None]], recheck_timeout_seconds: float | None = None
+    wait_until_silent: Callable[[], Awaitable[None]],
+    recheck_timeout_seconds: float | None = None,
+    seconds_min: float = 0.0,
 ) -> None:
     """Wait for a silence that lasts, so that a false alarm does not duplicate much work.
 
@@ -72,7 +74,9 @@ async def confirm_silence(
     started_at = loop.time()
     while True:
         await wait_until_silent()
-        deadline = loop.time() + get_confirmation_seconds(loop.time() - started_at)
+        deadline = loop.time() + max(
+            get_confirmation_seconds(loop.time() - started_at), seconds_min
+        )
         with suppress(TimeoutError):
             while (remaining_seconds := deadline - loop.time()) > _TIMER_RESOLUTION_SECONDS:
                 await asyncio.sleep(min(remaining_seconds, _RECHECK_INTERVAL_SECONDS))

@@ -32,7 +32,9 @@ class _Hedge(Generic[ResultT]):
         nodes: Sequence[NodeId],
         operation: Callable[[NodeId], Awaitable[ResultT]],
         wait_until_stalled: NodeWatch | None,
+        silence_seconds_min: float,
     ) -> None:
+        self._silence_seconds_min = silence_seconds_min
         self._transport = transport
         self._wait_until_stalled = wait_until_stalled
         self._operation = operation
@@ -77,7 +79,9 @@ class _Hedge(Generic[ResultT]):
 
     async def _watch_node(self, node: NodeId) -> None:
         wait_until_suspected = partial(self._transport.wait_until_suspected, node)
-        suspicion = confirm_silence(wait_until_suspected, _RECHECK_TIMEOUT_SECONDS)
+        suspicion = confirm_silence(
+            wait_until_suspected, _RECHECK_TIMEOUT_SECONDS, self._silence_seconds_min
+        )
         if self._wait_until_stalled is None:
             await suspicion
         else:
@@ -121,6 +125,7 @@ async def hedge(
     nodes: Sequence[NodeId],
     operation: Callable[[NodeId], Awaitable[ResultT]],
     wait_until_stalled: NodeWatch | None = None,
+    silence_seconds_min: float = 0.0,
 ) -> ResultT:
     """Run `operation` on `nodes[0]`, and on each next node once the previous fails or is silent.
 
@@ -134,7 +139,7 @@ async def hedge(
     """
     if not nodes:
         raise UnavailableError("there is no node to call")
-    state = _Hedge(transport, nodes, operation, wait_until_stalled)
+    state = _Hedge(transport, nodes, operation, wait_until_stalled, silence_seconds_min)
     try:
         state.start_next_node()
         return await state.result

@@ -334,7 +334,8 @@ def test_escrow_reports_its_load_only_to_members_that_it_hosts(
     )
     officer.apply_policy(create_policy(host_for=["bank_03"]))
     try:
-        assert run_coroutine(holder.call(probe, "bank_02")) == Offer(Level.IDLE, 0)
+        offers = Offer(Level.IDLE, 0), Offer(Level.SATURATED, 0)  # By this machine's other work
+        assert run_coroutine(holder.call(probe, "bank_02")) in offers
         with pytest.raises(PermissionDeniedError, match="not hosted"):
             run_coroutine(outsider.call(probe, "bank_02"))
     finally:

@@ -73,7 +73,7 @@ class BucketLoader:
         nodes = sorted(nodes, key=lambda n: (n.index - self._node_indexes[source]) % len(nodes))
         pull = partial(self._pull_from_node, source, encode(request), len(buckets))
         async with self._stream_slots:
-            stream = await pull_from_owner(self._resources, nodes, pull)
+            stream = await pull_from_owner(self._resources, nodes, pull, is_spooled=True)
         return dict(zip(buckets, stream.parts, strict=True))
 
     async def _pull_from_node(
