@@ -282,6 +282,17 @@ def _assign_pieces(
 def _is_distributed(plan: StagePlan, fragment: Fragment) -> bool:
     # The coordinating node needs all rows of a fragment that the final job reads.
     is_final = any(item.name == fragment.name for item in plan.final.fragments)
-    # Two scans may keep different rows under a LIMIT, so their buckets cannot be combined.
-    is_limited = "LIMIT" in (fragment.unmeasured_sql or "")
-    return is_read_by_bucket(plan, fragment.name) and not is_final and not is_limited
+    is_bucketed = is_read_by_bucket(plan, fragment.name)
+    return is_bucketed and not is_final and can_combine_scans(plan, fragment)
+
+
+def can_combine_scans(plan: StagePlan, fragment: Fragment) -> bool:
+    """Return whether some buckets may come from one scan of a stripe, and the rest from another.
+
+    Two scans may group the parts differently. They then keep other rows under a LIMIT, and
+    represent a group by other combinations of its minimums, which a hash of all columns reads.
+    """
+    sql = fragment.unmeasured_sql or ""
+    layout = next(item for item in plan.layouts if item.fragment_name == fragment.name)
+    hashes_all_columns = layout.spreads_nulls or not layout.key_indexes
+    return "LIMIT" not in sql and not (hashes_all_columns and sql.count("min(released.") > 1)

@@ -176,7 +176,7 @@ class Session:
         fragment = self._scheme.get_fragment(name)
         if self._execution.conditions.allows_single_values:
             fragment = replace(fragment, sql=fragment.unmeasured_sql or fragment.sql)
-        sql = replace(fragment, sql=format_remaining_sql(fragment)).truncated_sql
+        sql = format_remaining_sql(fragment)
         sql = f"WITH source AS (FROM {quote_identifier(name)}) SELECT * FROM ({sql})"
         task = await self._create_hash_task(name, sql)
         relations = (Relation(name, task.stage.columns),)
@@ -187,13 +187,18 @@ class Session:
         return await self._share_loader.load_share(name, share_index, divide_rows)
 
     async def _create_hash_task(self, name: str, sql: str) -> StageTask:
-        """Return a task that hashes the output of `sql` as the fragment's owners would."""
+        """Return a task that hashes the output of `sql` as the fragment's owners would.
+
+        Retained timestamps are exact, and a repeated task may get truncated ones. Both must put a
+        row in the same bucket.
+        """
         computation = self._execution.entry.contract.computation
         all_keys = await self._resources.engine.find_hash_keys(computation)
         keys = next(item for item in all_keys if item.fragment_name == name)
         hash_sql = format_fragment_hash(keys, self._scheme.get_layout(name))
-        columns = self._scheme.get_fragment(name).columns
-        stage = Stage(name, (StageInput(name, name, "split"),), sql, columns, hash_sql)
+        fragment = replace(self._scheme.get_fragment(name), sql=sql)
+        inputs = (StageInput(name, name, "split"),)
+        stage = Stage(name, inputs, fragment.truncated_sql, fragment.columns, hash_sql)
         return StageTask(stage, 0, self._scheme.bucket_count, self._scheme.plan.engine_version)
 
     async def _compute_stage(

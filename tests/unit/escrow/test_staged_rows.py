@@ -1,0 +1,79 @@
+"""After a node's failure, a run combines buckets from two releases of the same rows."""
+
+import asyncio
+from unittest import mock
+
+import duckdb
+import pytest
+
+from consentry.engine.interface import StagedInput, StagedPart, TaskResult
+from consentry.escrow.stages.messages import Task
+from consentry.escrow.stages.scheme import STAGED_ROWS, Scheme, can_combine_scans
+from consentry.escrow.stages.session import Session
+from consentry.model.plan import Column, PlanRequest, TableSchema
+from consentry.planner import api
+from tests.unit.planner.stage_execution import plan_stages
+
+BUCKET_COUNT = 4
+COLUMNS = (Column("payee", "BIGINT"), Column("booked", "TIMESTAMP"), Column("fee", "BIGINT"))
+JOIN_SQL = "FROM alliance.payments a LEFT JOIN alliance.receipts b USING (payee)"
+ROWS_SQL = """
+    SELECT NULL::BIGINT AS payee, TIMESTAMP '2026-01-01' + to_hours(range) AS booked
+    FROM range(1000)"""
+
+
+def plan_left_join(items_sql, suffix_sql=""):
+    """Return the request, its scheme and the preserved fragment, whose NULL keys are spread."""
+    tables = tuple(TableSchema(None, name, COLUMNS) for name in ("payments", "receipts"))
+    request = PlanRequest((("sql", f"SELECT {items_sql} {JOIN_SQL} {suffix_sql}"),), tables)
+    plan = api.create_plan(request)
+    stage_plan = plan_stages(request, plan, lambda _: 1 << 30)
+    scheme = Scheme("contract", "run", {}, plan.fragments, stage_plan, None, BUCKET_COUNT, 1, 1, ())
+    fragment = next(item for item in plan.fragments if item.table == "payments")
+    assert scheme.get_layout(fragment.name).spreads_nulls
+    return request, scheme, fragment
+
+
+async def capture_hash_task(request, scheme, name):
+    resources = mock.Mock()
+    resources.engine.find_hash_keys = mock.AsyncMock(return_value=api.find_hash_keys(request))
+    staged_inputs = [StagedInput(name, "bank_01", StagedPart("part", 1))]
+    execution, unused = mock.Mock(), mock.Mock()
+    execution.held.permit_set = None
+    session = Session(resources, unused, unused, execution, scheme, unused, unused, staged_inputs)
+    session.store = mock.Mock()
+    with mock.patch.object(session, "_run_stage", return_value=TaskResult({}, {})) as run_stage:
+        await session.run_task(Task(name, (STAGED_ROWS,)))
+    return run_stage.call_args.args[0]
+
+
+def test_retained_and_fresh_rows_with_a_null_key_go_to_the_same_buckets():
+    """Retained timestamps are exact, while an owner truncates those that it sends afresh."""
+    request, scheme, fragment = plan_left_join("a.booked::DATE, median(b.payee)", "GROUP BY 1")
+    assert fragment.time_units == (("booked", "day"),)
+    assert scheme.is_deterministic(fragment.name)
+
+    stage = asyncio.run(capture_hash_task(request, scheme, fragment.name)).stage
+
+    def list_bucket_days(rows_sql):
+        return duckdb.sql(f"""
+            WITH source AS ({ROWS_SQL}), {fragment.name} AS ({rows_sql})
+            SELECT ({stage.hash_sql}) % {BUCKET_COUNT}, booked::DATE
+            FROM ({stage.sql}) ORDER BY ALL""").fetchall()
+
+    assert list_bucket_days(fragment.sql) == list_bucket_days(fragment.truncated_sql)
+
+
+@pytest.mark.parametrize(
+    ("items_sql", "expected"), [("a.fee > 10", True), ("a.fee > 10, year(a.booked)", False)]
+)
+def test_scans_are_combined_only_if_they_share_a_row_of_each_group(items_sql, expected):
+    _, scheme, fragment = plan_left_join(f"DISTINCT {items_sql}, b.fee")
+    rows = ["(NULL, TIMESTAMP '2026-01-01', 50)", "(NULL, TIMESTAMP '2026-01-02', 20)"]
+
+    def scan_rows(task_rows):
+        source = f"source(payee, booked, fee) AS (VALUES {', '.join(task_rows)})"
+        return set(duckdb.sql(f"WITH {source} FROM ({fragment.unmeasured_sql})").fetchall())
+
+    has_common_row = bool(scan_rows(rows) & (scan_rows(rows[:1]) | scan_rows(rows[1:])))
+    assert can_combine_scans(scheme.plan, fragment) == has_common_row == expected
