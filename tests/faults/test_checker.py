@@ -186,6 +186,10 @@ VIOLATIONS = {
         "step_copy_from_a_node_without_pieces": lambda s: add_step_copy(s, sender="e/2"),
         "step_copy_for_other_tables": lambda s: add_step_copy(s, template="totals"),
         "cell_copy_before_its_keys": lambda s: add_cell_copy(s, time=131.5),
+        "two_cell_copies_for_one_release": lambda s: (
+            add_cell_copy(s),
+            s.add_transfer(134, 134.1).update(sender="e/0", receiver="e/1"),
+        ),
         "cell_copy_without_keys": lambda s: add_cell_copy(s, reused_columns=()),
         "cell_copy_from_a_node_without_cells": lambda s: add_cell_copy(s, sender="e/2"),
         "failed_approval_applies": lambda s: add_endorsement(s, 100.5, outcome="failed"),

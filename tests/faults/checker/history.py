@@ -271,31 +271,32 @@ class History:
 
         An exchange needs no release record, but both its ends must hold permits for one run. Nor
         does a `cell_copy`, but an owner must just have sent its receiver keys of retained cells,
-        of a table of which its sender was allowed to keep some. Nor does a `step_copy`, but its
-        receiver must hold permits for a run that could reuse a step that its sender saved.
+        of a table of which its sender was allowed to keep some. Each such release explains one
+        copy per sender. Nor does a `step_copy`, but its receiver must hold permits for a run that
+        could reuse a step that its sender saved.
         """
         key_times, step_times = self._find_cell_key_times(), self._find_step_key_times()
         start_times = defaultdict(list)  # By pair of nodes: when both came to hold such permits
         for analysis in self.analyses.values():
             for first, second in permutations(analysis.list_permitted_holders(), 2):
                 start_times[first[0], second[0]].append(max(first[1], second[1]))
+
+        def find_time(times, item):
+            delay_min, delay_max = -self.clock_skew_seconds, _EXCHANGE_DELAY_SECONDS_MAX
+            return next((t for t in times if delay_min <= item["start"] - t <= delay_max), None)
+
         for read in self._entries["read_transfers"][-1:]:
-            for item in read["transfers"]:
-                ends = item["sender"], item["receiver"]
-                is_exchange = len({node.partition("/")[0] for node in ends}) == 1 and any(
-                    -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
-                    for time in start_times[ends]
-                )
-                is_copy = any(  # The relay takes a large request for join keys.
-                    -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
-                    for time in key_times[ends if item["kind"] == "release" else ends[::-1]]
-                )
-                is_step_copy = any(
-                    -self.clock_skew_seconds <= item["start"] - time <= _EXCHANGE_DELAY_SECONDS_MAX
-                    for time in step_times[ends]
-                )
-                name = "cell_copy" if is_copy else "step_copy" if is_step_copy else "transfer"
-                name = "exchange" if is_exchange else name
+            for item in sorted(read["transfers"], key=itemgetter("start")):
+                ends, name = (item["sender"], item["receiver"]), "transfer"
+                is_internal = len({node.partition("/")[0] for node in ends}) == 1
+                unused_times = key_times[item["kind"], *ends]
+                if is_internal and find_time(start_times[ends], item) is not None:
+                    name = "exchange"
+                elif item["kind"] == "release" and find_time(step_times[ends], item) is not None:
+                    name = "step_copy"
+                elif (time := find_time(unused_times, item)) is not None:
+                    name = "cell_copy"
+                    unused_times.remove(time)
                 self._entries[name].append(item)
 
     def _find_step_key_times(self):
@@ -319,14 +320,16 @@ class History:
         return key_times
 
     def _find_cell_key_times(self):
-        """Return, by holder and reader in one escrow, when the reader got keys of its cells."""
+        """Return, by a transfer's kind and ends, when the reader got keys of a holder's cells."""
         holders, key_times = defaultdict(set), defaultdict(list)
         for record in self.list_audit_records("release"):
             if (note := record["details"].get("retention")) is not None:
                 reader = record["details"]["receiver"]
                 nodes = holders[record["bank"], record["table"], record["destination"]]
                 for holder in nodes - {reader} if note["reused_columns"] else ():
-                    key_times[holder, reader].append(record["start"])
+                    key_times["release", holder, reader].append(record["start"])
+                    # The relay takes a large request for join keys.
+                    key_times["join_keys", reader, holder].append(record["start"])
                 if note["retained_until"]:
                     nodes.add(reader)
         return key_times
