@@ -81,6 +81,7 @@ def parse_arguments():
     parser.add_argument("--only", type=int, nargs="+", help="these seeds, instead of a range")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--alliance", action="store_true", help="use running nodes")
+    parser.add_argument("--scaled", action="store_true", help="use nodes with low size thresholds")
     parser.add_argument("--reduce", action="store_true", help="minimize each differing query")
     parser.add_argument("--list", nargs="*", default=["differing"], help="verdicts to print")
     return parser.parse_args()
@@ -104,10 +105,11 @@ def main():
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         workers, alliance_directory = [], None
         for index in range(job_count):
-            if arguments.alliance and index % _JOBS_PER_ALLIANCE == 0:
+            if (arguments.alliance or arguments.scaled) and index % _JOBS_PER_ALLIANCE == 0:
                 alliance_directory = directory / f"alliance_{index}"
-                stack.enter_context(run_alliance(alliance_directory))
-            workers.append(Worker(calls, directory, alliance_directory, arguments.reduce))
+                stack.enter_context(run_alliance(alliance_directory, arguments.scaled))
+            options = arguments.reduce, arguments.scaled
+            workers.append(Worker(calls, directory, alliance_directory, *options))
             stack.callback(workers[-1].close)
             batches.put(None)
         with ThreadPoolExecutor(job_count) as executor:

@@ -28,6 +28,8 @@ from tests.differential.sources import RejectedQueryError
 SEEDS_PER_DATASET = 100
 _VECTOR_SIZE = 2048
 _REFERENCE_TIMEOUT_SECONDS = 30  # Without the optimizer, a window aggregate can be quadratic
+_FACT_TABLE_PATTERN = re.compile(r"\b(?:alliance|bank_0\d)\.facts_\d+(?= AS t)")
+_ID_RANGE_COUNT = 2
 _SQL_LENGTH_LIMITS = [600, 900, 900, 1400, 3000]  # A short query finds as much, for less time
 
 
@@ -168,8 +170,30 @@ class Checker:
             ):
                 self._compare(mode, source, run.table, self.reference.get_result(source))
                 outcome.modes.append(mode if run.is_mode_used else "plain")
+        if target.is_scaled:
+            self._check_id_ranges(case, outcome)
         if case.seed % target.flow_check_period == 0:
             self._check_flows(statement, expected, outcome)
+
+    def _check_id_ranges(self, case, outcome):
+        """Ranges that contain the same parts share those parts' cached scans and retained cells."""
+        statement, random = case.statement, Random(case.seed)
+        sql, reference_sql = (
+            _FACT_TABLE_PATTERN.sub(r"(FROM \g<0> WHERE id >= $low_id AND id < $high_id)", text)
+            for text in (statement.sql, statement.reference_sql)
+        )
+        row_count = self._tables[0].count_rows()
+        for _ in range(_ID_RANGE_COUNT * (sql != statement.sql)):
+            low_id, high_gap = (random.randrange(row_count // 3) for _ in range(2))
+            parameters = statement.parameters | {"low_id": low_id, "high_id": row_count - high_gap}
+            ranged = replace(statement, sql=sql, reference_sql=reference_sql, parameters=parameters)
+            try:
+                expected = self.reference.get_result(ranged)
+            except QUERY_ERRORS:
+                continue  # An expression fails on the remaining rows, or a name is out of scope.
+            for run in self._run_target("id ranges", ranged, self._target.run_twice, ranged):
+                self._compare("id ranges", ranged, run.table, expected)
+                outcome.modes.append("id ranges")
 
     def _run_target(self, mode, statement, run_mode, *arguments):
         try:
@@ -240,6 +264,9 @@ class Checker:
     def _has_type_of_unknown_parameter(self, statement, actual, expected):
         """`date_part` is a DOUBLE if the binder folds its argument to NULL, else a BIGINT."""
         if actual.schema.names != expected.schema.names or actual.schema == expected.schema:
+            return False
+        types = zip(actual.schema.types, expected.schema.types, strict=True)
+        if any(first != second and "double" not in str(second) for first, second in types):
             return False
         text = re.sub(r"(?i)\btry\(", "(", statement.reference_sql)  # TRY admits no subquery
         for name in statement.parameters:

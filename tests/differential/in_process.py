@@ -50,6 +50,7 @@ _find_tables, _create_plan = lru_cache(api.find_tables), lru_cache(api.create_pl
 class InProcessTarget:
     """Each `run_*` method returns a list of runs, which is empty if the mode does not apply."""
 
+    is_scaled = False
     flow_check_period = 8
 
     def __init__(self, directory):

@@ -1,8 +1,13 @@
 """Runs contracts on a running alliance, through the Python client."""
 
+import os
 import uuid
 from contextlib import contextmanager
+from itertools import product
 from pathlib import Path
+from unittest import mock
+
+import duckdb
 
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance
@@ -28,13 +33,16 @@ _RETENTION = {
     "retention": "1h",
 }
 _TIMEOUT_SECONDS = 60
+_HOOK_DIRECTORY = Path(__file__).with_name("node_hooks")
+_SCALED_NODE_COUNT = 3  # Per bank. Each file is also loaded as this many parts
 
 
 @contextmanager
-def run_alliance(directory):
+def run_alliance(directory, is_scaled=False):
+    """With `is_scaled`, small tables have estimates, stripes, cached scans and sorted segments."""
     options = AllianceOptions(
         bank_count=4,
-        nodes_per_bank=1,
+        nodes_per_bank=_SCALED_NODE_COUNT if is_scaled else 1,
         synthetic_row_count=0,
         policy=create_policy(rules=[_RULE]),
         node_thread_count=2,
@@ -43,12 +51,15 @@ def run_alliance(directory):
     )
     prepare_alliance(directory, options)
     with LocalAlliance(directory) as alliance:
-        for escrow, byte_count in _PARTITION_BYTES.items():
-            path = Path(alliance.get_node(escrow, 0).data_directory, CONFIG_FILE_NAME)
+        for (escrow, byte_count), index in product(
+            _PARTITION_BYTES.items(), range(options.nodes_per_bank)
+        ):
+            path = Path(alliance.get_node(escrow, index).data_directory, CONFIG_FILE_NAME)
             limits = options.node_limits | {"partition_bytes": byte_count}
             lines = "".join(f"{key} = {value}\n" for key, value in limits.items())
             path.write_text(f"{path.read_text()}\n[limits]\n{lines}")
-        alliance.start()
+        with mock.patch.dict(os.environ, {"PYTHONPATH": str(_HOOK_DIRECTORY)} if is_scaled else {}):
+            alliance.start()
         for owner in OWNERS[1:]:
             policy = create_policy(rules=[_RULE], retained_inputs=[_RETENTION])
             alliance.connect(owner, "officer").apply_policy(policy)
@@ -60,10 +71,11 @@ class AllianceTarget:
 
     flow_check_period = 25  # Each check loads the tables twice
 
-    def __init__(self, alliance, directory, partition_period=4):
+    def __init__(self, alliance, directory, partition_period=4, is_scaled=False):
         """One query in `partition_period` also runs partitioned, which costs several runs."""
         self._partition_period = partition_period
         self._alliance = alliance
+        self.is_scaled = is_scaled
         self._analyst = alliance.connect(OWNERS[0])
         self._large_tables = set()
         self._in_process = InProcessTarget(directory)
@@ -71,9 +83,10 @@ class AllianceTarget:
     def load_table(self, table, paths):
         self._in_process.load_table(table, paths)
         for owner in OWNERS:
-            for index, path in enumerate(paths[owner]):
-                if path.stat().st_size > _LARGE_PART_BYTES:
-                    self._large_tables.add(table)
+            if any(path.stat().st_size > _LARGE_PART_BYTES for path in paths[owner]):
+                self._large_tables.add(table)
+            part_paths = _split_files(paths[owner]) if self.is_scaled else paths[owner]
+            for index, path in enumerate(part_paths):
                 mode = "append" if index else "replace"
                 self._alliance.connect(owner, "admin").load_table(table, path, mode)
 
@@ -86,6 +99,10 @@ class AllianceTarget:
         fields = {"conditions": {"min_group_size": min_group_size}} if min_group_size else {}
         return [Run(self._run_contract(statement, purpose=_RETAINED_PURPOSE, **fields)[1])]
 
+    def run_twice(self, statement):
+        """The first run reads the owners' scan caches, and the second the retained cells."""
+        return [Run(self._run_contract(statement)[1]), *self.run_plain(statement)]
+
     def list_filter_terms(self, statement, owner):
         return self._in_process.list_filter_terms(statement, owner)
 
@@ -96,8 +113,9 @@ class AllianceTarget:
             lambda: all(r.byte_count is not None for r in list_releases(self._alliance, run))
         )
         releases = sorted(
-            (record.details["sender"], record.table, record.columns, record.byte_count)
-            for record in list_releases(self._alliance, run)
+            (owner, record.table, record.columns, record.byte_count)
+            for owner in OWNERS
+            for record in list_releases(self._alliance, run, [owner])
         )
         flows = self._analyst.explain(_create_contract(statement)).flows
         return Run(
@@ -146,6 +164,22 @@ class AllianceTarget:
             if error.reason == "execution_failed":
                 self._in_process.run_plain(statement)  # Its error has the engine's message
             raise
+
+
+def _split_files(paths):
+    """Yield files that have the rows of `paths` in the same order."""
+    for path in paths:
+        with duckdb.connect(config={"threads": 1}) as connection:
+            [(row_count,)] = connection.execute(f"SELECT count(*) FROM '{path}'").fetchall()
+            limit = max(-(-row_count // _SCALED_NODE_COUNT), 1)
+            for offset in range(0, max(row_count, 1), limit):
+                part_path = path.with_suffix(f".{offset}.parquet")
+                # In a dictionary, every NaN gets the sign of the first.
+                connection.execute(
+                    f"COPY (FROM '{path}' LIMIT {limit} OFFSET {offset}) TO '{part_path}' "
+                    "(DICTIONARY_SIZE_LIMIT 0)"
+                )
+                yield part_path
 
 
 def _create_contract(statement):

@@ -19,6 +19,7 @@ DAYS = f"SELECT span FROM {TABLE} WHERE span = INTERVAL 1 DAY"
 class StubTarget:
     """Answers every statement with the rows of `sql`, or fails if `sql` is None."""
 
+    is_scaled = False
     flow_check_period = 2
 
     def __init__(self, sql, message="Conversion Error"):

@@ -60,6 +60,18 @@ def test_running_alliance_matches_the_pooled_database(alliance, tmp_path):
         assert_no_difference(lambda seed: checker.check_case(checker.create_case(seed)), seeds, 25)
 
 
+def test_paths_of_large_tables_match_the_pooled_database(tmp_path):
+    with run_alliance(tmp_path / "alliance", is_scaled=True) as alliance:
+        target = AllianceTarget(alliance, tmp_path, is_scaled=True)
+        with closing(Checker(target, list_calls(), tmp_path)) as checker:
+            outcomes = [checker.check_case(checker.create_case(seed)) for seed in range(301, 313)]
+        assert [item for item in outcomes if item.verdict == "differing"] == []
+        assert any("id ranges" in item.modes for item in outcomes)
+        records = alliance.connect(OWNERS[0], "auditor").iter_audit_records(kind="estimate")
+        assert next(records, None) is not None
+        assert list(alliance.directory.glob("nodes/*/*/scan_cache_hit"))
+
+
 def test_every_stored_type_is_delivered_after_each_change_of_its_table(alliance, tmp_path):
     target, sql = AllianceTarget(alliance, tmp_path), "FROM alliance.everything WHERE id > 8800"
     row_counts = dict(zip(OWNERS, [[9000], [20, 30], [0]], strict=True))

@@ -20,8 +20,8 @@ _REDUCTION_TIMEOUT_SECONDS = 180
 
 
 class Worker:
-    def __init__(self, calls, directory, alliance_directory, is_reducing):
-        self._arguments = (calls, directory, alliance_directory, is_reducing)
+    def __init__(self, calls, directory, alliance_directory, is_reducing, is_scaled=False):
+        self._arguments = (calls, directory, alliance_directory, is_reducing, is_scaled)
         self._is_reducing = is_reducing
         self._process = None
 
@@ -69,13 +69,13 @@ class Worker:
         return None
 
 
-def _serve(connection, calls, directory, alliance_directory, is_reducing):
+def _serve(connection, calls, directory, alliance_directory, is_reducing, is_scaled):
     tempfile.tempdir = tempfile.mkdtemp(dir=directory)  # Deleted even if this process is killed
     directory = Path(tempfile.tempdir)
     if alliance_directory is None:
         target = InProcessTarget(directory)
     else:
-        target = AllianceTarget(LocalAlliance(alliance_directory), directory)
+        target = AllianceTarget(LocalAlliance(alliance_directory), directory, is_scaled=is_scaled)
     checker = Checker(target, calls, directory)
     while True:
         request = connection.recv()
