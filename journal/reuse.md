@@ -24,9 +24,9 @@ requester is not told why.
 to another query fails on column names, and would refuse a run that recomputation would deliver. A
 condition must not depend on whether a cache was hit, so reuse is skipped instead.
 
-**Intermediates are not replicated and do not survive a restart.** They can be recomputed. Their
-ledger records are replicated, so that any node can list them, delete them, or forward a run to the
-node that has them.
+**Saved steps are not replicated.** They can be recomputed. Their ledger records are replicated, so
+that any node can list them, delete them, or forward a run to the node that has them. At first they
+did not survive a restart either: see [saved-steps.md](saved-steps.md).
 
 **A derived step expires with its source.** Otherwise a chain of contracts could extend the
 retention that the first one's officers approved.
