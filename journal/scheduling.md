@@ -80,3 +80,34 @@ analyses undelivered after 150 s, and its cause was not isolated. In the next, t
 Now a stream has the rank of all its owner's stripes, and a byte of output counts 20 times a filtered byte instead of 4. An owner's stripes start at once while the estimates so far are below half of
 the limit for stages, which is 512 MiB. Aggregating tasks cover 6 million rows instead of 20. Together (one wave, no faults, not measured one by one) the p99 were 38, 67 and 95 s, and the small p50 19 s.
 Estimates still took 29 of the 302 CPU-seconds of one host's scanners, so a stripe now takes its size from the first estimate instead of a sample of its own.
+
+## Niceness is not a priority
+
+All figures from here on are single waves on the testbed, without faults. Equal runs differ by about 15%, and hosts of one cluster by a factor of 1.8 in
+a CPU loop. Other changes landed between the rows, so a row shows what the profile explains, not an isolated gain.
+
+A sample of each process's run-queue wait showed the cause of the small p99. While five small scanners waited for a core, scanners at niceness 15
+held two of the eight, and the small ones got two. The kernel balances weights over cores, and leaves a core to whichever threads are on it. A core that
+runs only `SCHED_IDLE` threads counts as idle, so a waking thread takes it.
+
+| Design | Small p50, p99 | Medium p99 | Large p99 |
+|---|---|---|---|
+| Bulk workers at niceness 15 (246ee71) | 20.8, 46.8 | 80 | 79 |
+| **Under `SCHED_IDLE`**, and a process per thread for stage tasks | 11.8, 24.6 | 62 | 58 |
+| With the [scan cache](scan-cache.md), two estimators and the [faster control plane](wave-control-plane.md) | 11.4, 21.7; 12.2, 23.3 | 56; 55 | 65; 56 |
+| Four estimators; senders at the node's priority; placement away from saturated machines | 10.8, 21.5; 8.8, 17.0 | 44; 41 | 61; 39 |
+| Connections accepted in batches; bucket requests stay on their replica | 9.7, 18.6; 8.8, 20.2 | 42; 54 | 45; 43 |
+| The same, and bulk streams limited to 10 MB/s while small scans wait | 10.4, 22.1; 9.5, 19.3 | 49; 49 | 54; 47 |
+
+The last row was rejected, and is `bench/alternatives/bulk_link_gate.patch`. The guess was that cached bulk streams take the sender's and the network's CPU time from small scans.
+
+- **Two estimators were a wrong guess.** Fewer processes load fewer footers, but each call waited 90 ms for a core, and that queue alone held small runs for about 17 s. Estimates still cost
+  8 to 18 CPU-seconds per host and wave. Half of that is each process's first look at a footer or a statement.
+- **The node accepted one connection per iteration of its event loop.** Handshakes then took over a second, 373 times in one wave, and each started the request on another replica.
+- **A late ping on a full link moved bucket requests to another replica,** which began to hash the whole stripe, and was cancelled. One host lost 71 scan tasks and their scanners that way in a wave, and none afterwards.
+- **Escrows on the largest bank's hosts** took 46 to 62 CPU-seconds of one. A probe now reports a saturated machine. On two hosts that left 12 to 35 in five waves, and 58 and 72 in a sixth: runs are placed in the
+  first two seconds, when the load has barely begun.
+- **Fresh memory is expensive on these virtual machines:** 3.4 s per GiB that the guest had given back, against 0.5 s. Page allocation was 19% of a saturated host. Huge pages do not help with that.
+
+What remains is the imbalance of replicas. Stripes are equal, so the slowest host ends every run: in one wave a host was idle after 20 s, and its neighbor after 36.
+Moving a stripe that is still queued to the replica that finished first was not built. The estimate of its gain was 2 to 3 s of the small p99.

@@ -14,11 +14,11 @@ NODES = [NodeId("bank", index) for index in range(3)]
 class ScriptedNodes:
     """The test decides when each node's operation ends, and when the node is silent."""
 
-    def __init__(self):
+    def __init__(self, **options):
         self.operations = []
         self.started_nodes = []
         self.silences = defaultdict(asyncio.Event)
-        self.result = asyncio.create_task(hedge(self, NODES, self._start_operation))
+        self.result = asyncio.create_task(hedge(self, NODES, self._start_operation, **options))
 
     async def wait_until_suspected(self, node):
         await self.silences[node].wait()
@@ -52,6 +52,16 @@ async def test_silent_node_keeps_running_until_one_wins(winner):
     assert await nodes.result == winner
     assert nodes.started_nodes == NODES[:2]
     assert nodes.operations[1 - winner].cancelled()
+
+
+@run_async
+async def test_silence_must_last_for_the_given_minimum():
+    loop = asyncio.get_running_loop()
+    started_at, nodes = loop.time(), ScriptedNodes(silence_seconds_min=0.3)
+    nodes.silences[NODES[0]].set()
+    (await nodes.wait_for_operation(1)).set_result("second")
+    assert loop.time() - started_at >= 0.3
+    assert await nodes.result == "second"
 
 
 @run_async
