@@ -10,7 +10,7 @@ failed. An entry describes the code of its time, and a later entry may replace i
 | Ledger | [ledger](ledger.md), [ledger-against-etcd](ledger-against-etcd.md), [fast-quorum](fast-quorum.md), [redo-log](redo-log.md), [linger](linger.md), [ledger-cpu](ledger-cpu.md), [key-index](key-index.md), [clocks-and-syncs](clocks-and-syncs.md), [audit](audit.md), [archive](archive.md) |
 | Policy | [policy](policy.md), [column-limits](column-limits.md), [guards](guards.md) |
 | Planner | [planner](planner.md), [plan-format](plan-format.md), [planner-versions](planner-versions.md), [catalog-freshness](catalog-freshness.md), [exact-values](exact-values.md), [partition-plans](partition-plans.md), [stage-planner](stage-planner.md) |
-| Releasing less | [static-inference](static-inference.md), [local-joins](local-joins.md), [join-key-reduction](join-key-reduction.md), [join-key-releases](join-key-releases.md), [reuse](reuse.md), [reuse-speed](reuse-speed.md), [retained-inputs](retained-inputs.md) |
+| Releasing less | [static-inference](static-inference.md), [local-joins](local-joins.md), [join-key-reduction](join-key-reduction.md), [join-key-releases](join-key-releases.md), [reuse](reuse.md), [reuse-speed](reuse-speed.md), [saved-steps](saved-steps.md), [retained-inputs](retained-inputs.md) |
 | Owner | [tables](tables.md), [loading](loading.md), [table-upkeep](table-upkeep.md), [verified-reads](verified-reads.md), [part-pruning](part-pruning.md), [column-cache](column-cache.md), [scheduling](scheduling.md), [scan-cpu](scan-cpu.md), [scan-cache](scan-cache.md), [encodings](encodings.md), [row-order](row-order.md), [streams](streams.md), [large-streams](large-streams.md) |
 | Escrow | [sandbox](sandbox.md), [compute](compute.md), [escrow-rewrites](escrow-rewrites.md), [placement](placement.md), [escrow-slots](escrow-slots.md), [job-limits](job-limits.md), [partitioned-joins](partitioned-joins.md), [exchange](exchange.md) |
 | Nodes and network | [transport](transport.md), [partial-failures](partial-failures.md), [client-failover](client-failover.md), [overload](overload.md), [control-plane](control-plane.md), [wave-control-plane](wave-control-plane.md), [cold-members](cold-members.md), [idle-memory](idle-memory.md) |
