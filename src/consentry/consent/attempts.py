@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import AsyncExitStack
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NoReturn
@@ -254,6 +255,8 @@ class Attempts:
             raise PermissionDeniedError(f"{peer.member} is not an approver of the attempt")
         if request.is_probe:
             return tuple(held.attempt_id for held in live)
-        # Not `gather_or_cancel`: the failure of one must not interrupt the others.
-        await asyncio.gather(*(held.stop() for held in live))
+        # Without tasks, which cost loop iterations. The failure of one does not skip the others.
+        async with AsyncExitStack() as stops:
+            for held in live:
+                stops.push_async_callback(held.stop)
         return ()

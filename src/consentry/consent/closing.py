@@ -147,7 +147,7 @@ class PermitCloser:
             self._tasks.start(self._log_waits())
             await self._all_closed.wait()
         finally:
-            await self._tasks.stop()
+            self._tasks.cancel()
 
     def _apply_rules(self, entries: Iterable[_Entry]) -> None:
         for entry in entries:

@@ -321,11 +321,12 @@ class Revocations:
             purpose=f"the revocation of {value.target.scope}",
         )
         # A restored ledger has forgotten permits, and a witness reveals a later rollback.
-        waits = [self._older_attempts.wait_until_closed(), self._witnesses.publish()]
-        recovery_checks = resources.tasks.start(gather_or_cancel(waits))
+        older_attempts = resources.tasks.start(self._older_attempts.wait_until_closed())
+        witness = resources.tasks.start(self._witnesses.publish())
         records = await progress.closer.close_permits()
         closed_at = get_time()
-        await recovery_checks
+        await older_attempts
+        await witness
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
         records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
         records.append(self._holdings.create_pending_deletion(value.target))

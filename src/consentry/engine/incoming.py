@@ -6,7 +6,9 @@ import itertools
 import socket
 from collections import Counter
 from collections.abc import Callable, Collection
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, cast
 
 from consentry.engine.config import EngineConfig
@@ -145,11 +147,13 @@ class StreamClient:
         input_count: int,
         is_large: bool,
         on_progress: Callable[[int], None],
+        register_reset: Callable[[Callable[[], None]], AbstractContextManager[None]],
         stalled: asyncio.Event | None = None,
     ) -> ReceivedStream:
         """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more.
 
         Meanwhile `on_progress` is called at intervals with the number of staged bytes.
+        `register_reset` receives a function that resets the stream, before its request is sent.
         """
         detector = StallDetector(self._paths, node, is_large, stalled or asyncio.Event())
         monitor = _PullMonitor(
@@ -159,9 +163,10 @@ class StreamClient:
             connection = monitor.connection = await self._acquire_connection(node, is_large)
             detector.restart_timeout()
             arguments = (connection.connection_id, request, input_count, self._spill_directory)
-            data, error = await self._call_receiver(
-                connection, "receiver:pull", arguments, _PullReply
-            )
+            with register_reset(partial(self._close, connection)):
+                data, error = await self._call_receiver(
+                    connection, "receiver:pull", arguments, _PullReply
+                )
         detector.record_progress()
         self._release(connection)
         if data is None:

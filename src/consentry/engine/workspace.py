@@ -5,7 +5,7 @@ import contextlib
 import io
 import math
 from collections import Counter
-from collections.abc import Coroutine, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from itertools import count
 from typing import Any, TypeVar, cast
 
@@ -44,7 +44,8 @@ class AttemptWorkspace:
         self._supervisor = supervisor
         self._staged_bytes = 0  # Including the streams in progress
         self._parts: dict[str, SegmentFile] = {}
-        self._operations: dict[asyncio.Task[Any], bool] = {}  # Whether it is a stream
+        self._operations: dict[asyncio.Task[Any], None] = {}
+        self._stream_resets: list[Callable[[], None]] = []
         self._part_counts: Counter[io.FileIO] = Counter()  # The buckets of a task share one file
         self._part_ids = count()
         self._is_closed = False
@@ -58,7 +59,7 @@ class AttemptWorkspace:
         stalled: asyncio.Event | None = None,
     ) -> StagedStream:
         staging = self._stage_stream(node, request, input_count, is_large, stalled)
-        return await self._run_operation(staging, is_stream=True)
+        return await self._run_operation(staging)
 
     async def load_cells(self, load: CellLoad) -> LoadedCells:
         return await self._run_operation(self._stage_cells(load))
@@ -76,8 +77,9 @@ class AttemptWorkspace:
         self, stream: OutgoingStream, groups: Sequence[Sequence[StagedPart]], priority: Priority
     ) -> None:
         files = [[self._get_part(part) for part in group] for group in groups]
-        sending = cast("Stream", stream).send_files(files, priority)
-        await self._run_operation(sending, is_stream=True)
+        outgoing = cast("Stream", stream)
+        with self._register_reset(outgoing.reset):
+            await self._run_operation(outgoing.send_files(files, priority))
 
     def divide_part(self, part: StagedPart, byte_count_max: int) -> list[StagedPart]:
         data, items, arrow_bytes = self._get_part(part), [], 0
@@ -94,17 +96,33 @@ class AttemptWorkspace:
         self._delete_parts([part.part_id for part in parts if part.part_id in self._parts])
 
     async def stop(self) -> None:
+        """Does not yield: a cancellation takes several loop iterations to reach a connection."""
         self._is_closed = True
         for operation in self._operations:
             operation.cancel()
-        if streams := [operation for operation, is_stream in self._operations.items() if is_stream]:
-            await asyncio.wait(streams)
+        for reset_stream in list(self._stream_resets):
+            reset_stream()
 
     async def close(self) -> None:
         await self.stop()
         if self._operations:
             await asyncio.wait(self._operations)
         self._delete_parts(list(self._parts))
+
+    @contextlib.contextmanager
+    def _register_reset(self, reset_stream: Callable[[], None]) -> Iterator[None]:
+        """Every stream moves its bytes within this context, so `stop` reaches them all."""
+        if self._is_closed:
+            reset_stream()
+            raise UnavailableError("the workspace is closed")
+        self._stream_resets.append(reset_stream)
+        try:
+            yield
+        except BaseException:
+            reset_stream()  # Its operation may still be running.
+            raise
+        finally:
+            self._stream_resets.remove(reset_stream)
 
     def _delete_parts(self, part_ids: list[str]) -> None:
         files = []
@@ -157,7 +175,13 @@ class AttemptWorkspace:
             with self._runner.refuse_past_limits():
                 async with self._supervisor.supervise(activity):
                     stream = await self._client.pull(
-                        node, request, input_count, is_large, set_stream_bytes, stalled
+                        node,
+                        request,
+                        input_count,
+                        is_large,
+                        set_stream_bytes,
+                        self._register_reset,
+                        stalled,
                     )
                     parts = tuple(map(self._add_part, stream.inputs))
                     set_stream_bytes(sum(data.byte_count for data in stream.inputs))
@@ -186,15 +210,13 @@ class AttemptWorkspace:
             for item in job.inputs
         ]
 
-    async def _run_operation(
-        self, coroutine: Coroutine[None, None, ResultT], *, is_stream: bool = False
-    ) -> ResultT:
+    async def _run_operation(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
         """Run `coroutine` as a task that `close` can cancel, and whose cleanup it waits for."""
         if self._is_closed:
             coroutine.close()
             raise UnavailableError("the workspace is closed")
         operation = asyncio.create_task(coroutine)
-        self._operations[operation] = is_stream
+        self._operations[operation] = None
         operation.add_done_callback(self._operations.pop)
         try:
             await asyncio.wait((operation,))

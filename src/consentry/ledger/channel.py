@@ -101,7 +101,7 @@ class Channel:
             round_count += 1
         rounds, self.rounds = self.rounds[:round_count], self.rounds[round_count:]
         operations = [round_.operation for round_ in rounds]
-        batch = LedgerBatch(self._store.boot_hash, operations, self._copies)
+        batch = LedgerBatch(self._store.boot_hash, operations, self._copies, is_expedited)
         self._copies, self._copy_bytes = [], 0
         now = asyncio.get_running_loop().time()
         self._send_times.append(now)

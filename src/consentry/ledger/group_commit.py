@@ -113,11 +113,15 @@ class GroupCommit:
         if self._callbacks:
             self._schedule_commit()
 
-    def resolve_when_synced(self, result: Any = None) -> "asyncio.Future[Any]":
+    def resolve_when_synced(
+        self, result: Any = None, *, is_immediate: bool = False
+    ) -> "asyncio.Future[Any]":
         """Request a sync, and return a future that yields `result` after it."""
         future = self._loop.create_future()
         self.call_when_synced(partial(_resolve_future, future, result))
         self.request_sync()
+        if is_immediate:
+            self._commit()
         return future
 
     async def close(self) -> None:

@@ -124,6 +124,7 @@ class LedgerBatch(_LedgerRequest[BatchReply], frozen=True):
     boot_hash: int
     operations: list[Operation]
     copies: list[Record]
+    is_expedited: bool = False  # Sync at once, instead of with the loop iteration's other writes
 
 
 class Cursor(Struct, frozen=True, array_like=True):

@@ -37,16 +37,19 @@ class Quorum:
         self._spares: dict[Round, tuple[float, list[Channel]]] = {}
         self._is_flush_scheduled = False
         self._expedited_count = 0
+        self._is_next_round_expedited = False
         self._timer: asyncio.TimerHandle | None = None
         self._copy_timer: asyncio.TimerHandle | None = None
 
     @contextmanager
     def expedite_rounds(self) -> Iterator[None]:
         self._expedited_count += 1
+        self._is_next_round_expedited = True
         try:
             yield
         finally:
             self._expedited_count -= 1
+            self._is_next_round_expedited = False
 
     def has_lost_majority(self) -> bool:
         now, load_seconds = self._loop.time(), self._get_load_seconds()
@@ -128,7 +131,10 @@ class Quorum:
         if round_.future.done():
             return
         self._unsent.append(round_)
-        if is_urgent:
+        if self._is_next_round_expedited:  # Usually the round that the context was entered for
+            self._is_next_round_expedited = False
+            self._flush()
+        elif is_urgent:
             self._schedule_flush()
         else:
             self._start_timer()

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager
 from functools import partial
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -282,7 +283,8 @@ class ReplicatedLedger:
         results = [self._replica.execute(operation) for operation in batch.operations]
         reply = BatchReply(self._store.boot_hash, [outcome for outcome, _ in results])
         if any(needs_sync for _, needs_sync in results):
-            return self._store.commits.resolve_when_synced(reply)
+            synced = self._store.commits.resolve_when_synced(reply, is_immediate=batch.is_expedited)
+            return cast("BatchReply", synced.result()) if synced.done() else synced
         return reply
 
     async def _run_query(self, query: Query) -> tuple[dict[str, Record], set[str]]:

@@ -40,10 +40,14 @@ class TaskSet:
 
         self.start(repeat())
 
-    async def stop(self) -> None:
+    def cancel(self) -> None:
+        """Cancel the running tasks and any later one, without waiting for them to end."""
         self._is_stopped = True
         for task in self._tasks:
             task.cancel()
+
+    async def stop(self) -> None:
+        self.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def _remove_task(self, task: asyncio.Task[Any]) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from consentry.engine.interface import InputEstimate, Job, ScanEstimate, StagedInput
 from consentry.model.contract import Conditions
 from consentry.model.encoding import decode, encode
-from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Plan, Query
 from tests.integration.engine.harness import (
     create_part_scan,
@@ -116,6 +116,28 @@ def test_reset_at_either_end_kills_a_scan_that_has_sent_nothing(run_scenario, li
             await (streams[0].abort() if end == "owner" else workspace.stop())
             await wait_until(lambda: not list_busy_scanners(list_workers))
             await asyncio.gather(pull, return_exceptions=True)
+
+
+def test_stop_resets_every_stream_before_it_yields(run_scenario):
+    @run_scenario()
+    async def _(escrow, owner):
+        streams = []
+
+        async def hold_stream(stream, request):
+            streams.append(stream)
+            await stream.finished
+
+        owner.engine.serve_streams(hold_stream)
+        async with open_workspace(escrow) as workspace:
+            pulls = [asyncio.create_task(workspace.pull(owner.node, b"")) for _ in range(3)]
+            await wait_until(lambda: len(streams) == 3)
+            sockets = [item.tcp_socket for item in escrow.engine._client._connections]
+            with pytest.raises(StopIteration):
+                workspace.stop().send(None)
+            assert [item.fileno() for item in sockets] == [-1] * 3
+            errors = await asyncio.gather(*pulls, return_exceptions=True)
+            assert all(isinstance(error, UnavailableError) for error in errors)
+            await wait_until(lambda: all(stream.finished.done() for stream in streams))
 
 
 @pytest.mark.parametrize(

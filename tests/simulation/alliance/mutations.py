@@ -47,7 +47,7 @@ MUTATIONS = {
             )
         ],
         holder_answers_without_stopping=[
-            Edit("consent.attempts:Attempts._handle_stop", "for held in live))", "for held in ()))")
+            Edit("consent.attempts:Attempts._handle_stop", "for held in live:", "for held in ():")
         ],
         attempt_registered_after_permits=[
             Edit(

@@ -119,6 +119,8 @@ async def restore_one_backup_twice(seed):
         for machine in snapshot:
             machine.jump_clock(seed % 2 * -600)
         await force_recovery(snapshot)
+        # An officer may have approved it before the rule did. The backup predates that decision.
+        world.checker.consents[OWNER].reviews[scope.name].is_approved = False
         await world.boot_all()
         await end_hold(world, OWNER)
         await workload.repeat_run(scope.name)
@@ -324,7 +326,9 @@ _ACKNOWLEDGE = "consent.revocations:Revocations._acknowledge"
 MUTATIONS = {
     **group_mutations(
         roll_back_member,
-        revocation_not_witnessed=[Edit(_ACKNOWLEDGE, ", self._witnesses.publish()", "")],
+        revocation_not_witnessed=[
+            Edit(_ACKNOWLEDGE, "self._witnesses.publish()", "asyncio.sleep(0)")
+        ],
         cold_start_not_checked=[
             Edit("ledger.recovery:Recovery._try_finish", "< self._majority", "< 0")
         ],
@@ -378,7 +382,7 @@ MUTATIONS = {
     **group_mutations(
         revoke_forgotten_delivery,
         older_attempts_not_awaited=[
-            Edit(_ACKNOWLEDGE, "self._older_attempts.wait_until_closed(),", "")
+            Edit(_ACKNOWLEDGE, "await older_attempts", "older_attempts.cancel()")
         ],
         older_attempts_not_stopped=[
             Edit(f"{_OLDER}._handle_stop", "self._attempts.stop_attempts(is_affected),", "")
