@@ -83,3 +83,12 @@ plans through the ledger, so only literals written into the SQL do. In waves of 
 
 Plans are not shared across written literals. A literal's value decides its type, constant folding and which filters imply
 others, so a substituted plan would need the same checks as a new one. A sampled profile of the nodes was flat: no function of ours had over 3% by itself.
+
+## A saturated machine in a burst
+
+The level *saturated* first ranked after *full*, the highest level of load. On 40 hosts with four trusted escrows, a wave of 300 then
+went to two of them: 161 and 128 runs, against 8 and 3. Two large analyses timed out. The other two escrows were idle, but their load
+average still showed the previous wave, and a wave is placed within two seconds. The first guess, a preference for retained inputs, was wrong.
+
+An escrow with long queues now also answers *saturated*, with their length within a factor of 1.4. In the simulator, a burst of 90 runs
+over two escrows, one of them saturated, went 0 and 90 before, and 53 and 37 after.

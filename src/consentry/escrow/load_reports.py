@@ -1,6 +1,7 @@
 """Answers a driver's probe with one coarse level and a node. See journal/placement.md."""
 
 import asyncio
+import math
 from collections import deque
 from contextlib import suppress
 
@@ -23,6 +24,10 @@ _OFFER_SECONDS = 1.0
 _OFFER_COUNT_MAX = 1024
 # A node keeps the runs that can share its saved steps up to this many jobs per worker.
 _SHARING_JOBS_PER_WORKER = 4
+# A machine may be saturated only by its load average of the last minute. In a burst, the queues of
+# the other escrows must be able to outweigh that, or they would get every run.
+_SATURATED_JOBS_PER_WORKER = 3
+_BACKLOG_CLASS_FACTOR = 1.4
 
 
 class LoadReports:
@@ -62,42 +67,43 @@ class LoadReports:
                 raise PermissionDeniedError(f"jobs of {peer.member} are not hosted here")
         # Only its requester may learn where a run is.
         run_id = probe.run_id if get_requester(probe.run_id) == peer.member else ""
-        level, node = await self._choose_node(peer.member, run_id, probe)
+        offer = await self._choose_node(peer.member, run_id, probe)
+        level, node = offer.level, NodeId(self._resources.member, offer.node_index)
         if level is not Level.HAS_RUN:
             is_saturated = self._resources.environment.is_host_saturated()
             if is_saturated and not self._has_inputs(peer.member, probe):
                 level = Level.SATURATED
             self._offers.append((asyncio.get_running_loop().time(), run_id, node))
-        return Offer(level, node.index)
+        return Offer(level, node.index, offer.backlog_class)
 
-    async def _choose_node(
-        self, requester: str, run_id: str, probe: ProbeEscrow
-    ) -> tuple[Level, NodeId]:
+    async def _choose_node(self, requester: str, run_id: str, probe: ProbeEscrow) -> Offer:
         """Prefer this node, whose workers and connections are warm, while it has a free worker."""
         local_node, worker_count = self._resources.environment.node, self._admission.worker_count
         loads: dict[NodeId, NodeLoad] = {}
         if probe.may_have_started:
             history = RunHistory(self._resources, probe.contract_id, run_id)
             if history.get_result() or history.get_failure():
-                return Level.HAS_RUN, local_node
+                return Offer(Level.HAS_RUN, local_node.index)
             loads = await self._collect_loads(run_id)
             for node, item in loads.items():
                 if item.has_run:
-                    return Level.HAS_RUN, node
+                    return Offer(Level.HAS_RUN, node.index)
         load = self._admission.get_load() + self._count_offers(local_node)
         if load == 0:
-            return Level.IDLE, local_node
+            return Offer(Level.IDLE, local_node.index)
         if load < _SHARING_JOBS_PER_WORKER * worker_count and self._has_inputs(requester, probe):
-            return Level.IDLE, local_node
+            return Offer(Level.IDLE, local_node.index)
         if load < worker_count:
-            return Level.LIGHT, local_node
+            return Offer(Level.LIGHT, local_node.index)
         loads = loads or await self._collect_loads(run_id)
         loads[local_node] = NodeLoad(self._admission.get_load(), False)  # Jobs arrived meanwhile
         totals = {node: item.load + self._count_offers(node) for node, item in loads.items()}
         node, load = min(totals.items(), key=lambda item: item[1])
         if load < worker_count or self._has_inputs(requester, probe):
-            return Level.LIGHT, node
-        return Level.BUSY if load < 2 * worker_count else Level.FULL, node
+            return Offer(Level.LIGHT, node.index)
+        if (backlog := load / (_SATURATED_JOBS_PER_WORKER * worker_count)) >= 1:
+            return Offer(Level.SATURATED, node.index, int(math.log(backlog, _BACKLOG_CLASS_FACTOR)))
+        return Offer(Level.BUSY if load < 2 * worker_count else Level.FULL, node.index)
 
     def _has_inputs(self, requester: str, probe: ProbeEscrow) -> bool:
         """Return whether the run may share data with earlier or concurrent runs at this escrow."""

@@ -35,12 +35,13 @@ class Level(IntEnum):
     LIGHT = 2
     BUSY = 3
     FULL = 4
-    SATURATED = 5  # Its machine has more work than cores, whoever that work belongs to
+    SATURATED = 5  # It has long queues, or its machine has more work than cores, whoever's that is
 
 
 class Offer(Struct, frozen=True):
     level: Level
     node_index: int
+    backlog_class: int = 0  # Of a saturated escrow: the logarithm of its queues' length
 
 
 class ProbeEscrow(Request[Offer], frozen=True):

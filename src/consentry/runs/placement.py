@@ -59,10 +59,14 @@ async def place_run(
     # Busy escrows share the runs for which their levels are equal.
     is_reversed = digest % 2 and Level.BUSY <= _get_level(offers[first]) <= Level.FULL
     names = reversed(offers) if is_reversed else offers
-    escrow = min(names, key=lambda name: _get_level(offers[name]))
+    escrow = min(names, key=lambda name: _get_rank(offers[name]))
     if (offer := offers[escrow]) is None:
         return Placement(resources.transport.rank_nodes(escrow, run_id)[0], True)
     return Placement(NodeId(escrow, offer.node_index), _get_level(offers[first]) > Level.IDLE)
+
+
+def _get_rank(offer: Offer | None) -> tuple[int, int]:
+    return _get_level(offer), 0 if offer is None else offer.backlog_class
 
 
 def _get_level(offer: Offer | None) -> int:

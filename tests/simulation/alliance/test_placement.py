@@ -31,6 +31,21 @@ def test_simultaneous_runs_spread_over_escrows_and_nodes(seed, monkeypatch):
     run_simulation(run_scenario())
 
 
+def test_escrow_that_was_saturated_takes_its_share_of_a_burst(monkeypatch):
+    computations = slow_computations(monkeypatch, 5)
+
+    async def run_scenario():
+        async with start_workload(0, ESCROWS) as workload:
+            for machine in workload.world.list_machines(ESCROW):
+                object.__setattr__(machine.environment, "is_host_saturated", lambda: True)
+            drafts = [workload.create_draft(escrows=ESCROWS) for _ in range(90)]
+            await asyncio.gather(*map(workload.run_analysis, drafts))
+            job_counts = Counter(machine.node.member for machine, _ in computations)
+            assert job_counts[ESCROW] >= 30
+
+    run_simulation(run_scenario())
+
+
 def test_consecutive_runs_use_one_node_and_probe_one_escrow(monkeypatch):
     computations, probed = slow_computations(monkeypatch, 0), set()
 
