@@ -66,6 +66,44 @@ On one saturated machine the wait only moves to later phases, and revocations me
 queue discipline helps much: five purpose revocations in such waves still took 2.6 to 13.7 s at a load average of 350. The gain needs hosts on which the
 nodes have priority over the workers. The pacing of drafts and stream requests was not measured by itself.
 
+## On 40 hosts
+
+With the changes above and those of the owners' data path, a small analysis spent a mean of 0.4 to 0.85 s in approval, 0.3 to 0.7 s in planning and
+1.0 to 1.2 s in permits. Appends took up to 2 to 5 s. Revoking 200 flows took **1.68, 1.00 and 0.88 s**, against a target of 0.5 s. The node's log divides that:
+
+| Permits | Recording | Closing | Acknowledgment | Rest: connection, token and client |
+|--:|--:|--:|--:|--:|
+| 197 | 0.13 s | 0.81 s | 0.12 s | 0.62 s |
+| 243 | 0.10 s | 0.66 s | 0.02 s | 0.22 s |
+| 194 | 0.09 s | 0.58 s | 0.02 s | 0.19 s |
+
+Each time, the last answer came from a node of one of the two largest banks.
+
+**Floor.** The client shares the revoking bank's site. The token, the recording and the acknowledgment are three ledger rounds of about 2 ms. The holders
+and the witness are asked at once, which is one round trip of 30 ms, or three over new connections. About 120 calls and 200 closures cost the
+coordinator an estimated 40 ms of CPU time. The floor is therefore **0.08 s**, or 0.14 s over new connections. The rest is waiting for busy event loops.
+
+## A second design: fewer iterations
+
+The first design shortens the iterations. The second needs fewer of them:
+
+- A holder cancelled its pulls, and answered once the cancellations had reset their connections, about ten iterations later. By then the other holders' resets
+  were arriving at the same node, as an owner. It now resets the connections in the handler, and answers after two.
+- An expedited ledger round leaves at once, and its replicas sync it in their handlers: about four iterations instead of seven.
+- The closer does not wait for its cancelled tasks to end.
+
+Simultaneous alliances of 10 banks on 20 cores, at a load average of 44 to 107, revoked about 39 flows in each of five waves of 60:
+
+| Design | Revocations, s | A holder's answer: median, 90th percentile, slowest |
+|---|---|---|
+| First (`bench/alternatives/stop_by_cancellation.patch`) | 2.17, 0.85, 0.34, 0.42, 0.48 | 0.087, 0.37, 0.96 s |
+| **Second** | 1.72, 0.71, 0.14, 1.20, 0.53 | 0.082, 0.27, 0.47 s |
+
+The totals do not differ beyond the noise, since those nodes wait for the scheduler more than for their own loops. The second design is kept for its shorter tail at the holders.
+
+The witness is the next limit. Its record needs a round of its own after the recording, and then a round at a peer, and it reached its timeout of 0.5 s at
+three nodes that joined a revocation late. Writing that record together with the revocation was not tried.
+
 ## Lingering is removed
 
 [Lingering](linger.md) delayed a busy coordinator's rounds by up to 0.16 s each, and a run that the largest bank requests has about ten there.
