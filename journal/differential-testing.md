@@ -199,3 +199,14 @@ One query had other rows: statistics turn `TRY((x + y) % 7 < 8)` into true, alth
 | 2 | `date_part` is a `DOUBLE` if the binder folds its argument to NULL, and otherwise a `BIGINT`. Generated SQL has the contract's type, which holds for every parameter value | `undefined`, if DuckDB gives the product's result when it cannot fold the parameter |
 | 1 | An ASOF join converts its keys for all rows, and the reference's range join does not | The checker also tries the ASOF join itself |
 | 1 | The reference alone takes 37 s | The case's timeout had not yet grown with that |
+
+## The fifth run
+
+100,800 new queries on 002f28f: 4 differed, and none returned a wrong row.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 50540841 | DuckDB's `grouping_sets` rewrite evaluates an unused aggregate, on the NULLs of unreleased columns | The retry above disables it too. Generating the SQL, as for a DISTINCT aggregate, would refuse every such statement with `GROUPING` |
+| 50603967 | DuckDB moves a comparison with a constant behind the other conjuncts, so an owner evaluated a term before its guard. The checker had just begun to report that | In a fragment, a `CASE` orders the terms that can fail. No reference analysis has one |
+| 50441677 | The checker did not repeat a failed run that saves a step in stages as one job, which an escrow does | It does now |
+| 50460989 | Without its optimizer, the reference ignored the interruption for 80 s | The case's timeout is extended then |

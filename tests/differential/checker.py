@@ -63,6 +63,7 @@ class Checker:
     def __init__(self, target, calls, directory):
         self._target, self._calls = target, calls
         self._directory = directory / "parts"
+        self.on_slow_reference = lambda: None
         self._dataset_key = self.reference = None
 
     def close(self):
@@ -297,7 +298,7 @@ class Checker:
         ):
             if "thread_count" in settings and not is_large and outcome.case.seed % 4:
                 continue  # Few operators divide one vector of rows between threads
-            timer = threading.Timer(_REFERENCE_TIMEOUT_SECONDS, self.reference.connection.interrupt)
+            timer = threading.Timer(_REFERENCE_TIMEOUT_SECONDS, self._interrupt_reference)
             timer.start()
             try:
                 actual = self.reference.run(statement, **settings)
@@ -305,8 +306,14 @@ class Checker:
                 continue  # It timed out, or evaluated an expression that the other plan could skip
             finally:
                 timer.cancel()
+                timer.join()
             self._compare(mode, statement, actual, expected)
             outcome.modes.append(mode)
+
+    def _interrupt_reference(self):
+        """A window aggregate can take minutes to notice the interruption."""
+        self.on_slow_reference()
+        self.reference.connection.interrupt()
 
     def _check_flows(self, statement, expected, outcome):
         original = self._target.trace_flows(statement)

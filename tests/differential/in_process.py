@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from consentry.engine import database
 from consentry.engine.encryption import ObjectReader
 from consentry.engine.interface import JoinKeys, KeyFilter, Scan
-from consentry.engine.jobs import may_fail_outside_correlation
+from consentry.engine.jobs import may_fail_in_rewrite
 from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
 from consentry.engine.worker import compute
 from consentry.engine.worker.scans import collect_keys, iter_segments
@@ -113,9 +113,7 @@ class InProcessTarget:
                     table, _ = self._run_stages(request, plan, stage_plan, parameters, random)
                 runs.append(Run(table))
             except RefusedError as error:
-                # An escrow repeats the run as one job. Only an error of a value is accepted here,
-                # since that would also hide a stage with invalid SQL.
-                if not is_data_failure(error) or not is_value_error(error.__context__):
+                if not _is_repeated_as_one_job(error):
                     raise
                 runs.append(Run(self.run_plain(statement)[0].table, mode="repeated as one job"))
         return runs
@@ -222,6 +220,15 @@ class InProcessTarget:
 
     def run_with_staged_reuse(self, origin, label, statement):
         """Like `run_with_reuse`, with stages wherever the planner finds any."""
+        try:
+            return self._run_staged_reuse(origin, label, statement)
+        except RefusedError as error:
+            if not _is_repeated_as_one_job(error):
+                raise
+        runs = self.run_with_reuse(origin, label, statement)
+        return [run._replace(is_mode_used=False) for run in runs]
+
+    def _run_staged_reuse(self, origin, label, statement):
         request, origin_parameters = self._create_request(origin, saved_steps=(label,))
         plan, random = api.create_plan(request), Random(origin.sql)
         byte_counts = random.choice(_FRAGMENT_BYTE_COUNTS)
@@ -286,11 +293,11 @@ class InProcessTarget:
         try:
             compute.compute_result(request, target)
         except RefusedError as error:
-            if request.keeps_correlation or not may_fail_outside_correlation(request.plan, error):
+            if request.avoids_eager_rewrites or not may_fail_in_rewrite(request.plan, error):
                 raise
             for stripes in request.steps.values():  # As the node does
                 stripes[:] = [self._create_object()]
-            return self._compute_result(replace(request, keeps_correlation=True))
+            return self._compute_result(replace(request, avoids_eager_rewrites=True))
         reader, chunks = ObjectReader(target), []
         for index in count():
             chunk, is_last = reader.read_result_chunk(index)
@@ -303,6 +310,11 @@ class InProcessTarget:
 
     def _create_object(self):
         return ObjectFile(self._create_file(), os.urandom(32))
+
+
+def _is_repeated_as_one_job(error):
+    """Unlike an escrow, accept only an error of a value, to report a stage with invalid SQL."""
+    return is_data_failure(error) and is_value_error(error.__context__)
 
 
 def _create_job(plan, parameters, inputs, **fields):

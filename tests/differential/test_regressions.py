@@ -76,6 +76,13 @@ QUERIES = {
     "subquery_that_fails_on_rows_that_no_outer_row_selects": f"""
         SELECT l.id FROM alliance.lookups_0 l WHERE l.score > l.score AND l.id <= ANY(
             SELECT f.id {OVERFLOW} FROM alliance.facts_0 f WHERE f.id = l.id GROUP BY ALL)""",
+    "unused_aggregate_under_rollup_that_fails_on_null": """
+        SELECT 7 FROM (
+            SELECT sum(array_distance([id, 1]::DOUBLE[2], [1, 2]::DOUBLE[2]))
+            FROM alliance.facts_0 GROUP BY ROLLUP (name))""",
+    "term_that_fails_on_rows_that_an_earlier_equality_drops": """
+        WITH t AS MATERIALIZED (SELECT hash(id % 9) AS n FROM alliance.facts_0)
+        SELECT n FROM (FROM t WHERE n = 128) WHERE n - 1 IN (0.1::FLOAT, 5, 128)""",
     "key_filter_that_fails_on_the_other_table": f"""
         SELECT f.id FROM range(3) AS r(n) SEMI JOIN alliance.lookups_0 l
             ON n = l.id AND (n {OVERFLOW}) % 2 = 0, alliance.facts_0 f WHERE f.id = n""",

@@ -17,6 +17,8 @@ from tests.differential.running import AllianceTarget
 _CASE_TIMEOUT_SECONDS = 90
 _RUN_COUNT_MAX = 20  # Of a case's query, in all modes and row orders
 _REDUCTION_TIMEOUT_SECONDS = 180
+_SLOW_REFERENCE = "slow reference"  # A worker's request for the following timeout
+_SLOW_REFERENCE_TIMEOUT_SECONDS = 600
 
 
 class Worker:
@@ -60,8 +62,10 @@ class Worker:
 
     def _receive(self, timeout_seconds=_CASE_TIMEOUT_SECONDS):
         with suppress(EOFError):
-            if self._connection.poll(timeout_seconds):
-                return self._connection.recv()
+            while self._connection.poll(timeout_seconds):
+                if (message := self._connection.recv()) != _SLOW_REFERENCE:
+                    return message
+                timeout_seconds = max(timeout_seconds, _SLOW_REFERENCE_TIMEOUT_SECONDS)
             self._process.kill()
         self._process.join()
         assert self._process.exitcode < 0, "a worker raised an exception"
@@ -77,6 +81,7 @@ def _serve(connection, calls, directory, alliance_directory, is_reducing, is_sca
     else:
         target = AllianceTarget(LocalAlliance(alliance_directory), directory, is_scaled=is_scaled)
     checker = Checker(target, calls, directory)
+    checker.on_slow_reference = lambda: connection.send(_SLOW_REFERENCE)
     while True:
         request = connection.recv()
         case = request if isinstance(request, Case) else checker.create_case(request)

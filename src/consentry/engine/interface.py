@@ -209,7 +209,7 @@ class Job(Struct, frozen=True, kw_only=True):
     relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
     run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
     thread_count_max: int | None = None
-    keeps_correlation: bool = False  # A subquery reads only the rows that an outer row selects
+    avoids_eager_rewrites: bool = False  # Set for the retry after an expression failed on a row
     step_target: StepTarget | None = None  # Required if the plan or the stage has steps
 
 

@@ -99,9 +99,9 @@ class JobRunner:
         try:
             return await self._run_with_limits(job, compute)
         except RefusedError as error:
-            if not may_fail_outside_correlation(job.plan, error):
+            if not may_fail_in_rewrite(job.plan, error):
                 raise
-        return await self._run_with_limits(replace(job, keeps_correlation=True), compute)
+        return await self._run_with_limits(replace(job, avoids_eager_rewrites=True), compute)
 
     async def collect_keys(self, job: Job, inputs: list[InputPart]) -> JoinKeys | None:
         return await self._run_with_limits(job, partial(self._collect_keys, inputs))
@@ -386,9 +386,9 @@ class JobRunner:
         return RefusedError(RefusalReason.EXECUTION_FAILED, self._environment.member, message)
 
 
-def may_fail_outside_correlation(plan: Plan, error: RefusedError) -> bool:
-    """DuckDB evaluates a correlated subquery for all of its rows, then joins the outer rows."""
-    return is_data_failure(error) and any(query.has_correlation for query in plan.queries)
+def may_fail_in_rewrite(plan: Plan, error: RefusedError) -> bool:
+    """Return whether a job of `plan` may succeed without `EAGER_REWRITES`."""
+    return is_data_failure(error) and any(query.has_eager_rewrite for query in plan.queries)
 
 
 async def _call_untrusted(
@@ -424,5 +424,5 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
         memory_bytes=job.memory_bytes,
         relations=job.relations,
         thread_count_max=job.thread_count_max,
-        keeps_correlation=job.keeps_correlation,
+        avoids_eager_rewrites=job.avoids_eager_rewrites,
     )

@@ -135,7 +135,7 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     memory_bytes: int
     relations: tuple[Relation, ...] = ()
     thread_count_max: int | None = None
-    keeps_correlation: bool = False
+    avoids_eager_rewrites: bool = False
 
 
 class TaskShare(Struct, frozen=True, array_like=True):

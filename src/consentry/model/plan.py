@@ -147,6 +147,11 @@ class ReusedStep(Struct, frozen=True):
     sql: str  # SELECT over the relation `saved_step`; may use contract parameters
 
 
+# DuckDB's first rewrite evaluates a correlated subquery for rows that no outer row selects. The
+# second evaluates an unused aggregate, on the NULLs that replace its unreleased columns.
+EAGER_REWRITES = "deliminator,grouping_sets"
+
+
 class Query(Struct, frozen=True, omit_defaults=True):
     """A statement over fragments, reused steps and steps."""
 
@@ -160,7 +165,8 @@ class Query(Struct, frozen=True, omit_defaults=True):
     measured_sql: str | None = None
     # Under a `GroupGuard`, in place of both: see `planner.group_checks`.
     group_checks: tuple[str, ...] = ()
-    has_correlation: bool = False  # `sql` is the author's text, and has a correlated subquery
+    # `sql` is the author's text, with a correlated subquery or grouping sets: see `EAGER_REWRITES`.
+    has_eager_rewrite: bool = False
 
 
 class ColumnUsage(Struct, frozen=True):

@@ -1,6 +1,6 @@
 """Turns scans into fragments, and lets scans share a fragment where that releases nothing more."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -10,10 +10,10 @@ from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
     UNKNOWN_TYPE_PREFIX,
     Expression,
-    combine_predicates,
     get_column_indexes,
 )
 from consentry.planner.relations import OWNER_COLUMN, Scan, get_readable_columns
+from consentry.planner.total_expressions import has_partial_operation
 
 _CONSTANT_COLUMN = Column("_row", "BOOLEAN")  # The content of a fragment that is only counted
 
@@ -88,8 +88,10 @@ class ScanFragments:
         source = f"{relation_name} {provider.name}".lstrip()
         sql = f"SELECT {', '.join(items) or 1} FROM {source}"
         if filters := self.list_escrow_filters(scan):
-            predicate = combine_predicates("AND", filters)
-            sql += " WHERE " + format_expression(predicate, partial(self._format_column, scan))
+            format_column = partial(self._format_column, scan)
+            sql += " WHERE " + _format_conjunction(
+                filters, lambda item: format_expression(item, format_column)
+            )
         return sql
 
 
@@ -129,7 +131,7 @@ def create_fragment(
     source, row_filter = "FROM source", None
     terms = tuple(_create_filter_term(scan, item) for item in scan.filters)
     if scan.filters:
-        source += " WHERE " + " AND ".join(f"({format_at_owner(scan, f)})" for f in scan.filters)
+        source += " WHERE " + _format_conjunction(scan.filters, partial(format_at_owner, scan))
         row_filter = " AND ".join(term.text for term in terms)
         if len(terms) == 1 and scan.filters[0].name == "OR":
             row_filter = row_filter[1:-1]
@@ -148,6 +150,19 @@ def create_fragment(
         row_filter=row_filter,
         filter_terms=terms,
     )
+
+
+def _format_conjunction(
+    terms: Sequence[Expression], format_term: Callable[[Expression], str]
+) -> str:
+    """DuckDB reorders conjuncts, so a term that can fail is guarded by the others in a CASE."""
+    texts = [f"({format_term(term)})" for term in terms]
+    failing = [text for text, term in zip(texts, terms, strict=True) if has_partial_operation(term)]
+    if not failing or len(texts) == 1:
+        return " AND ".join(texts)
+    total = [text for text in texts if text not in failing]
+    guards = " ".join(f"WHEN {text} IS NOT TRUE THEN false" for text in [*total, *failing[:-1]])
+    return " AND ".join([*total, f"CASE {guards} ELSE {failing[-1]} END"])
 
 
 def _create_filter_term(scan: Scan, predicate: Expression) -> FilterTerm:

@@ -208,15 +208,17 @@ class Planner:
         else:
             sql = self._format_statement(draft, step_queries)
         checks = (format_relation(item, CHECK_COLUMN_NAMES, format_scan) for item in draft.checks)
-        has_correlation = not draft.is_generated and any(
-            isinstance(relation, Domain) for relation in list_relations([draft.query.bound.root])
+        has_eager_rewrite = not draft.is_generated and any(
+            isinstance(relation, Domain)
+            or (isinstance(relation, Aggregate) and relation.grouping_sets)
+            for relation in list_relations([draft.query.bound.root])
         )
         query = Query(
             draft.query.name,
             sql,
             columns,
             group_checks=tuple(checks),
-            has_correlation=has_correlation,
+            has_eager_rewrite=has_eager_rewrite,
         )
         if draft.size is None:
             return query

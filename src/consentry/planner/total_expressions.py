@@ -55,7 +55,7 @@ def find_partial_operation(expression: Expression, digit_count_max: int = 39) ->
 
 def pass_failing_rows(predicate: Expression) -> Expression:
     """Return a predicate that is true where `predicate` is true or fails."""
-    if not _has_partial_operation(predicate):
+    if not has_partial_operation(predicate):
         return predicate
     true, false = (Expression("constant", "BOOLEAN", name) for name in ("true", "false"))
     test = Expression("operator", "BOOLEAN", "COALESCE", (predicate, false))
@@ -63,10 +63,11 @@ def pass_failing_rows(predicate: Expression) -> Expression:
     return Expression("operator", "BOOLEAN", "COALESCE", (attempt, true))
 
 
-def _has_partial_operation(expression: Expression) -> bool:
+def has_partial_operation(expression: Expression) -> bool:
+    """Like `find_partial_operation`, but for a filter, which may also have TRY or a hash."""
     name, children = expression.name, expression.children
     if expression.kind == "column" or name in ("TRY", "TRY_CAST") or not children:
-        return name == "TRY_CAST" and _has_partial_operation(children[0])
+        return name == "TRY_CAST" and has_partial_operation(children[0])
     if not get_column_indexes(expression):
         return False
     is_total = (
@@ -74,7 +75,7 @@ def _has_partial_operation(expression: Expression) -> bool:
         or name in _KEY_FUNCTIONS
         or (name in _PATTERN_FUNCTIONS and not get_column_indexes(*children[1:]))
     )
-    return not is_total or any(map(_has_partial_operation, children))
+    return not is_total or any(map(has_partial_operation, children))
 
 
 def list_constants(expression: Expression) -> list[Expression]:

@@ -214,7 +214,7 @@ def test_subquery_does_not_fail_on_rows_that_no_outer_row_selects(run_scenario):
         owner.write_part(ROWS_SQL.format(10))
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, sql)
-            with pytest.raises(RefusedError):  # This drops `has_correlation`
+            with pytest.raises(RefusedError):  # This drops `has_eager_rewrite`
                 await workspace.compute(replace_query(job, job.plan.queries[0].sql))
             assert (await workspace.compute(job)).row_count == 0
 

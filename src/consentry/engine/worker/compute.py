@@ -24,6 +24,7 @@ from consentry.model.arrow import validate_batch
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import (
+    EAGER_REWRITES,
     JOIN_KEY_COUNT_MAX,
     MIN_GROUP_SIZE_PARAMETER,
     RESULT_QUERY,
@@ -153,7 +154,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
     with (
         database.disable_optimizers(optimizers),
-        database.disable_optimizers("deliminator" if request.keeps_correlation else ""),
+        database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
         open_job_session(request) as session,
     ):
         for reused_step in request.plan.reused_steps:
