@@ -102,6 +102,10 @@ class Validity:
         self, peer: Peer, request: PreviewDeliveries
     ) -> dict[int, DeliveryPreview]:
         resources, member = self._resources, self._resources.member
+        prefixes = [get_decision_prefix(contract_id) for contract_id, _ in request.results]
+        for prefix in prefixes:  # The node that decided may not have sent its record yet.
+            await resources.ledger.complete_decisions(prefix)
+        await resources.ledger.read_last(prefixes)  # Writes back what the local replica lacks
         lineages = [self._read_lineage(*result) for result in request.results]
         keys = {
             key: None
