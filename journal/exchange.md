@@ -90,7 +90,8 @@ job starve, and DuckDB cannot lower the limit of a running query. So other runs 
 `bench/alternatives/exchange_prefetch.patch` announces each finished output to its consumers' nodes, which fetch their pieces at once.
 Without it, a node fetches the inputs of its later tasks while the earlier ones compute. For the self-join each node receives about
 700 MB from the owners and 420 MB from its peers, over one link. So the patch gains only if the owners leave that link idle. Otherwise it
-moves the exchange's 3.4 s in front of the consumer's computation, which they now overlap.
+moves the exchange's 3.4 s in front of the consumer's computation, which they now overlap. That is a calculation: the patch
+passes the tests of stages, but has not been timed on real links.
 
 ## A wrong standard deviation
 
