@@ -99,9 +99,14 @@ Simultaneous alliances of 10 banks on 20 cores, at a load average of 44 to 107, 
 | First (`bench/alternatives/stop_by_cancellation.patch`) | 2.17, 0.85, 0.34, 0.42, 0.48 | 0.087, 0.37, 0.96 s |
 | **Second** | 1.72, 0.71, 0.14, 1.20, 0.53 | 0.082, 0.27, 0.47 s |
 
-The totals do not differ beyond the noise, since those nodes wait for the scheduler more than for their own loops. The second design is kept for its shorter tail at the holders.
+The totals do not differ beyond the noise, since those nodes wait for the scheduler more than for their own loops.
 
-The witness is the next limit. Its record needs a round of its own after the recording, and then a round at a peer, and it reached its timeout of 0.5 s at
+**On 40 hosts it gained nothing:** 200 flows took 1.79, 1.19 and 1.08 s, against 1.68, 1.00 and 0.88 s for the first design. Recording took 0.09 to 0.23 s,
+closing 0.35 to 0.81 s and the acknowledgment 0.03 to 0.17 s. Other changes to the data path lie between the two runs. So the count of iterations
+does not explain the closing time, and its cause is not isolated. Both designs miss the target of 0.5 s, and are slower than release 0.3.0 on its mostly idle hosts.
+The second stays only for the shorter tail of the holders' answers in the table.
+
+The witness may be the next limit. Its record needs a round of its own after the recording, and then a round at a peer, and it reached its timeout of 0.5 s at
 three nodes that joined a revocation late. Writing that record together with the revocation was not tried.
 
 ## Lingering is removed
