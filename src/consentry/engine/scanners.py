@@ -166,7 +166,10 @@ class Scanners:
     async def _acquire_worker(
         self, priority: Priority, pool: ExclusivePool | None = None
     ) -> AsyncIterator[Worker]:
-        async with (pool or self.pool).acquire(priority=priority) as worker:
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._limit_bulk_scans)
+            worker = await stack.enter_async_context((pool or self.pool).acquire(priority=priority))
+            self._limit_bulk_scans()
             activity = Activity(
                 requester=priority.requester,
                 worker=worker,
@@ -179,6 +182,10 @@ class Scanners:
                 raise ScannerFailedError(str(error)) from None
             except DiskWriteError as error:  # The escrow would take it for its own disk's
                 raise UnavailableError(f"the owner's scan failed: {error}") from None
+
+    def _limit_bulk_scans(self) -> None:
+        """The kernel moves waiting threads to a core that is idle, but late to one that is not."""
+        self.bulk_slots.set_capacity(max(self.pool.slots.capacity - self.pool.slots.used_weight, 1))
 
     def _create_refusal(self, scan: Scan, cause: str) -> RefusedError:
         return RefusedError(

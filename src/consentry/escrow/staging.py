@@ -13,7 +13,7 @@ from consentry.escrow.attempts import Execution
 from consentry.escrow.cell_pulls import CellPuller
 from consentry.escrow.join_keys import KeySender, KeySet
 from consentry.escrow.retained_inputs import RetainedInputs
-from consentry.escrow.stream_hedging import pull_from_replicas
+from consentry.escrow.stream_hedging import pull_from_replicas, pull_stripes
 from consentry.escrow.stripes import (
     OwnerEstimate,
     check_estimates,
@@ -46,6 +46,7 @@ async def pull_from_owner(
     offset: int = 0,
     *,
     is_spooled: bool = False,
+    lagging: asyncio.Event | None = None,
 ) -> StagedStream:
     """Like `pull_from_replicas`, with the errors on which a run's driver acts."""
 
@@ -57,7 +58,7 @@ async def pull_from_owner(
 
     try:
         stream = await pull_from_replicas(
-            resources, nodes, pull_from_node, offset, is_spooled=is_spooled
+            resources, nodes, pull_from_node, offset, is_spooled=is_spooled, lagging=lagging
         )
     except UnavailableError as error:
         raise MemberUnavailableError(str(error), nodes[0].member) from None
@@ -218,10 +219,14 @@ class Staging:
         is_large = answer.byte_count >= _LARGE_STREAM_BYTES_MIN * len(streams)
         # Runs with few stripes must not all meet on the same replicas.
         offset = self._resources.environment.random.randrange(self._count_nodes(answer.owner))
-        await gather_or_cancel(
-            self._pull_stream(answer.owner, inputs, None, offset + index, is_large)
+        pulls = [
+            partial(self._pull_stream, answer.owner, inputs, None, offset + index, is_large)
             for index, inputs in enumerate(streams)
-        )
+        ]
+        if answer.byte_count > self._large_bytes:  # Too long to start again
+            await gather_or_cancel(pull() for pull in pulls)
+        else:
+            await pull_stripes(pulls)
 
     async def _pull_stream(
         self,
@@ -230,10 +235,11 @@ class Staging:
         unannounced_bytes_max: int | None,
         node_offset: int = 0,
         is_large: bool = False,
+        lagging: asyncio.Event | None = None,
     ) -> Sequence[InputEstimate]:
         """Stage `inputs` from any replica, or return the estimates that it sends instead."""
         puller = CellPuller(self._resources, self._retained, self.execution, owner)
-        pull = partial(self._pull_from_owner, owner, node_offset, is_large)
+        pull = partial(self._pull_from_owner, owner, node_offset, is_large, lagging)
         stream = await puller.pull_stream(inputs, unannounced_bytes_max, pull)
         for item, part in zip(inputs, stream.parts, strict=False):
             self._parts[owner][item.fragment_name, self._round_index, item.stripe.start] = part
@@ -244,6 +250,7 @@ class Staging:
         owner: str,
         node_offset: int,
         is_large: bool,
+        lagging: asyncio.Event | None,
         inputs: Sequence[InputRequest],
         unannounced_bytes_max: int | None,
     ) -> StagedStream:
@@ -263,7 +270,9 @@ class Staging:
             return stream
 
         nodes = rank_from_node(transport, execution.held.approvers[owner])
-        return await pull_from_owner(self._resources, nodes, pull_from_node, node_offset)
+        return await pull_from_owner(
+            self._resources, nodes, pull_from_node, node_offset, lagging=lagging
+        )
 
     def _count_nodes(self, owner: str) -> int:
         return len(self._resources.transport.rank_nodes(owner))

@@ -15,6 +15,25 @@ ResultT = TypeVar("ResultT")
 # Giving up discards what the attempt has staged from the other members.
 _TOTAL_STALL_SECONDS_MAX = 5.0
 _SPOOL_SILENCE_SECONDS = 1.5
+_LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
+
+
+async def pull_stripes(pulls: Sequence[Callable[[asyncio.Event], Awaitable[object]]]) -> None:
+    """Run `pulls` at once, and set their event when some lag behind the majority.
+
+    Stripes have equal work, so a late one waits at a replica that is slower or busier.
+    """
+    loop, lagging, done_count = asyncio.get_running_loop(), asyncio.Event(), 0
+    started_at = loop.time()
+
+    async def run_pull(pull: Callable[[asyncio.Event], Awaitable[object]]) -> None:
+        nonlocal done_count
+        await pull(lagging)
+        done_count += 1
+        if done_count == len(pulls) // 2 + 1 < len(pulls):
+            loop.call_later(_LAG_SECONDS + _LAG_SHARE * (loop.time() - started_at), lagging.set)
+
+    await gather_or_cancel(map(run_pull, pulls))
 
 
 async def pull_from_replicas(
@@ -24,6 +43,7 @@ async def pull_from_replicas(
     offset: int = 0,
     *,
     is_spooled: bool = False,
+    lagging: asyncio.Event | None = None,
 ) -> ResultT:
     """Call `pull` with the healthy one of `nodes` at `offset`, and with the next on each stall.
 
@@ -32,6 +52,7 @@ async def pull_from_replicas(
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole stripe. It is then always asked first, and a late ping does not count against it.
+    Once `lagging` is set, the second node starts even if the first makes progress.
     """
     transport, member = resources.transport, nodes[0].member
     stalls = {node: asyncio.Event() for node in nodes}
@@ -45,7 +66,8 @@ async def pull_from_replicas(
             stalls[node].set()
 
     async def wait_until_stalled(node: NodeId) -> None:
-        await stalls[node].wait()
+        events = [stalls[node], lagging] if lagging and node == ranked[0] else [stalls[node]]
+        await wait_for_first([event.wait() for event in events])
         has_stalled.set()
 
     async def wait_for_total_stall() -> None:

@@ -111,6 +111,12 @@ class PrioritySemaphore:
         if not self._waiters:
             self._last_turns.clear()
 
+    def set_capacity(self, capacity: int) -> None:
+        """Holders keep their shares if `capacity` is lower."""
+        previous_capacity, self.capacity = self.capacity, capacity
+        if capacity > previous_capacity:
+            self.release(Priority(), 0)
+
     def _choose_waiter(self) -> _Waiter | None:
         candidates, get_rank = self._waiters, self._get_ranking()
         while candidates:

@@ -106,3 +106,18 @@ def test_cancelled_waiter_leaks_no_capacity():
         assert (semaphore.used_weight, semaphore.waiter_count) == (0, 0)
 
     asyncio.run(run())
+
+
+def test_raised_capacity_admits_a_waiter():
+    async def run():
+        semaphore = PrioritySemaphore(2)
+        semaphore.set_capacity(1)
+        await semaphore.acquire(Priority())
+        waiter = asyncio.create_task(semaphore.acquire(Priority()))
+        await asyncio.sleep(0)
+        assert semaphore.waiter_count == 1
+        semaphore.set_capacity(2)
+        await waiter
+        assert semaphore.used_weight == 2
+
+    asyncio.run(run())
