@@ -210,3 +210,8 @@ One query had other rows: statistics turn `TRY((x + y) % 7 < 8)` into true, alth
 | 50603967 | DuckDB moves a comparison with a constant behind the other conjuncts, so an owner evaluated a term before its guard. The checker had just begun to report that | In a fragment, a `CASE` orders the terms that can fail. No reference analysis has one |
 | 50441677 | The checker did not repeat a failed run that saves a step in stages as one job, which an escrow does | It does now |
 | 50460989 | Without its optimizer, the reference ignored the interruption for 80 s | The case's timeout is extended then |
+
+About 8,500 further amplified queries, some with a term that fails on NULL, had three differences. DuckDB evaluates the first
+column of a materialized CTE that nothing reads, so a statement with an unused column that can fail now runs as generated SQL.
+In the other two, the escrow ran the author's SQL in another join order, and reached a row that pooled DuckDB had dropped.
+That is open. A retry in the written order would repeat every failing join, and make a cross product of `FROM a, b, c`.

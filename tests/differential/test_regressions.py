@@ -83,6 +83,10 @@ QUERIES = {
     "term_that_fails_on_rows_that_an_earlier_equality_drops": """
         WITH t AS MATERIALIZED (SELECT hash(id % 9) AS n FROM alliance.facts_0)
         SELECT n FROM (FROM t WHERE n = 128) WHERE n - 1 IN (0.1::FLOAT, 5, 128)""",
+    "unused_column_of_a_materialized_cte_that_fails_on_null": """
+        WITH t AS MATERIALIZED (
+            SELECT array_distance([id, 1]::DOUBLE[2], [1, 2]::DOUBLE[2]) FROM alliance.facts_0)
+        SELECT 7 FROM t""",
     "key_filter_that_fails_on_the_other_table": f"""
         SELECT f.id FROM range(3) AS r(n) SEMI JOIN alliance.lookups_0 l
             ON n = l.id AND (n {OVERFLOW}) % 2 = 0, alliance.facts_0 f WHERE f.id = n""",

@@ -62,7 +62,7 @@ from consentry.planner.relations import (
     rewrite_relations,
 )
 from consentry.planner.reuse import StepMatcher
-from consentry.planner.rewrite_causes import find_rewrite_cause
+from consentry.planner.rewrite_causes import find_rewrite_cause, has_failing_unused_column
 from consentry.planner.rewrites import simplify_row_counts, unshare_scans
 
 
@@ -290,7 +290,10 @@ def _create_draft(
         with report_sql_errors(query.name, query.sql):
             raise cause
     is_rewritten = (
-        cause is not None or unmeasured is not query.root or has_many_cross_products(root)
+        cause is not None
+        or unmeasured is not query.root
+        or has_many_cross_products(root)
+        or has_failing_unused_column(query.bound.root)
     )
     return replace(draft, is_generated=is_rewritten and draft.can_be_generated)
 

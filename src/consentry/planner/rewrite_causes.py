@@ -47,6 +47,22 @@ def find_right_asof_join(statement: Json) -> Json | None:
     return None
 
 
+def has_failing_unused_column(root: Relation) -> bool:
+    """DuckDB evaluates the first column of a materialized CTE even if the query uses none.
+
+    As for an aggregate below, it may then fail on a NULL. That is too rare to refuse a statement.
+    """
+    failing_columns = [
+        (relation, index)
+        for relation in list_relations([root])
+        if isinstance(relation, Project)
+        for index, expression in enumerate(relation.expressions)
+        if can_fail(expression)
+    ]
+    used = trace_columns({root: demand_columns(range(len(root.types)))}) if failing_columns else {}
+    return any(index not in used[relation] for relation, index in failing_columns)
+
+
 def _has_failing_unused_aggregate(root: Relation) -> bool:
     """DuckDB evaluates the arguments of an unused DISTINCT aggregate.
 
