@@ -109,5 +109,16 @@ The last row was rejected, and is `bench/alternatives/bulk_link_gate.patch`. The
   first two seconds, when the load has barely begun.
 - **Fresh memory is expensive on these virtual machines:** 3.4 s per GiB that the guest had given back, against 0.5 s. Page allocation was 19% of a saturated host. Huge pages do not help with that.
 
-What remains is the imbalance of replicas. Stripes are equal, so the slowest host ends every run: in one wave a host was idle after 20 s, and its neighbor after 36.
-Moving a stripe that is still queued to the replica that finished first was not built. The estimate of its gain was 2 to 3 s of the small p99.
+## Unequal replicas
+
+Stripes are equal, so the slowest host ended every run: in one wave a host was idle after 20 s, and its neighbor after 36.
+
+| Design, two waves each | Small p99 | Medium p99 | Large p99 |
+|---|---|---|---|
+| As in the fifth row above | 18.6, 20.2 | 42, 54 | 45, 43 |
+| Bulk scans start only on scanners that small ones leave unused | 21.0, 18.8 | 51, 48 | 56, 39 |
+| **The same, and a stripe that lags behind most others also starts on the next replica** | 17.7, 17.8 | 41, 41 | 42, 40 |
+| Neither, with the node's [short time slice](wave-control-plane.md#a-third-design-a-short-time-slice) | 19.1, 19.9 | 43, 50 | 46, 48 |
+
+The third row released no more bytes than the others. The second gained nothing by itself, and stays only because the third was measured with it. The stripes of a run in
+stages do not move, since five escrow nodes would have to agree on the new replica.

@@ -109,6 +109,11 @@ The second stays only for the shorter tail of the holders' answers in the table.
 The witness may be the next limit. Its record needs a round of its own after the recording, and then a round at a peer, and it reached its timeout of 0.5 s at
 three nodes that joined a revocation late. Writing that record together with the revocation was not tried.
 
+## A third design: a short time slice
+
+On the largest bank's hosts a node waited for a core almost as long as it ran, although its workers have a higher niceness. Since Linux 6.12, a thread that asks
+for a shorter slice preempts others when it wakes. With 0.3 ms, four revocations of 200 flows on 40 hosts took **1.01, 0.59, 0.70 and 0.59 s**. The wave's p99 did not change.
+
 ## Lingering is removed
 
 [Lingering](linger.md) delayed a busy coordinator's rounds by up to 0.16 s each, and a run that the largest bank requests has about ten there.

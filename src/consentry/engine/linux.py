@@ -4,6 +4,7 @@ import ctypes
 import io
 import os
 import signal
+import struct
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,10 @@ CREATE_RULESET, ADD_RULE, RESTRICT_SELF = 444, 445, 446
 _CREATE_RULESET_VERSION = 1
 _MFD_CLOEXEC = 1
 _M_TRIM_THRESHOLD = -1
+_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
+_SCHED_ATTR = struct.Struct("=IIQiIQQQ")
+_RESET_ON_FORK = 1
+_SHORT_SLICE_NANOSECONDS = 300_000
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -27,6 +32,26 @@ def create_memory_file(name: str) -> io.FileIO:
 def set_trim_threshold(byte_count: int) -> None:
     """Let `malloc` keep this much freed memory, so that its next use costs no page faults."""
     libc.mallopt(_M_TRIM_THRESHOLD, byte_count)
+
+
+def shorten_time_slice() -> None:
+    """Let this thread preempt busy ones when it wakes. Its share of the CPU stays the same.
+
+    Linux before 6.12 ignores the slice, and a failure costs only latency.
+    """
+    niceness = os.getpriority(os.PRIO_PROCESS, 0)
+    attributes = _SCHED_ATTR.pack(
+        _SCHED_ATTR.size,
+        os.SCHED_OTHER,
+        _RESET_ON_FORK,
+        niceness,
+        0,
+        _SHORT_SLICE_NANOSECONDS,
+        0,
+        0,
+    )
+    if (number := _SCHED_SETATTR.get(os.uname().machine)) is not None:
+        libc.syscall(*convert_to_longs(number, 0, attributes, 0))
 
 
 def open_process_file(process_id: int) -> io.FileIO:

@@ -15,6 +15,7 @@ from random import SystemRandom
 import uvloop
 
 from consentry.engine.config import EngineConfig
+from consentry.engine.linux import shorten_time_slice
 from consentry.engine.service import WorkerEngine
 from consentry.engine.template import Template
 from consentry.escrow.admission import EscrowLimits
@@ -68,6 +69,7 @@ def run_node(directory: Path, template: Template | None = None) -> None:
         gc.freeze()  # Collections then neither traverse the modules nor unshare their pages
         gc.set_threshold(_GC_THRESHOLD)
         limit_malloc_arenas()
+        shorten_time_slice()
         uvloop.run(_serve(config, template))
 
 
