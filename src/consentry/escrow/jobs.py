@@ -155,10 +155,12 @@ class Jobs:
         enter_phase("transfer")
 
         async def admit_inputs(
-            is_last: bool, fragment_bytes: Mapping[str, int], estimates: Sequence[OwnerEstimate]
+            may_start_stages: bool,
+            fragment_bytes: Mapping[str, int],
+            estimates: Sequence[OwnerEstimate],
         ) -> set[tuple[str, str]]:
             nonlocal scheme
-            if may_use_stages and is_last:
+            if may_use_stages and may_start_stages:
                 scheme = await create_scheme(
                     resources, execution, fragment_bytes, estimates, limit_bytes, admission, reuse
                 )

@@ -18,7 +18,9 @@ _CHECKED_SOURCE_BYTES_MAX = 256 << 20
 _HOP_COUNT_MAX = 16
 _TRACED_KEY_COUNT_MAX = 200_000
 
-# Receives whether the round is the last. Join keys need all rows of the earlier ones on this node.
+# Receives whether the round may start stages. Only the last may, since join keys need all rows of
+# the earlier ones on this node. Rows that keys narrow come to this node too, so their actual size
+# decides afterwards: an owner's estimate may be that of the whole table.
 ObserverFactory = Callable[[bool], EstimateObserver]
 
 
@@ -91,7 +93,7 @@ async def _stage_with_keys(
     ) -> None:
         key_sets = {fragments[0].name: key_set} if key_set else {}
         await staging.stage_small_inputs(fragments, key_sets)
-        await staging.stage_large_inputs(get_observer(is_last))
+        await staging.stage_large_inputs(get_observer(is_last and key_set is None))
 
     async def collect_flow_keys(flow: KeyFlow) -> JoinKeys | None:
         key_plan = plan.create_key_plan(flow)
