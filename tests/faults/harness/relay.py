@@ -197,7 +197,9 @@ class Relay:
     def _peek_bytes(self, end):
         """Return the next bytes. Those of a data sender do not extend past one TLS record."""
         if not end.is_data_sender:
-            return end.socket.recv(_READ_BYTES, socket.MSG_PEEK)
+            # One larger read could forward all join keys before a rule with `after_bytes` applies.
+            byte_count = _FULL_RECORD_BYTES if end.channel == "data" else _READ_BYTES
+            return end.socket.recv(byte_count, socket.MSG_PEEK)
         if end.record_bytes_left == 0:
             header = end.socket.recv(_TLS_HEADER.size, socket.MSG_PEEK)
             if not header:
