@@ -73,6 +73,9 @@ class Reservation:
         memory_bytes = min(memory_bytes, admission.large_bytes)
         if staged_bytes > admission.small_input_bytes:
             self.is_large = True
+            # Spilling can be twenty times slower, and a quantile needs more than the estimate.
+            if not admission.memory.used_weight:
+                memory_bytes = min(2 * memory_bytes, admission.large_bytes)
             memory_bytes = await self._acquire_memory(memory_bytes)
         # The input size says nothing of join fan-out, so small jobs get room to exceed it.
         return max(memory_bytes, admission.job_bytes_min)

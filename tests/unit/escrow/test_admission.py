@@ -128,3 +128,16 @@ def test_runaway_run_does_not_block_other_large_jobs(monkeypatch):
             assert len(list_grants(runaway)) == 8
 
     asyncio.run(run())
+
+
+def test_large_job_gets_twice_its_estimate_only_if_it_is_alone():
+    async def run():
+        admission = Admission(replace(LIMITS, job_count=8))
+        with ExitStack() as stack:
+            first, second = (
+                stack.enter_context(admission.create_reservation("a")) for _ in range(2)
+            )
+            assert await first.reserve_memory(GIB // 2) == 4 * GIB
+            assert await second.reserve_memory(GIB // 2) == 2 * GIB
+
+    asyncio.run(run())
