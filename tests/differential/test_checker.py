@@ -9,7 +9,7 @@ from consentry.model.errors import RefusalReason, RefusedError
 from tests.differential.checker import Case, Checker
 from tests.differential.flows import Run
 from tests.differential.queries import Statement
-from tests.differential.reference import Reference, find_difference
+from tests.differential.reference import Reference, find_difference, select_parameters
 
 SEED = 1170201  # `span` of its facts has both 1 day and 24 hours
 TABLE = "alliance.facts_11702"
@@ -92,3 +92,24 @@ def test_overflow_of_a_sum_is_accepted_only_if_a_row_order_has_it(
     with closing(Checker(target, {}, tmp_path)) as checker:
         outcome = checker.check_case(Case(0, Statement(sql, sql, {})))
     assert outcome.verdict == expected_verdict
+
+
+MONTH_SQL = "SELECT date_part('month', CASE $number WHEN 1 THEN DATE '2026-01-13' END) AS month"
+TRY_SQL = f"SELECT id FROM alliance.facts_0 WHERE TRY((id + {2**63 - 6}) % 7 < 8)"
+
+
+@pytest.mark.parametrize(
+    ("sql", "target_sql", "expected_verdict"),
+    [
+        pytest.param(MONTH_SQL, "SELECT NULL::BIGINT AS month", "undefined", id="unfolded_type"),
+        pytest.param(MONTH_SQL, "SELECT NULL::INTEGER AS month", "differing", id="other_type"),
+        pytest.param(MONTH_SQL, "SELECT 1::BIGINT AS month", "differing", id="other_value"),
+        pytest.param(TRY_SQL, "SELECT range AS id FROM range(5)", "differing", id="lost_row"),
+    ],
+)
+def test_mismatch_is_accepted_only_if_duckdb_gives_the_same_result(
+    tmp_path, sql, target_sql, expected_verdict
+):
+    statement = Statement(sql, sql, select_parameters(sql, {"number": 2}))
+    with closing(Checker(StubTarget(target_sql), {}, tmp_path)) as checker:
+        assert checker.check_case(Case(0, statement)).verdict == expected_verdict
