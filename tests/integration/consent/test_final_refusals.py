@@ -31,15 +31,16 @@ REJECT_RULE = {"name": "blocked", "when": '"bank_01" in contract.recipients', "a
             "policy_violation",
             id="condition",
         ),
-        pytest.param({"trusted_escrows": ["bank_05"]}, "no_trusted_escrow", id="other_escrow"),
+        pytest.param(None, "no_trusted_escrow", id="other_escrow"),
         pytest.param({"trusted_escrows": ["bank_01"]}, "no_trusted_escrow", id="no_escrow"),
     ],
 )
 def test_refusal_outlasts_the_policy_that_caused_it(analyst, pooled, apply_policy, fields, reason):
+    """Without `fields`, the policy trusts only the escrow that the run was not placed on."""
     contract = create_contract(escrows=["bank_04", "bank_05"])
     run = assert_pooled_result(analyst, pooled, contract)
-    assert run.get_status().escrow == "bank_04"
-    apply_policy("bank_02", **fields)
+    (other_escrow,) = set(contract["escrows"]) - {run.get_status().escrow}
+    apply_policy("bank_02", **(fields or {"trusted_escrows": [other_escrow]}))
     assert_refused(run, reason, "bank_02")
     apply_policy("bank_02")
     assert_refused(run, reason, "bank_02")
