@@ -144,7 +144,8 @@ class StepDeletions:
         for step in steps:
             pieces = self._list_local_pieces(step)
             if pieces or step.node == environment.node:
-                is_lost = any(piece.piece_id not in piece_ids for piece in pieces)
+                # An expired step's node may be deleting it, and concurrent closures can all fail.
+                is_lost = step.expires_at > now and any(p.piece_id not in piece_ids for p in pieces)
                 is_expired = step.node == environment.node and step.expires_at <= now
                 if is_lost or is_expired or not self._saved_steps.is_readable(step):
                     evictions.append(step)
