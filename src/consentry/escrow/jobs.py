@@ -3,6 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from contextlib import nullcontext
 from functools import partial
 
 from consentry.consent.attempts import notify_driver
@@ -264,10 +265,12 @@ class Jobs:
             result.conditions,
         )
         notify_driver(resources, held, AnnounceResult(attempt.run_id, reference))
-        await gather_or_cancel(
-            [
-                resources.blobs.commit(output.result, contract.expires_at),
-                resources.ledger.append(records),
-            ]
-        )
+        # Each node looks for saved steps in its own replica, which could otherwise lag by a second.
+        with resources.ledger.expedite_operations() if pieces else nullcontext():
+            await gather_or_cancel(
+                [
+                    resources.blobs.commit(output.result, contract.expires_at),
+                    resources.ledger.append(records),
+                ]
+            )
         return reference

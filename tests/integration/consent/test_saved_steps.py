@@ -117,8 +117,8 @@ def test_step_spans_the_nodes_and_survives_their_restart(alliance, save_step, ru
         ),
     ],
 )
-def test_spread_step_gives_the_pooled_result(save_step, run_analysis, query):
-    save_step()
+def test_spread_step_gives_the_pooled_result(run_analysis, query):
+    run_analysis(**SAVING)
     assert is_reused(run_analysis(STEP_SQL + query))
 
 

@@ -6,6 +6,8 @@ from collections import Counter
 import pytest
 
 from consentry.escrow.messages import ProbeEscrow
+from consentry.escrow.objects import SAVED_STEP_GROUP
+from consentry.ledger.quorum import COPY_DELAY_SECONDS
 from consentry.model.contract import ReuseDraft
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_escrow_work import slow_computations
@@ -72,6 +74,19 @@ def test_saved_step_outweighs_light_load(monkeypatch):
             drafts = [workload.create_draft(escrows=ESCROWS) for _ in range(3)]
             await asyncio.gather(*map(workload.run_analysis, drafts))
             assert len({machine.node for machine, _ in computations}) == 1
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_every_node_can_reuse_a_step_once_its_run_is_delivered(seed):
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW]) as workload:
+            draft = workload.create_draft(reuse=ReuseDraft(("joined",), "1h"))
+            await workload.run_analysis(draft, fetch_count=1)
+            await asyncio.sleep(COPY_DELAY_SECONDS / 10)
+            for machine in workload.world.list_machines(ESCROW):
+                assert len(machine.ledger.list_open_local(SAVED_STEP_GROUP)) == 1
 
     run_simulation(run_scenario())
 
