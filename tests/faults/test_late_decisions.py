@@ -107,6 +107,12 @@ def test_copy_of_an_approval_that_took_effect_is_not_refused_after_a_revocation(
 
 def test_submission_refused_after_a_roster_change_starts_no_run(testbed, users, executor):
     """Node 0 accepts its copy and votes for the run. It reaches its peers after the refusal."""
+    # Node 0 does not vote if its lease of the token ends before the peers have changed the roster.
+    assert any(check_refused_submission(testbed, users, executor) for _ in range(4))
+
+
+def check_refused_submission(testbed, users, executor):
+    """Assert that no run starts, and return whether node 0 had voted for one."""
     proposal = users.create_proposal(REQUESTER, OWNERS, [ESCROW])
     first_node, *peers = testbed.list_nodes(REQUESTER)
     profile = load_profile(testbed.alliance.get_profile_path(REQUESTER, "admin"))
@@ -123,7 +129,8 @@ def test_submission_refused_after_a_roster_change_starts_no_run(testbed, users, 
             with pytest.raises(InvalidContractError, match="not in the roster"):
                 analyst.submit(proposal.create_contract())
             removal.result()
-            assert testbed.has_written(first_node, proposal.key)  # The title of its vote
+            has_voted = testbed.has_written(first_node, proposal.key)  # The title of its vote
         admin.add_members(entries)
         time.sleep(2 * ABANDONED_SECONDS + STALL_SECONDS)  # Node 0 completes its decision
         assert proposal.key not in [run.status.title for run in analyst.list_runs()]
+    return has_voted

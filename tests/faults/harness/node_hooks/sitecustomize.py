@@ -1,6 +1,7 @@
 """Lets the testbed set a node's wall clock, fail one of its syncs, and identify its connections.
 
 The hooks also make a node archive early, and report that an officer's request waits for a contract.
+They hide the machine's load, which all escrows share, so that it does not decide a placement.
 
 Python imports this from PYTHONPATH. It acts only in the processes that the supervisor forks, which
 read their control files from `<alliance>/faults/<bank>/<index>/`.
@@ -75,6 +76,13 @@ def _report_contract_waits():
     Reviews._wait_for_contract = report_and_wait
 
 
+def _hide_host_load():
+    from consentry.runtime import cpu
+
+    assert "consentry.node.process" not in sys.modules  # It imports the function by name
+    cpu.is_host_saturated = lambda: False
+
+
 def _archive_early(age_seconds):
     from consentry.ledger.archive import archiver, rule
 
@@ -85,6 +93,7 @@ def _archive_early(age_seconds):
 
 if "consentry.devtools.supervisor" in sys.orig_argv:
     _install_hooks()
+    _hide_host_load()
     _report_contract_waits()
     if age_text := os.environ.get("CONSENTRY_FAULTS_ARCHIVE_AGE"):
         _archive_early(float(age_text))
