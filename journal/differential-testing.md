@@ -215,3 +215,9 @@ About 8,500 further amplified queries, some with a term that fails on NULL, had 
 column of a materialized CTE that nothing reads, so a statement with an unused column that can fail now runs as generated SQL.
 In the other two, the escrow ran the author's SQL in another join order, and reached a row that pooled DuckDB had dropped.
 That is open. A retry in the written order would repeat every failing join, and make a cross product of `FROM a, b, c`.
+
+## The sixth run
+
+100,800 new queries on 44eca83: 2 differed, and neither was a fault of the product. In both, a `UNION` kept one of the
+equal literals `to_days(30)` and `INTERVAL 1 MONTH`, and SQL allows either. The checker's second pass gave each interval
+one spelling in the tables, but not in the query. It now does both, and still requires identical results.

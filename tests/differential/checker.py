@@ -126,7 +126,11 @@ class Checker:
         if outcome.verdict == "compared" and outcome.has_other_spelling:
             # Any of several equal values may come first, or represent its group. Without that
             # choice in the input, the result must be identical.
-            outcome = self._check_dataset(case, has_one_spelling=True)
+            statement, later = map(
+                _use_one_spelling, (case.statement, case.later or case.statement)
+            )
+            respelled = replace(case, statement=statement, later=later)
+            outcome = self._check_dataset(respelled, has_one_spelling=True)
             if outcome.verdict == "compared" and outcome.has_other_spelling:
                 outcome.verdict, outcome.reason = "differing", "an interval has another spelling"
             elif outcome.verdict == "compared":
@@ -341,6 +345,15 @@ class Checker:
         if run.releases != original.releases:
             raise _VerdictError("differing", "changed cells: other bytes were released")
         outcome.modes.append("changed cells")
+
+
+def _use_one_spelling(statement):
+    """Two of the generator's literals are equal. Keep the one that the tables have."""
+    sql, reference_sql = (
+        text.replace("to_days(30)", "to_months(1)")
+        for text in (statement.sql, statement.reference_sql)
+    )
+    return replace(statement, sql=sql, reference_sql=reference_sql)
 
 
 def _select_step(statement, label):

@@ -61,6 +61,18 @@ class StubTarget:
             "differing",
             id="equal_intervals_in_two_groups",
         ),
+        pytest.param(
+            "SELECT min(span) AS span FROM (VALUES (to_months(1)), (to_days(30))) AS _(span)",
+            "SELECT to_months(1) AS span",
+            "undefined",
+            id="another_of_two_equal_literals",
+        ),
+        pytest.param(
+            "SELECT min(span) AS span FROM (VALUES (to_months(1)), (to_days(30))) AS _(span)",
+            "SELECT to_hours(720) AS span",
+            "differing",
+            id="spelling_of_neither_literal",
+        ),
         pytest.param(DAYS, None, "differing", id="owner_fails_with_a_valid_filter"),
     ],
 )
