@@ -1,19 +1,29 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their measurements, and what
-failed. An entry describes the code of its time, and a later entry may replace its design.
+failed. An entry describes the code of its time, and a later entry may replace parts of its design.
 [The architecture](../docs/architecture.md) describes the current one.
 
-| Area | Entries |
+| Area | Entries | Wholly replaced or removed |
+|---|---|---|
+| Consent protocol | [permits-and-revocation](permits-and-revocation.md), [closing-permits](closing-permits.md), [delegated-approval](delegated-approval.md), [late-decisions](late-decisions.md), [paused-approver](paused-approver.md), [holds](holds.md), [approved-flows](approved-flows.md), [runs](runs.md), [pending-runs](pending-runs.md), [short-circuiting](short-circuiting.md) | [permit-macs](permit-macs.md) |
+| Ledger | [ledger](ledger.md), [ledger-against-etcd](ledger-against-etcd.md), [fast-quorum](fast-quorum.md), [redo-log](redo-log.md), [ledger-cpu](ledger-cpu.md), [key-index](key-index.md), [clocks-and-syncs](clocks-and-syncs.md), [audit](audit.md), [archive](archive.md) | [linger](linger.md) |
+| Policy | [policy](policy.md), [column-limits](column-limits.md), [guards](guards.md) | |
+| Planner | [planner](planner.md), [plan-format](plan-format.md), [catalog-freshness](catalog-freshness.md), [exact-values](exact-values.md), [stage-planner](stage-planner.md) | [planner-versions](planner-versions.md), [partition-plans](partition-plans.md) |
+| Releasing less | [static-inference](static-inference.md), [local-joins](local-joins.md), [join-key-reduction](join-key-reduction.md), [join-key-releases](join-key-releases.md), [reuse](reuse.md), [reuse-speed](reuse-speed.md), [saved-steps](saved-steps.md), [retained-inputs](retained-inputs.md) | |
+| Owner | [tables](tables.md), [loading](loading.md), [table-upkeep](table-upkeep.md), [verified-reads](verified-reads.md), [part-pruning](part-pruning.md), [scheduling](scheduling.md), [scan-cpu](scan-cpu.md), [scan-cache](scan-cache.md), [encodings](encodings.md), [row-order](row-order.md), [streams](streams.md), [large-streams](large-streams.md) | [column-cache](column-cache.md) |
+| Escrow | [sandbox](sandbox.md), [compute](compute.md), [escrow-rewrites](escrow-rewrites.md), [placement](placement.md), [job-limits](job-limits.md), [exchange](exchange.md) | [escrow-slots](escrow-slots.md), [partitioned-joins](partitioned-joins.md) |
+| Nodes and network | [transport](transport.md), [partial-failures](partial-failures.md), [client-failover](client-failover.md), [overload](overload.md), [control-plane](control-plane.md), [wave-control-plane](wave-control-plane.md), [cold-members](cold-members.md), [idle-memory](idle-memory.md) | |
+| Interfaces | [interfaces](interfaces.md), [console](console.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) | |
+| Correctness | [promises](promises.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md) | |
+| Measurements | [full-size-workload](full-size-workload.md), [full-size-results](full-size-results.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) | [benchmark-method](benchmark-method.md) |
+
+## Names
+
+| Name | Meaning |
 |---|---|
-| Consent protocol | [permits-and-revocation](permits-and-revocation.md), [closing-permits](closing-permits.md), [delegated-approval](delegated-approval.md), [permit-macs](permit-macs.md), [late-decisions](late-decisions.md), [paused-approver](paused-approver.md), [holds](holds.md), [approved-flows](approved-flows.md), [runs](runs.md), [pending-runs](pending-runs.md), [short-circuiting](short-circuiting.md) |
-| Ledger | [ledger](ledger.md), [ledger-against-etcd](ledger-against-etcd.md), [fast-quorum](fast-quorum.md), [redo-log](redo-log.md), [linger](linger.md), [ledger-cpu](ledger-cpu.md), [key-index](key-index.md), [clocks-and-syncs](clocks-and-syncs.md), [audit](audit.md), [archive](archive.md) |
-| Policy | [policy](policy.md), [column-limits](column-limits.md), [guards](guards.md) |
-| Planner | [planner](planner.md), [plan-format](plan-format.md), [planner-versions](planner-versions.md), [catalog-freshness](catalog-freshness.md), [exact-values](exact-values.md), [partition-plans](partition-plans.md), [stage-planner](stage-planner.md) |
-| Releasing less | [static-inference](static-inference.md), [local-joins](local-joins.md), [join-key-reduction](join-key-reduction.md), [join-key-releases](join-key-releases.md), [reuse](reuse.md), [reuse-speed](reuse-speed.md), [saved-steps](saved-steps.md), [retained-inputs](retained-inputs.md) |
-| Owner | [tables](tables.md), [loading](loading.md), [table-upkeep](table-upkeep.md), [verified-reads](verified-reads.md), [part-pruning](part-pruning.md), [column-cache](column-cache.md), [scheduling](scheduling.md), [scan-cpu](scan-cpu.md), [scan-cache](scan-cache.md), [encodings](encodings.md), [row-order](row-order.md), [streams](streams.md), [large-streams](large-streams.md) |
-| Escrow | [sandbox](sandbox.md), [compute](compute.md), [escrow-rewrites](escrow-rewrites.md), [placement](placement.md), [escrow-slots](escrow-slots.md), [job-limits](job-limits.md), [partitioned-joins](partitioned-joins.md), [exchange](exchange.md) |
-| Nodes and network | [transport](transport.md), [partial-failures](partial-failures.md), [client-failover](client-failover.md), [overload](overload.md), [control-plane](control-plane.md), [wave-control-plane](wave-control-plane.md), [cold-members](cold-members.md), [idle-memory](idle-memory.md) |
-| Interfaces | [interfaces](interfaces.md), [console](console.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) |
-| Correctness | [promises](promises.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md) |
-| Measurements | [benchmark-method](benchmark-method.md), [full-size-workload](full-size-workload.md), [full-size-results](full-size-results.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) |
+| P1 to P5 | The [five promises](../docs/guarantees.md#the-promises) |
+| T1 to T9 | The [speed targets of release 0.3.0](figures-0.3.0.md#targets): 1, paused nodes; 2, a 25-bank analysis; 3, CPU time per analysis; 4, a large join; 5, revocation under load; 6, approvals at one owner; 7, reuse; 8, 1,000 nodes; 9, released bytes and overload. `t1` to `t9` are their benchmarks at `cf38b7c` |
+| Wave, steady | The [passes of the reference workload](../docs/benchmarks.md#workload): 300 analyses at once, or one a second |
+| Pooled DuckDB | One DuckDB database that has every owner's rows |
+| Template | Outside policies, the fork server of a node's workers |

@@ -1,5 +1,7 @@
 # What each change gains by itself
 
+T1 to T9 are [the targets of release 0.3.0](README.md#names).
+
 Many changes landed in groups, and were timed as groups. Here each one is removed alone from commit
 `2c6e7b7`. Later changes are timed in the entries of their own topics.
 
@@ -129,6 +131,11 @@ that is still refused as overloaded after 30 s is not delivered, which shortens 
 
 Niceness is there so that nodes answer pings and revocations. The median of a wave's 4 to 9 revocations
 was 1.54, 0.76, 1.17 and 0.72 s without it, and 0.44, 1.06, 0.07 and 0.58 s with it.
+
+## Scheduling
+
+`python -m bench.alternatives.scheduling` removes each of seven scheduling changes from commit `246ee71`. No run of it is
+recorded. [scheduling.md](scheduling.md) has single waves on 40 hosts, mostly for groups of changes.
 
 ## Still not timed alone
 

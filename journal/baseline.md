@@ -12,7 +12,7 @@ version, time both alternately on a quiet machine.
 
 40 banks of 5 nodes, scale 0.02 (class limits of 5 MB, 100 MB and 1 GB), no paused nodes, an append
 and a revocation about once a second. The load average was 81 before and 58 after, mostly from
-other work. The product was the baseline commit, and `bench/` was that of `b8a0126`.
+other work. The product was `5d3b2f9`, and `bench/` was that of `b8a0126`.
 
 ```sh
 python -m bench run --seconds 25 --rate 4 --wave 0 --warm-up 100 --seed 1
@@ -41,15 +41,15 @@ eight were at `bank_01`, the busiest requester, with errors such as
 of 300, a background submission timed out and aborted the benchmark, so **there is no baseline figure
 for a wave of 300**. The benchmark now counts such a failure and continues.
 
-**A wave of 100, shortly before the baseline** (uncommitted tree, scale 0.01, load average about
+**A wave of 100, shortly before `5d3b2f9`** (uncommitted tree, scale 0.01, load average about
 100): p50 18 s, 590 analyses per core-hour, and only 76 delivered. The logged failures were all one
 bug: one driver reported the run ready, and a second driver that had not learned the outcome then
-answered the fetch. It was fixed before the baseline. The same run's steady phase, at 4.4 analyses a
+answered the fetch. It was fixed before that commit. The same run's steady phase, at 4.4 analyses a
 second, gave p50 405 ms for small analyses and 1,581 analyses per core-hour.
 
 ## Other first figures
 
-At commit `6ed152a`, a little after the baseline, with a load average of 30 to 40:
+At commit `6ed152a`, a little after `5d3b2f9`, with a load average of 30 to 40:
 
 | Measurement | Figure |
 |---|---|

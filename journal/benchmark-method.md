@@ -1,5 +1,7 @@
 # How the benchmark measures
 
+T1 to T9 are [the targets of release 0.3.0](README.md#names).
+
 This entry describes the workload of releases 0.1.0 to 0.3.0. [The full-size workload](full-size-workload.md) replaced it,
 and its commands are in the history at cf38b7c.
 
@@ -93,7 +95,7 @@ with `--alliance DIRECTORY`. Seeds are new for each run, and printed. `--json` p
 | `t6` | One owner's approvals per second on one core per node, before and after 100,000 contracts; other members' latency during a flood | The approvals are proposed with the other members' keys, without their gateways, and no run follows. The three runs before store 30,000 contracts themselves |
 | `t7` | In turn: an analysis, another that saves a join, and the first one reusing it | |
 | `t8` | The same rate and mean input on 40 and on 200 banks; PSS and CPU per idle node | The two sizes run one after the other, with different arrivals |
-| `t9` | Released bytes over the Arrow size of the rows and columns needed | One analysis, whose needs are stated by hand |
+| `t9` | Released bytes over the Arrow size of the rows and columns needed | One analysis, whose needs are fixed in the benchmark |
 | `overload` | Throughput and answers at 3 times capacity, and latency afterwards | A submission is retried for 5 s. It counts as retryable if a node answered `overloaded` |
 
 On an alliance that spans hosts, CPU time is reported as `nan`, and pauses come from

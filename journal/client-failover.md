@@ -86,5 +86,5 @@ four cases of `test_reset_takes_effect_before_it_returns` fail.
 Hedging is simple with tasks and awkward with blocking sockets, so the client is asyncio, and the blocking
 client forwards calls to one loop thread per process. The price is aiohttp's import, 0.37 s of CPU on the
 loaded machine, paid by each command that contacts a node. `import consentry` takes 0.02 s and
-`consentry --help` 0.08 s, including the interpreter. A small client on h11 could cut that import, but we
-would own its connection pool.
+`consentry --help` 0.08 s, including the interpreter. A small client on h11 could cut that import, but the
+project would then maintain its own connection pool.

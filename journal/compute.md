@@ -1,5 +1,7 @@
 # The escrow's job
 
+T1 to T9 are [the targets of release 0.3.0](README.md#names).
+
 From staged inputs to the encrypted result. Three figures pointed here: two thirds of a large join
 came after staging, the run that saved a 5 GB join took 16.3 s, and every small analysis pays a job's
 fixed cost.
@@ -32,7 +34,7 @@ memory (see below). The smaller prefetch window came later and has no idle figur
 DuckDB pulls an Arrow stream under a lock, so Python threads load batches ahead of it. A counter on
 `PyEval_SaveThread` showed that most PyArrow calls release the GIL, even `view` and `select`: 35
 releases to load one segment, 200 to save one batch of ten columns. With a second Python thread, each
-release wakes it. The self-join kept 6 of 32 cores busy. I first blamed the other load for that.
+release wakes it. The self-join kept 6 of 32 cores busy. The first guess was the other load.
 
 | Scan of 242 segments, loaded | Time | Context switches |
 |---|---|---|
@@ -125,7 +127,7 @@ time. Three alternated rounds at a load average of 26 to 44; wall times varied b
   pages for a hash table only if it can read their size from `/sys`, and Landlock denied that. On these
   virtual machines they cost a first job about 3 s of CPU, since the host must supply them again.
 - **The flush threshold.** Before allocating the 1 GiB hash table, DuckDB called `malloc_trim`, and one
-  thread ran for 130 ms. The threshold is now a quarter of the memory limit. I had dismissed that setting
+  thread ran for 130 ms. The threshold is now a quarter of the memory limit. That setting had been dismissed
   earlier, by wall time on a loaded machine. A CPU timeline showed the stall at once.
 - **No decay.** jemalloc returns an allocation of over 256 MiB at once, unless decay is off. Peak memory
   of a spilling job did not change: 3,989 and 3,964 MiB under a limit of 2,000, with 1.5 GB of mapped input.
@@ -136,8 +138,8 @@ time. Three alternated rounds at a load average of 26 to 44; wall times varied b
 With all of them, faster senders and the glibc setting that is described below, local runs after the
 second took 1.18 to 1.36 s beside pooled DuckDB's 1.01 to 1.39, at a
 load average of about 18. On an idle machine, with Trino between the runs, `27ea6b8` took 4.74, 3.6, 2.47, 1.91,
-1.64 and 1.84 s beside 0.89 s, so **the target was still missed there**. That run has no timeline, and I do not
-know why it warmed up so slowly. A pause of 10 s does not cool the worker.
+1.64 and 1.84 s beside 0.89 s, so **the target was still missed there**. That run has no timeline, and it is not
+known why it warmed up so slowly. A pause of 10 s does not cool the worker.
 
 Staging is bound by the largest owner. It holds 26% of the rows, and its streams share one sender: they took
 300 to 450 ms each and ended last, while most others took 70 to 150 ms.

@@ -1,5 +1,7 @@
 # Job slots at an escrow
 
+[Queues by job size](placement.md) have since replaced these slots.
+
 ## Problem
 
 In a wave of 300 on 2-core machines, the slowest analyses waited 3 to 6 s between approval and result.

@@ -81,7 +81,7 @@ event loop now drops that report; `connect_async` under uvloop still shows it.
 
 ## Can it fail?
 
-Besides the handwritten histories of `test_checker.py`, three defects were put into copies of the
+Besides the scripted histories of `test_checker.py`, three defects were put into copies of the
 product, each for one 60-second run with seed 1:
 
 | Defect | Verdict | Violations reported |
@@ -111,7 +111,7 @@ Only seven fetches of that run came after an expiry. Five were refused for anoth
 out, and one was still refused as expired by another check. The load now fetches every short-lived
 contract after its expiry, and a 60-second run with that defect alone (seed 505) made `terms` invalid.
 P3, the run limit, retention and the remaining checks were shown to fail only
-on handwritten histories.
+on scripted histories.
 
 ## Long runs
 
@@ -322,7 +322,7 @@ revocation at the latest bank that is only a recipient, and a run of 90 seconds 
 
 ### Review of the changes
 
-Each change to the product since 2c6e7b7 was read again, against the five promises.
+Each change to the product since 2c6e7b7 was read again by a model, against the five promises.
 
 | Finding | Fix |
 |---|---|

@@ -1,6 +1,6 @@
 # Figures of release 0.3.0
 
-These were measured on small inputs: 2 to 10% of the mission's size, with a workload and commands that [the full-size
+These were measured on small inputs: 2 to 10% of the full size, with a workload and commands that [the full-size
 workload](full-size-workload.md) has replaced. The commands and both plots are in commit cf38b7c.
 [The missed targets](targets.md) and [the limits](roofline.md) explain them.
 

@@ -24,7 +24,7 @@ The first gain is within the noise in CPU time, and is kept because it removes c
 encrypts and writes, still uses about 290 ms, so the wall time has not measurably changed.
 
 A cached dictionary holds the values of excluded rows. It is therefore sent only if the segment uses all of
-them, and is otherwise rebuilt. At first only cached dictionaries were sorted. Review found that the order
+them, and is otherwise rebuilt. At first only cached dictionaries were sorted. Rereading the code showed that the order
 then told the escrow whether the excluded rows held a further value, so now all are.
 
 ## Encryption on threads: no gain

@@ -92,7 +92,7 @@ The simulator could then no longer run the production storage code.
 ## After the redo log
 
 Series 3 repeated series 2 at commit 03421c1, with the [redo log](redo-log.md), at load averages of 68 to
-126. The default etcd finished only one run in the time available. It had a 94 s outage whose cause was
+126. The default etcd has only one complete run. It had a 94 s outage whose cause was
 not examined, so its tail is left out.
 
 | Three runs | Ledger | etcd tuned | etcd default |

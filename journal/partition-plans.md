@@ -1,9 +1,11 @@
 # Partition plans
 
+[Stages](stage-planner.md) have since replaced partition plans.
+
 ## Problem
 
 [Partitioned joins](partitioned-joins.md) need a proof that a query can run as independent partial
-jobs and one merge. The prototype had a handwritten key and merge for one query. A wrong proof loses
+jobs and one merge. The prototype had a hard-coded key and merge for one query. A wrong proof loses
 matches without any error, and a wrong group size releases a group that is too small.
 
 ## Options

@@ -1,5 +1,7 @@
 # Partitioned joins
 
+[Stages and their exchange](exchange.md) have since replaced partitions.
+
 ## Problem
 
 One escrow node runs a whole analysis, so a large join is bound by that node's cores, memory and
@@ -14,7 +16,7 @@ planner, receivers and compute workers are the product's, over TLS on loopback, 
 Every result is compared with pooled DuckDB.
 
 An owner partitions in one pass: DuckDB computes the partition number, Arrow sorts each batch by it,
-and the one scan writes to five connections. Each node runs the unchanged plan, and a handwritten
+and the one scan writes to five connections. Each node runs the unchanged plan, and a hard-coded
 query merges the five partial results. There are two choices of key:
 
 - **By join key**, the general case. Each side is partitioned on its own columns, so the table is

@@ -127,7 +127,7 @@ permits of its own. A worker has no network, and the output of a cancelled job i
 a permit while the holder's workers ran on. The mutation `holder_answers_before_streams_are_reset` covers the remaining
 wait. Workers of earlier boots, which may hold sockets, are still awaited before a node serves.
 
-**A fault of the early start,** found in review: a node that had missed a revocation and its reinstatement could report
+**A fault of the early start,** found by rereading the code: a node that had missed a revocation and its reinstatement could report
 `recorded` for generation 0 while its read stalled. Only the confirmed generation is reported now.
 
 ## Returning delivery permits through the escrow

@@ -48,7 +48,7 @@ turn the string `"2027-01-31"` into a date, so those values travel as `{"date": 
 
 `cel-expr-python` type-checks, so `contract.purpos` is an error when the policy is applied and not when
 the first contract arrives. That requires declaring `contract.purpose` as a qualified variable; a map
-named `contract` would accept any key. What we found by trying it:
+named `contract` would accept any key. Trying it showed:
 
 - An evaluation error is returned as a value whose text is a non-empty string. `if result.value():`
   would approve it. Only the Boolean `True` counts.

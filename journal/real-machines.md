@@ -1,5 +1,7 @@
 # Runs on separate machines
 
+T1 to T9 are [the targets of release 0.3.0](README.md#names).
+
 One machine cannot show a lost sync, a saturated link or a wide-area round trip. These runs used up
 to 210 virtual machines. [Fault testing](fault-testing.md) has the later power-loss run.
 

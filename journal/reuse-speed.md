@@ -1,6 +1,6 @@
 # The speed of reuse
 
-T7 asks for a reuse that is 10 times faster than recomputation. It was 1.66 times faster, and seemed to
+[Target T7](README.md#names) asks for a reuse that is 10 times faster than recomputation. It was 1.66 times faster, and seemed to
 have regressed from 0.30 to 0.43 s. [compute.md](compute.md) has the earlier work.
 
 Figures are from the worker's functions, called with 32 threads on a step of 57 million rows and 2.2 GB. The

@@ -10,7 +10,7 @@ and revoking the contract that produced it must block everything derived from it
 | Option | Verdict |
 |---|---|
 | The escrow checks the origin's terms, and deletes on a revocation notice | The notice can be late, so a result could be delivered after the acknowledgment |
-| Origins' approvers check at approval time | The escrow chooses intermediates later, and an approval is not a lock |
+| Origins' approvers check at approval time | The escrow chooses saved steps later, and an approval is not a lock |
 | **Origins are named in every permit** | Chosen: the existing guard and closing routes then cover reuse with no new mechanism |
 
 ## Decisions

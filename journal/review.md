@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator and the fault tests heal every fault before they check liveness, and they check flows,
-not what a reply discloses. This review read `consent`, `owner`, `escrow`, `runs`, the result routes
+not what a reply discloses. This model-written review read `consent`, `owner`, `escrow`, `runs`, the result routes
 and the stream control code for what those tests cannot show. The planner, the ledger and the workers
 were checked only for names and duplicates.
 

@@ -29,7 +29,7 @@ A shared template is the workers' parent, so `PR_SET_PDEATHSIG` would watch the 
 watchdog thread cannot run in a stopped process. Each worker instead holds a socket with `O_ASYNC`
 and `F_SETSIG` set to SIGKILL: when the node's end closes, the kernel kills the worker.
 
-The first version used a pipe. Review showed that a function could reopen its write end through
+The first version used a pipe. Rereading the code showed that a function could reopen its write end through
 `/proc/self/fd`, where Landlock does not apply, and so outlive the node. A socket cannot be reopened.
 The seccomp filter stops a function from closing or changing that descriptor, or the lock that makes
 a new boot wait for the earlier boot's workers.

@@ -78,5 +78,5 @@ the work of a slow run again and again. An output that is deleted before the mer
   `test_recomputation_on_a_full_disk_is_not_repeated_for_a_silent_holder`.
 - `plan/` records are not charged to a member's ledger quota. [They now are](overload.md).
 - `vulture` reported only registered handlers, worker entry points, library callbacks, fields that
-  take part in a comparison, digest or response, and helpers for tests and benchmarks. The exact matches of
-  `duplicates` in the changed source are import lists and parameter lists.
+  take part in a comparison, digest or response, and helpers for tests and benchmarks. The only exact
+  duplicates in the changed source are import lists and parameter lists.

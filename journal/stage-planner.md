@@ -3,7 +3,7 @@
 ## Problem
 
 [Partition plans](partition-plans.md) gave a run one partitioning and one merge. A second join key
-forced a broadcast of a large side, an aggregate without a handwritten merge formula had no plan, and
+forced a broadcast of a large side, an aggregate without a hard-coded merge formula had no plan, and
 neither had a saved step or most group-size conditions. Each partition scanned the owners' tables again.
 
 ## Why the exchange is our own

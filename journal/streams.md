@@ -20,7 +20,7 @@ every holder. That takes one system call and no cooperation. The audited byte co
 shared memory that the worker updates before each write. A test pauses the sender, aborts, resumes
 it, and checks that the peer gets no more than its own receive buffer held.
 
-Review found one hole. A receiver could send its confirmation early, and the owner would close the
+Rereading the code found one hole. A receiver could send its confirmation early, and the owner would close the
 release with bytes still in its socket buffer. The trailer now carries a nonce that the confirmation
 must repeat.
 

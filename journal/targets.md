@@ -1,4 +1,6 @@
-# The missed targets
+# The targets that release 0.3.0 missed
+
+T1 to T9 are [the targets of release 0.3.0](README.md#names).
 
 [figures-0.3.0.md](figures-0.3.0.md) has the figures, and [roofline.md](roofline.md) the floors. Where a
 cause is a guess, the entry says so.
@@ -124,9 +126,9 @@ and afterwards the small median was back at 0.14 to 0.20 s.
 - The first alternated comparison measured a commit in which no worker could start, and was repeated.
 - The host of release 0.2.0's comparison became contended: in one run, the virtual CPUs waited 2,244 s in all, against
   8 s in the first. T3 and a 10 GB T4 then hit their 240 s limits, and were repeated on another machine, T4 at
-  5 GB. That left time for scale 0.1 and not the planned 0.2, and none to repeat T2, T5 and T6.
+  5 GB. Scale 0.1 ran instead of the planned 0.2, and T2, T5 and T6 were not repeated.
 - An earlier T4 ratio of 1.57 was flattered by other load, which slowed DuckDB more than the product.
 - T5 waited for all submissions, which the congestion window of the previous sample spread until the load was gone.
 - One warm-up run left both Trino and the product about twice as slow in T4's first timed run.
 - T8 at half of capacity was stopped by its time limit in the idle phase, before it printed its pooled percentiles.
-- T3 at scale 0.2 did not fit into the time.
+- T3 was not run at scale 0.2.
