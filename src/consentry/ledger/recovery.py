@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from dataclasses import dataclass
 
+from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.holds import HOLD_PREFIX, create_cold_start_record, create_hold_record
 from consentry.ledger.interface import Record, VoidEvent, get_next_void_key
 from consentry.ledger.log import LogClient, LogServer
@@ -134,7 +135,7 @@ class Recovery:
             sources = [dict(store.registers), *(state.registers for state in states)]
             for key in dict.fromkeys(key for source in sources for key in source):
                 merged = merge_registers(source[key] for source in sources if key in source)
-                if merged != store.registers.get(key) and not store.index.find_entries((key,)):
+                if merged != store.registers.get(key) and not self._is_known_decided(key):
                     store.store_register(key, merged)
             if sum(state.is_active for state in states) < self._majority:
                 store.store_records([create_cold_start_record(store.boot_hash)])
@@ -144,6 +145,13 @@ class Recovery:
         await asyncio.sleep(_RETRY_SECONDS_MAX)
         self._has_news.set()
         return False
+
+    def _is_known_decided(self, key: str) -> bool:
+        """Keeping a vote is safe. `Archiver.prepare_replica` restores the file and checks again."""
+        try:
+            return bool(self._store.index.find_entries((key,)))
+        except ArchiveFileError:
+            return False
 
     def _find_quorum(self) -> list[ReplicaState] | None:
         """Return the states of a set of peers with equal boot hashes that suffices, if any."""

@@ -8,6 +8,7 @@ from unittest.mock import patch
 import pytest
 
 from consentry.ledger.interface import Record
+from consentry.ledger.messages import Register
 from consentry.model.errors import UnavailableError
 from tests.simulation.ledger.archive_schedule import (
     OLD_TIME,
@@ -132,7 +133,19 @@ async def replace_every_disk_in_turn(seed):
             await wait_until(lambda machine=machine: not machine.ledger.archive.is_restoring)
 
 
+async def replace_disk_beside_open_vote(seed):
+    """Recovery meets a peer's register, whose key shares an archive file with its contract."""
+    async with start_member(seed) as (world, history, machines):
+        await asyncio.sleep(SETTLING_SECONDS)
+        key = f"slot/{history.contract_ids[1]}/1"
+        machines[0].ledger._store.store_register(key, Register())
+        machines[2].restore()
+        await world.boot_all()
+        world.require(key in machines[2].ledger._store.registers, "durability", "a vote is lost")
+
+
 SCENARIOS = [
+    replace_disk_beside_open_vote,
     replace_writer_after_manifest,
     restore_disk_with_open_permit,
     append_preceding_version,
