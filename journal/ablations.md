@@ -3,7 +3,8 @@
 T1 to T9 are [the targets of release 0.3.0](README.md#names).
 
 Many changes landed in groups, and were timed as groups. Here each one is removed alone from commit
-`2c6e7b7`. Later changes are timed in the entries of their own topics.
+`2c6e7b7`. The [scheduling changes](#scheduling) are removed from a later commit, and other
+later changes are timed in the entries of their own topics.
 
 ## Method
 
@@ -136,6 +137,66 @@ was 1.54, 0.76, 1.17 and 0.72 s without it, and 0.44, 1.06, 0.07 and 0.58 s with
 
 `python -m bench.alternatives.scheduling` removes each of seven scheduling changes from commit `246ee71`. No run of it is
 recorded. [scheduling.md](scheduling.md) has single waves on 40 hosts, mostly for groups of changes.
+
+## Scheduling
+
+These rows are from commit `246ee71` and the [reference workload](../docs/benchmarks.md) at scale 0.1: 36 million transactions, 200 nodes
+of 410 MiB, and a wave of 300 tuning analyses without faults. Every run had the same contracts. All 9,900 results were delivered and
+equal to pooled DuckDB's. A wave released 5.8 to 6.4 GB under every patch.
+
+```sh
+python -m bench.alternatives.scheduling -- --cache /tmp/consentry-data
+```
+
+| [Patch](../bench/alternatives/scheduling_patches) | In place of | The patched source |
+|---|---|---|
+| `arrival_order` | Smallest run first | Serves every queue in order of arrival |
+| `stripes_before_pruning` | Pruning before striping | Divides the whole table by stored bytes, with at least a stripe per 64 MiB, up to five. Scans still skip parts |
+| `write_per_fragment` | One ledger write per request | Starts one append per fragment, all at once |
+| `one_scanner` | Several scanners | Has one process in each of the two pools. Unpatched, each has two at this size, and up to six for several requesters |
+| `placement_without_load` | Placement by load | Takes one of 8 escrows by the owners, and its node by the run id |
+| `approvals_on_one_node` | Spreading of approvals | Sends all approvals and first requests to one node of a member |
+| `no_bulk_pool` | The bulk pool | Runs all scans in the small scans' pool |
+
+Two virtual machines of 32 cores each ran their variants in turn, three times. Times are in seconds. On the first, the order was that of the rows:
+
+| Patch | Small p50 | Small p99 | Medium p50 | Medium p99 | Large p99 | CPU seconds | Releases, thousands | Small p50 over the wave's time |
+|---|---|---|---|---|---|---|---|---|
+| None | 28.4, 26.0, 26.2 | 43.7, 41.6, 45.3 | 37.8, 35.7, 40.1 | 47.3, 44.4, 48.9 | 49.8, 47.0, 51.1 | 1497, 1417, 1538 | 11.8, 11.7, 11.8 | 0.57, 0.55, 0.51 |
+| `arrival_order` | 20.4, 23.7, 22.3 | 36.6, 38.9, 40.9 | 32.1, 33.2, 36.9 | 40.5, 42.6, 43.9 | 41.9, 44.2, 46.4 | 1271, 1327, 1392 | 11.6, 11.6, 11.8 | 0.49, 0.54, 0.48 |
+| `no_bulk_pool` | 22.0, 23.5, 23.3 | 35.6, 40.9, 37.4 | 30.3, 36.5, 32.0 | 39.9, 43.8, 40.9 | 41.3, 45.9, 42.7 | 1242, 1386, 1290 | 11.5, 11.8, 11.6 | 0.53, 0.51, 0.55 |
+| `one_scanner` | 25.8, 25.2, 24.9 | 39.9, 40.6, 40.4 | 34.3, 34.7, 33.6 | 41.2, 41.6, 41.9 | 41.5, 41.7, 41.5 | 1242, 1252, 1253 | 11.0, 11.6, 11.7 | 0.62, 0.60, 0.59 |
+| All seven | 30.5, 27.6, 23.7 | 46.4, 42.9, 39.4 | 32.9, 31.2, 28.6 | 46.6, 43.6, 39.9 | 45.4, 42.3, 39.9 | 1272, 1167, 1112 | 15.7, 14.6, 14.6 | 0.65, 0.63, 0.59 |
+
+There the unpatched source always ran first, and always used the most CPU time. The second machine therefore rotated the order within each three
+variants. Other guests slowed its first three runs: those of the first three rows.
+
+| Patch | Small p50 | Small p99 | Medium p50 | Medium p99 | Large p99 | CPU seconds | Releases, thousands | Small p50 over the wave's time |
+|---|---|---|---|---|---|---|---|---|
+| None | 32.4, 24.7, 26.7 | 60.9, 40.6, 43.6 | 50.7, 34.1, 37.9 | 66.6, 44.2, 47.3 | 69.0, 46.7, 49.5 | 2051, 1404, 1492 | 12.7, 11.7, 11.6 | 0.47, 0.53, 0.54 |
+| `arrival_order` | 27.2, 26.9, 22.8 | 52.3, 46.6, 40.4 | 48.0, 40.0, 35.5 | 58.6, 51.2, 44.6 | 60.7, 53.5, 46.2 | 1768, 1606, 1393 | 11.8, 11.5, 11.8 | 0.45, 0.50, 0.49 |
+| `placement_without_load` | 34.0, 22.8, 21.7 | 55.9, 37.6, 35.2 | 52.4, 32.3, 30.3 | 64.0, 42.7, 37.4 | 67.8, 44.0, 40.0 | 2012, 1336, 1212 | 12.1, 11.8, 11.9 | 0.50, 0.52, 0.54 |
+| `approvals_on_one_node` | 26.7, 19.8, 22.8 | 47.4, 31.9, 35.3 | 38.9, 26.9, 32.2 | 50.2, 34.2, 37.9 | 52.9, 35.7, 40.7 | 1570, 1074, 1216 | 11.8, 11.6, 11.2 | 0.50, 0.55, 0.56 |
+| `stripes_before_pruning` | 35.4, 28.6, 32.0 | 48.0, 42.7, 45.1 | 40.5, 35.6, 36.9 | 51.1, 44.2, 46.7 | 54.2, 46.8, 49.5 | 1625, 1407, 1486 | 16.4, 16.1, 17.0 | 0.65, 0.61, 0.65 |
+| `write_per_fragment` | 25.8, 23.3, 23.6 | 44.5, 38.8, 38.9 | 37.9, 34.2, 34.5 | 49.1, 42.7, 42.5 | 52.0, 44.6, 44.7 | 1565, 1346, 1350 | 11.6, 11.9, 11.6 | 0.50, 0.52, 0.53 |
+
+**The CPU time of identical runs varied by 8% on one machine and by 46% on the other, so three runs resolve only large effects.** The nodes kept 30 of the 32 cores
+busy in every run, and a wave's time is its CPU time over 30. The last column cancels the machine's speed, and shows whether small analyses finish earlier than the rest.
+
+| Change | What it gains by itself on one machine |
+|---|---|
+| Pruning before striping | The only gain in time. Without it the small p50 is 9 to 20% higher, and there are 29 to 46% more releases. The waits for scanners add up to 8,900 to 11,600 s instead of 2,600 to 5,800 |
+| Several scanners | Small analyses finish relatively earlier (0.55 against 0.60). But one scanner took 12 to 19% less CPU time, and was no slower in any class |
+| Smallest run first | Nothing. Arrival order had the lower small p99 in five of six pairs |
+| The bulk pool | Nothing. At this size only runs in stages are bulk, since the limit of 192 MiB does not scale |
+| One ledger write per request | Nothing. The ledger probably batches concurrent appends anyway |
+| Placement by load | Nothing, as expected where all nodes share one set of cores |
+| Spreading of approvals | A loss. One node took 18 to 24% less CPU time than the unpatched source, and 0 to 20% less than `write_per_fragment`, which ran next to it |
+| All seven | The small p99 is the same within the noise. Without them, the wave took 15 to 28% less CPU time |
+
+The guess was that removing any one change would bring back much of the wait of 0.3.0. It was wrong here. With 200 nodes on 32 cores, the queue that matters is the kernel's,
+which no node orders, and a small analysis spends about 11 s before its approval is complete. Spreading work over more processes then only adds their cost.
+That does not show that the changes are useless on 40 hosts, where five are saturated and the others have idle cores. **No change was removed alone there.**
 
 ## Still not timed alone
 
