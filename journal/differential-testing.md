@@ -59,7 +59,7 @@ describes their replacement.
 
 | Question | Options | Choice |
 |---|---|---|
-| Valid calls of about 1,000 function names | A table by hand; trying arguments | Trying them, once per run, takes 2 s and finds calls for 632 names |
+| Valid calls of about 1,000 function names | A static table of calls; trying arguments | Trying them, once per run, takes 2 s and finds calls for 632 names |
 | Results that SQL leaves open | Compare with tolerance; generate none | Ties are broken by construction. A remaining mismatch is `undefined` only if the reference disagrees with itself over eight row orders: 3 of 8,000 queries |
 | Defects of DuckDB | Trust the reference | It also runs without its optimizer and with four threads. An ASOF join is wrong in all three, so the reference gets a range join instead |
 | Threads on small tables | 123,000 rows per table | Row groups of 2,048 rows, which only a database file can have |
@@ -221,3 +221,39 @@ That is open. A retry in the written order would repeat every failing join, and 
 100,800 new queries on 44eca83: 2 differed, and neither was a fault of the product. In both, a `UNION` kept one of the
 equal literals `to_days(30)` and `INTERVAL 1 MONTH`, and SQL allows either. The checker's second pass gave each interval
 one spelling in the tables, but not in the query. It now does both, and still requires identical results.
+
+## The seventh run
+
+About 100,000 new queries on 8ea0f4e: 4 differed. Two showed defects of DuckDB 2.0.1 that the product shared.
+
+| Seed | Cause | Status |
+|---|---|---|
+| 71010477 | A `SEMI JOIN` with two inequalities and a residual predicate, such as `a.id + b.id > 3`, runs as an IEJoin. That operator returns an arbitrary value for each NULL of its left input. The seed's 0 rows were right, because the optimizer applied `IS NOT NULL` before the join. With the column in the select list, the product returned -9223372036854775808 for NULL | Fixed, see below |
+| 71034042 | The `avg` reads 1e308 twice and -inf once. It is NaN if the running sum overflows before it reaches -inf, and otherwise -inf. Without the optimizer, the reference gives NaN in 6 of 8 row orders | Both results are valid. The checker still reports the seed, because it tries row orders only with the optimizer |
+| 70903718 | `top_n_window_elimination` rewrites a `NEAREST` join, or a filter on `row_number()`, and the result has 0.0 for -0.0. A NaN loses its sign too. The unoptimized reference is right, and the product is wrong | Open, see below |
+| 70983328 | A cross join repeats the largest and the smallest `DECIMAL(38,10)` 28 times each. They belong to different owners, and the running sum exceeds 128 bits if it adds one twice before the other. The reference has both in one vector, so they cancel in each repetition | Open. The run fails and returns no row |
+
+### The semi join
+
+| Option | Cost |
+|---|---|
+| Disable a rewrite | It has no effect: the physical planner chooses the operator, also without the optimizer |
+| Raise `nested_loop_join_threshold` for every statement with `SEMI` | Every range join in such a statement becomes quadratic |
+| Raise it only if `EXPLAIN` shows a semi IEJoin with over two conditions (chosen) | One more planning pass for a statement with `SEMI`, and quadratic range joins in the affected statements. Neither was measured |
+
+A third condition that is a plain comparison gave right results, but the plan lists it like a residual predicate, so it
+gets the nested loop join too. `ANTI`, inner and left joins and `EXISTS` gave right results, with 60 and 5,000 left rows.
+
+The checker had missed the defect wherever the product and both modes of the reference used that operator.
+The reference now raises the threshold for every statement with `SEMI`.
+
+### The sign of a zero
+
+Disabling `top_n_window_elimination` preserves the sign. It stays enabled, because the values are equal in SQL, DuckDB's own
+`first([x])` drops the sign too, and the rewrite saves CPU time. These are single measurements, with one thread and Arrow input:
+
+| Query | With the rewrite | Without |
+|---|---|---|
+| The first row of each of 100,000 groups, of 3 million rows | 0.18 s | 0.66 s |
+| The first three rows of each group | 0.77 s | 0.62 s |
+| `NEAREST 2`, 1,000 by 10,000 rows | 0.41 s | 2.43 s |

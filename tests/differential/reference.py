@@ -22,6 +22,7 @@ SUM_OVERFLOW_MESSAGE = "Overflow in HUGEINT addition"
 # These give the largest running sums of the one column that can reach 128 bits.
 _SORTED_ORDERS = {ORDER_COUNT: "decimal38", ORDER_COUNT + 1: "decimal38 DESC"}
 _LIMIT_PATTERN = re.compile(r"\b(LIMIT|EXISTS)\b", re.IGNORECASE)
+_SEMI_JOIN_PATTERN = re.compile(r"\bSEMI\b", re.IGNORECASE)
 _INTERVAL_PATTERN = re.compile(r"(?:(-?\d+) months )?(?:(-?\d+) days )?(-?)(\d+)(:.*)")
 
 
@@ -58,8 +59,11 @@ class Reference:
         if _LIMIT_PATTERN.search(statement.reference_sql):
             # It can remove a limit over an outer join. EXISTS is planned with a limit.
             disabled_optimizers = (*disabled_optimizers, "statistics_propagation")
+        # A semi join can lose NULLs as an IEJoin, but not as a nested loop join. The default is 5.
+        loop_threshold = 2**62 if _SEMI_JOIN_PATTERN.search(statement.reference_sql) else 5
         self.connection.execute(
             f"SET threads = {thread_count}; SET enable_optimizer = {is_optimized}; "
+            f"SET nested_loop_join_threshold = {loop_threshold}; "
             f"SET disabled_optimizers = '{','.join(disabled_optimizers)}'"
         )
         try:

@@ -106,6 +106,11 @@ QUERIES = {
     "failing_filter_below_a_false_constant": f"""
         SELECT a.id FROM alliance.lookups_0 a JOIN alliance.facts_0 b USING (account)
         WHERE (b.id {OVERFLOW}) % 2 = 0 AND $number < 0""",
+    "null_in_a_semi_join_with_two_inequalities_and_a_residual_term": """
+        SELECT f.id, even_id
+        FROM (SELECT id, account, if(id % 2 = 0, id, NULL) AS even_id FROM alliance.facts_0) f
+        SEMI JOIN alliance.lookups_0 l
+            ON f.id >= l.id AND f.account <= l.account AND f.id + l.id > $number""",
 }
 REFUSED_QUERIES = {
     "several tables are named 'facts_0'": """

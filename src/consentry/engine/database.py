@@ -1,5 +1,6 @@
 """The DuckDB instance of a worker. It is created in the template, so a fork starts warm."""
 
+import json
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -29,6 +30,9 @@ _OPTIONAL_REWRITES = (
 # It joins one aggregation per DISTINCT argument, in 1.3 to 1.5 times the CPU time of one operator.
 _SLOW_REWRITE = "distinct_aggregate_rewrite"
 _LIMIT_PATTERN = re.compile(r"\b(LIMIT|FETCH|EXISTS)\b", re.IGNORECASE)  # EXISTS implies a limit
+_SEMI_JOIN_PATTERN = re.compile(r"\bSEMI\b", re.IGNORECASE)
+_NESTED_LOOP_THRESHOLD_DEFAULT = 5  # DuckDB's default
+_NESTED_LOOP_THRESHOLD_MAX = 1 << 62
 
 _applied_settings: dict[str, object] = {}
 
@@ -78,6 +82,7 @@ def restrict_database(spill_directory: str, readable_directories: list[str]) -> 
             "arrow_lossless_conversion",
             "arrow_output_version",
             "disabled_optimizers",
+            "nested_loop_join_threshold",
         ],
         enable_external_access=False,
         lock_configuration=True,
@@ -121,8 +126,11 @@ def select_parameters(sql: str, values: Mapping[str, Any]) -> dict[str, Any]:
 def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.RecordBatchReader:
     # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
     parameters = select_parameters(sql, values) or None
-    return retry_internal_error(
-        lambda: cursor._submit(sql, parameters, "stream", BATCH_ROW_COUNT).arrow_reader()
+    return submit_query(
+        cursor,
+        sql,
+        parameters,
+        lambda: cursor._submit(sql, parameters, "stream", BATCH_ROW_COUNT).arrow_reader(),
     )
 
 
@@ -148,12 +156,46 @@ def preserve_limits(sql: str) -> Iterator[None]:
         yield
 
 
-def retry_internal_error(execute: Callable[[], ResultT]) -> ResultT:
-    """Call `execute`, and again with fewer rewrites if DuckDB's optimizer makes an invalid plan."""
+def _has_residual_semi_iejoin(operators: Sequence[Mapping[str, Any]]) -> bool:
+    return any(
+        (
+            operator["name"] == "IE_JOIN"
+            and "SEMI" in operator["extra_info"]["Join Type"]
+            and len(operator["extra_info"]["Conditions"]) > 2
+        )
+        or _has_residual_semi_iejoin(operator["children"])
+        for operator in operators
+    )
+
+
+@contextmanager
+def _preserve_nulls(cursor: Cursor, sql: str, values: Mapping[str, Any] | None) -> Iterator[None]:
+    """Replace the range joins of `sql` with nested loop joins if one could lose NULLs.
+
+    In DuckDB 2.0.1, a semi IEJoin with a residual predicate besides its two inequalities
+    returns an arbitrary value for each NULL of its left input.
+    """
+    if not _SEMI_JOIN_PATTERN.search(sql):
+        yield
+        return
+    plan = cursor.execute(f"EXPLAIN (FORMAT JSON)\n{sql}", values).fetchall()[0][1]
+    if _has_residual_semi_iejoin(json.loads(plan)):
+        apply_settings(nested_loop_join_threshold=_NESTED_LOOP_THRESHOLD_MAX)
     try:
-        return execute()
+        yield
+    finally:
+        apply_settings(nested_loop_join_threshold=_NESTED_LOOP_THRESHOLD_DEFAULT)
+
+
+def submit_query(
+    cursor: Cursor, sql: str, values: Mapping[str, Any] | None, execute: Callable[[], ResultT]
+) -> ResultT:
+    """Call `execute`, which runs `sql`, and again with fewer rewrites if the plan is invalid."""
+    try:
+        with _preserve_nulls(cursor, sql, values):
+            return execute()
     except duckdb.InternalException:
-        with disable_optimizers(_OPTIONAL_REWRITES):
+        with disable_optimizers(_OPTIONAL_REWRITES), _preserve_nulls(cursor, sql, values):
             return execute()
 
 

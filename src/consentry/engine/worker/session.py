@@ -70,8 +70,11 @@ class Session:
         statement = f"CREATE TEMP TABLE {quote_identifier(name)} AS\n{sql}"
         values = database.select_parameters(sql, self._parameters)
         with database.preserve_limits(sql):
-            database.retry_internal_error(
-                lambda: self._cursor.execute(statement, values).fetchall()
+            database.submit_query(
+                self._cursor,
+                sql,
+                values,
+                lambda: self._cursor.execute(statement, values).fetchall(),
             )
         self._table_names.add(name)
 
