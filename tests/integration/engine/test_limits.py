@@ -1,6 +1,7 @@
 """A job past a limit is refused for good, and other requesters' jobs do not wait for it."""
 
 import asyncio
+import os
 import shutil
 
 import pytest
@@ -44,7 +45,8 @@ def write_numbers(owner):
 
 def list_job_files(escrow):
     directories = escrow.config.blob_directory, escrow.config.spill_directory
-    return [path for directory in directories for path in directory.rglob("*") if path.is_file()]
+    # Unlike `Path.rglob`, `os.walk` skips a directory that is deleted during the traversal.
+    return [name for directory in directories for *_, names in os.walk(directory) for name in names]
 
 
 def list_busy_workers(list_workers, role):
