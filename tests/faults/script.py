@@ -1,4 +1,4 @@
-"""Builds handwritten histories for the tests of the checker."""
+"""Builds scripted histories for the tests of the checker."""
 
 from tests.faults.checker.dataset import PooledTables
 from tests.faults.checker.history import History

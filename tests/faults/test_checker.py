@@ -1,4 +1,4 @@
-"""The checker on handwritten histories: a valid one, and one change for each kind of violation."""
+"""The checker on scripted histories: a valid one, and one change for each kind of violation."""
 
 import subprocess
 import sys

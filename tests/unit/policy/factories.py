@@ -1,4 +1,4 @@
-"""Builds contracts with a handwritten plan, so that these tests need no DuckDB."""
+"""Builds contracts with a fixed plan, so that these tests need no DuckDB."""
 
 from msgspec.structs import replace
 
