@@ -103,7 +103,7 @@ Mean seconds in the first wave of 44eca83, with faults:
 | Medium | 1.0 | 0.4 | 4.0 | 16.8 | 2.5 |
 | Large | 1.1 | 0.4 | 3.1 | 32.5 | 1.7 |
 
-The small p99 is the time in which the slowest host of the largest bank finishes its small scans and estimates. Those take 42 to 70 CPU-seconds per host, and get about
+The small p99 is the time in which the slowest host of the largest bank finishes its small scans and estimates. Those take 42 to 71 CPU-seconds per host, and get about
 four of its eight cores. The rest goes to five node processes, the network and TLS. Lookups are the largest part of the scans, at 20 to 40 ms per million rows.
 
 Without faults, the three waves had p99s of 20.7, 20.8 and 20.1 s (small), 42, 45 and 45 s (medium), and 50, 46 and 50 s (large). Their slowest single revocations took 0.31, 1.8 and 0.57 s.
@@ -124,6 +124,6 @@ tasks then waited about 13,000 s a wave for memory. The owners still scan for ev
 
 - Another host was lost, during or just after the last steady pass without faults. The cause is again unknown. A restart then waited ten minutes for it, and all hosts were loaded anew.
   For lack of time, 0.3.0's joins were therefore not repeated.
-- 24 other busy machines were in the cluster during the three waves with faults, most of the first two steady passes, and the later joins.
+- 24 other busy machines were in the cluster during the three waves with faults, part of the first two steady passes, and the later joins.
 - The CPU time of the largest bank's nodes, from which `report` computes a floor, halves after the first wave although the hosts stay saturated. It probably omits
   workers that have exited. Only the floors of the links are quoted.
