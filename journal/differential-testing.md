@@ -202,7 +202,7 @@ One query had other rows: statistics turn `TRY((x + y) % 7 < 8)` into true, alth
 
 ## The fifth run
 
-100,800 new queries on 002f28f: 4 differed, and none returned a wrong row.
+About 99,700 new queries on 002f28f: 4 differed, and none returned a wrong row.
 
 | Seed | Cause | Outcome |
 |---|---|---|
@@ -218,7 +218,7 @@ That is open. A retry in the written order would repeat every failing join, and 
 
 ## The sixth run
 
-100,800 new queries on 44eca83: 2 differed, and neither was a fault of the product. In both, a `UNION` kept one of the
+About 100,600 new queries on 44eca83: 2 differed, and neither was a fault of the product. In both, a `UNION` kept one of the
 equal literals `to_days(30)` and `INTERVAL 1 MONTH`, and SQL allows either. The checker's second pass gave each interval
 one spelling in the tables, but not in the query. It now does both, and still requires identical results.
 
