@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import io
 import itertools
-import os
 from collections.abc import AsyncIterator, Iterator, Sequence
 
 from consentry.engine.interface import Scan
+from consentry.engine.linux import duplicate_file
 from consentry.engine.messages import BucketSegment, SegmentFile, group_by_bucket
 from consentry.engine.scanners import Scanners
 from consentry.engine.transfer import Transfer
@@ -32,7 +31,7 @@ class BucketSpool:
 
     async def write_file(self, input_index: int, data: SegmentFile) -> None:
         if data.segments:
-            file = io.FileIO(os.dup(data.file.fileno()))
+            file = duplicate_file(data.file)
             located = zip(data.buckets, data.iter_segments(), strict=True)
             items = (BucketSegment(bucket, *location) for bucket, location in located)
             self._outputs.append(group_by_bucket(file, items))

@@ -17,6 +17,7 @@ from typing import Any
 
 import msgspec
 
+from consentry.engine.linux import duplicate_file
 from consentry.model.encoding import decode
 
 _HEADER = struct.Struct("<BQII")  # kind, call_id, descriptor count, body size
@@ -94,7 +95,7 @@ class Channel:
             if file.fileno() not in indexes:
                 indexes[file.fileno()] = len(files)
                 # Duplicated, because the caller may close `file` while the message is queued.
-                files.append(io.FileIO(os.dup(file.fileno())))
+                files.append(duplicate_file(file))
             return indexes[file.fileno()]
 
         body = msgspec.msgpack.encode(value, enc_hook=add_file)

@@ -4,6 +4,7 @@ import ctypes
 import io
 import os
 import signal
+import socket
 import struct
 import time
 from contextlib import suppress
@@ -27,6 +28,11 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 def create_memory_file(name: str) -> io.FileIO:
     return io.FileIO(_check_errno(libc.memfd_create(name.encode(), _MFD_CLOEXEC)), "r+")
+
+
+def duplicate_file(file: io.FileIO | socket.socket) -> io.FileIO:
+    """Return a descriptor of its own, which stays open when `file` is closed."""
+    return io.FileIO(os.dup(file.fileno()))
 
 
 def set_trim_threshold(byte_count: int) -> None:

@@ -15,6 +15,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from consentry.engine.config import DISK_RESERVE_BYTES, EngineConfig
+from consentry.engine.linux import duplicate_file
 from consentry.engine.messages import SegmentFile
 from consentry.engine.scan_tasks import ScanTask
 from consentry.model.encoding import compute_digest
@@ -81,13 +82,13 @@ class ScanCache:
             self._entries.discard(key)
         if self._entries.get(key) is not entry:
             return None
-        return replace(entry.data, file=_duplicate_file(entry.data.file))
+        return replace(entry.data, file=duplicate_file(entry.data.file))
 
     async def add_output(self, key: str, task: ScanTask, data: SegmentFile) -> None:
         if (checksum := await _compute_checksum(data.file)) is None:
             return
         loop, paths = asyncio.get_running_loop(), [part.path for part in task.scan.parts]
-        entry = _Entry(replace(data, file=_duplicate_file(data.file)), checksum, paths, loop.time())
+        entry = _Entry(replace(data, file=duplicate_file(data.file)), checksum, paths, loop.time())
         self._entries.put(key, entry, max(data.byte_count, _ENTRY_BYTES_MIN))
         self._timer = self._timer or loop.call_later(_SWEEP_INTERVAL_SECONDS, self._sweep_entries)
 
@@ -128,10 +129,6 @@ class ScanCache:
                 self._entries.discard(key)
 
 
-def _duplicate_file(file: io.FileIO) -> io.FileIO:
-    return io.FileIO(os.dup(file.fileno()))
-
-
 def _close_entry(entry: _Entry) -> None:
     """Closing frees the file's pages, which takes time."""
     asyncio.get_running_loop().run_in_executor(None, entry.data.file.close)
@@ -149,6 +146,6 @@ async def _compute_checksum(file: io.FileIO) -> bytes | None:
         return hasher.digest()
 
     try:
-        return await asyncio.to_thread(hash_file, _duplicate_file(file))
+        return await asyncio.to_thread(hash_file, duplicate_file(file))
     except OSError:
         return None

@@ -30,10 +30,12 @@ def list_content_keys(scan: Scan, values: Mapping[str, Any]) -> list[str]:
         return [""] * len(scan.parts)
     condition = " AND ".join(f"({term})" for term in sorted(terms)) or "true"
     proofs = prove_filter(f"SELECT count(*) FROM {_SOURCE} WHERE {condition}", scan, values)
+    # An unproved term that is not one of `terms` could stand for any of them.
     return [
-        _compute_key(sql, terms.difference(item.unproved_terms) if is_known else frozenset())
+        _compute_key(sql, terms.difference(item.unproved_terms))
+        if terms.issuperset(item.unproved_terms)
+        else _compute_key(sql, frozenset())
         for item in proofs
-        for is_known in [terms.issuperset(item.unproved_terms) or not terms]
     ]
 
 
