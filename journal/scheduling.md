@@ -122,3 +122,14 @@ Stripes are equal, so the slowest host ended every run: in one wave a host was i
 
 The third row released no more bytes than the others. The second gained nothing by itself, and stays only because the third was measured with it. The stripes of a run in
 stages do not move, since five escrow nodes would have to agree on the new replica.
+
+## Smaller changes, not measured by themselves
+
+Each followed from a profile of the largest bank's host, and landed with the scan cache.
+
+- A node remembers valid signatures by key, message and signature. Permits took 8% of its samples, and still took 6.5% afterwards, since most permit sets reach a node only once.
+  The roster and the ledger are consulted for every request as before.
+- The supervisor lists a worker's spill files only after its first 0.5 s. Its checks took 7% of the samples.
+- A scanner keeps 256 MiB of freed heap, and stays alive up to 640 MiB instead of 512. Bulk scans still faulted in 10 MB or more per part afterwards.
+
+The rule that moves a starved bulk stream to the other pool has no test. It applies only once a late output arrives, and then to the stream's later tasks.
