@@ -1,0 +1,113 @@
+"""Writes an alliance with archives, holds, saved steps and retained cells, for later releases.
+
+`python -m tests.integration.formats.stored_alliance tests/integration/formats/<release>.tar.xz`
+The file contains the keys and tokens of that alliance, which exists only in this test.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+from unittest import mock
+
+from consentry.devtools.alliance import LocalAlliance
+from consentry.devtools.health import wait_for_nodes
+from consentry.devtools.preparation import DEFAULT_POLICY
+from consentry.devtools.processes import wait_until
+from consentry.node.backup import copy_node_directory
+from tests.integration.formats.stored_member import BANK, CONTRACT, PAYMENTS
+
+HELD_BANK = "bank_02"
+SAVING_CONTRACT = {**CONTRACT, "escrows": [BANK], "valid_for": "7d"}
+RETAINING_CONTRACT = {
+    **SAVING_CONTRACT,
+    "title": "Retained",
+    "sql": "FROM bank_01.fees ORDER BY paid_on",
+    "reuse": None,
+}
+RETENTION = {
+    "table": "fees",
+    "columns": ["*"],
+    "escrows": ["*"],
+    "purposes": ["*"],
+    "retention": "7d",
+}
+OPTIONS = {
+    "bank_count": 2,
+    "nodes_per_bank": 3,
+    "synthetic_row_count": 0,
+    "policy": {**DEFAULT_POLICY, "retained_inputs": [RETENTION]},
+    "hosts": ["127.0.0.1"],
+    "base_port": 14040,  # The stored rosters name the ports, so they are outside `AUTOMATIC_PORTS`.
+    "node_memory_bytes": 1 << 30,
+    "node_thread_count": 2,
+    "node_job_count": 2,
+}
+
+
+def shift_node_clocks(offset_seconds):
+    """Return a context in which new processes have a shifted wall clock."""
+    command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
+    return mock.patch.dict(
+        os.environ,
+        LD_PRELOAD=subprocess.check_output(command, text=True).strip(),
+        FAKETIME=f"{offset_seconds:+.0f}",
+        FAKETIME_DONT_FAKE_MONOTONIC="1",
+        FAKETIME_DISABLE_SHM="1",
+    )
+
+
+def restore_member(alliance, bank):
+    nodes = [node for node in alliance.nodes if node.member == bank]
+    for node in nodes:
+        alliance.kill_node(bank, node.index)
+        copy_node_directory(Path(node.data_directory), alliance.directory / "backup")
+        shutil.rmtree(node.data_directory)
+        (alliance.directory / "backup").rename(node.data_directory)
+    nodes = alliance._launch([(bank, node.index) for node in nodes])
+    wait_for_nodes(alliance.directory, nodes, ["recovering"], 60)
+    time.sleep(3)  # The nodes must have asked each other for their state.
+    alliance.connect(bank, "admin").end_recovery_wait("restored")
+    alliance.start()
+
+
+def has_archived(node):
+    return "deleted archived rows" in Path(node.data_directory, "node.log").read_text()
+
+
+def write_alliance(path):
+    with tempfile.TemporaryDirectory() as directory, LocalAlliance(directory) as alliance:
+        with shift_node_clocks(-45 * 86400):  # The certificates must be valid on that day too.
+            code = f"from {LocalAlliance.__module__} import LocalAlliance as A; "
+            subprocess.check_call(
+                [sys.executable, "-c", f"{code}A.create({directory!r}, **{OPTIONS!r})"]
+            )
+        for table in ("payments", "fees"):
+            alliance.connect(BANK, "admin").load_table(table, PAYMENTS, idempotency_key=table)
+        contract = {**SAVING_CONTRACT, "title": "Archived", "reuse": None}
+        alliance.connect(BANK).submit(contract, idempotency_key="archived").fetch_result(60)
+        alliance.connect(BANK, "officer").revoke(purpose="research", in_advance=True)
+        alliance.stop()
+        alliance.start()
+        wait_until(lambda: all(map(has_archived, alliance.nodes[:3])), 120, lambda: "archiving")
+
+        restore_member(alliance, BANK)
+        alliance.connect(BANK, "officer").end_hold()
+        for contract in (SAVING_CONTRACT, RETAINING_CONTRACT):
+            alliance.connect(BANK).submit(contract).fetch_result(60)
+        officer = alliance.connect(BANK, "officer")
+        wait_until(lambda: len({h.kind for h in officer.list_holdings()}) == 3, 60, lambda: "cells")
+        restore_member(alliance, HELD_BANK)
+        alliance.close_clients()
+        for node in alliance.nodes:
+            alliance.kill_node(node.member, node.index)
+        with tarfile.open(path, "w:xz") as archive:
+            archive.add(directory, ".", filter=lambda e: None if e.name.endswith(".log") else e)
+
+
+if __name__ == "__main__":
+    write_alliance(sys.argv[1])

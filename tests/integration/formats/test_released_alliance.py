@@ -1,0 +1,89 @@
+"""Starts the alliance that release 0.4.0 wrote, with its clocks at an hour after that."""
+
+import shutil
+import ssl
+import tarfile
+import time
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+import consentry
+from consentry.devtools.alliance import LocalAlliance
+from tests.integration.formats.stored_alliance import (
+    HELD_BANK,
+    RETAINING_CONTRACT,
+    SAVING_CONTRACT,
+    shift_node_clocks,
+)
+from tests.integration.formats.stored_member import BANK, PAYMENTS
+
+pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="faketime is not installed")
+
+X509_V_FLAG_NO_CHECK_TIME = 0x200000
+
+
+@pytest.fixture(scope="module")
+def stored_alliance(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("alliance")
+    with tarfile.open(Path(__file__).with_name("0.4.0.tar.xz")) as archive:
+        archive.extractall(directory)
+        written_at = max(entry.mtime for entry in archive)
+    load_verify_locations = ssl.SSLContext.load_verify_locations
+
+    def load_without_expiry(context, *arguments, **options):
+        # This process has the real time, at which the stored certificates may have expired.
+        context.verify_flags |= X509_V_FLAG_NO_CHECK_TIME
+        load_verify_locations(context, *arguments, **options)
+
+    with (
+        mock.patch.object(ssl.SSLContext, "load_verify_locations", load_without_expiry),
+        LocalAlliance(directory) as alliance,
+    ):
+        with shift_node_clocks(written_at + 3600 - time.time()):
+            alliance.start()
+        yield alliance
+
+
+def test_holdings_are_listed(stored_alliance):
+    holdings = stored_alliance.connect(BANK, "officer").list_holdings()
+    assert {holding.kind for holding in holdings} == {"result", "intermediate", "retained_input"}
+
+
+def test_stored_results_are_delivered(stored_alliance):
+    runs = {run.status.title: run for run in stored_alliance.connect(BANK).list_runs()}
+    assert list(runs) == ["Retained", "Payments", "Archived"]
+    for title in ("Retained", "Payments"):
+        assert runs[title].fetch_result(60).to_pylist() == PAYMENTS.to_pylist()
+
+
+def test_archived_records_are_found(stored_alliance):
+    *_, archived_run = stored_alliance.connect(BANK).list_runs()
+    records = stored_alliance.connect(BANK, "auditor").iter_audit_records()
+    kinds = {record.kind for record in records if record.contract_id == archived_run.contract_id}
+    assert {"approval", "permit", "release", "delivery"} <= kinds
+
+
+def test_revocation_and_idempotency_keys_still_bind(stored_alliance):
+    with pytest.raises(consentry.RefusedError, match="revoked"):
+        stored_alliance.connect(BANK).submit(
+            {**SAVING_CONTRACT, "purpose": "research"}
+        ).fetch_result(60)
+    admin = stored_alliance.connect(BANK, "admin")
+    assert admin.load_table("fees", PAYMENTS, idempotency_key="fees").row_count == len(PAYMENTS)
+
+
+@pytest.mark.parametrize("contract", [SAVING_CONTRACT, RETAINING_CONTRACT], ids=["step", "cells"])
+def test_new_run_has_the_stored_rows(stored_alliance, contract):
+    result = stored_alliance.connect(BANK).submit(contract).fetch_result(60)
+    assert result.to_pylist() == PAYMENTS.to_pylist()
+
+
+def test_holds_keep_their_state(stored_alliance):
+    assert not stored_alliance.connect(BANK, "officer").get_hold().is_held
+    officer = stored_alliance.connect(HELD_BANK, "officer")
+    assert officer.get_hold().is_held
+    officer.end_hold()
+    result = stored_alliance.connect(HELD_BANK).submit(RETAINING_CONTRACT).fetch_result(60)
+    assert result.to_pylist() == PAYMENTS.to_pylist()
