@@ -38,6 +38,9 @@ class Plans:
                     f"exceeds the contract's flows: {excess}. Submit a new contract; if this one "
                     "is new, check that all members run the same version"
                 )
+            names = plan.checked_parameters
+            if checked := tuple(p for p in contract.parameters if p.name.lower() in names):
+                await self._resources.engine.check_parameter_values(contract.computation, checked)
             contained = ContainedPlan(plan, compute_digest(plan))
             self._cache.put(contract_id, contained)
         return contained

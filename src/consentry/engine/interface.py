@@ -385,6 +385,11 @@ class Engine(Protocol):
     async def create_plan(self, request: PlanRequest) -> Plan:
         """Raises `InvalidContractError`. Memoized."""
 
+    async def check_parameter_values(
+        self, request: PlanRequest, parameters: tuple[Parameter, ...]
+    ) -> None:
+        """Raise `InvalidContractError` if these values invalidate the plan. Memoized."""
+
     async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
         """Return None if no candidate is usable."""
 

@@ -122,6 +122,11 @@ class WorkerEngine:
     async def create_plan(self, request: PlanRequest) -> Plan:
         return cast("Plan", await self._plan("create_plan", (request,), Plan))
 
+    async def check_parameter_values(
+        self, request: PlanRequest, parameters: tuple[Parameter, ...]
+    ) -> None:
+        await self._plan("check_parameter_values", (request, parameters), None)
+
     async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
         return cast("Plan | None", await self._plan("create_reuse_plan", (request,), Plan | None))
 

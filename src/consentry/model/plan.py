@@ -251,6 +251,8 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     local_joins: tuple[LocalJoin, ...] = ()
     key_suggestions: tuple[KeySuggestion, ...] = ()
     segment_filters: tuple[SegmentFilter, ...] = ()
+    # In lower case. The plan holds only for values that pass `Engine.check_parameter_values`.
+    checked_parameters: tuple[str, ...] = ()
 
     @property
     def proofs(self) -> list[Fragment]:

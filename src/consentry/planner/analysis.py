@@ -105,13 +105,21 @@ def _normalize_schema(table: TableSchema) -> TableSchema:
 
 def _check_steps_exist(request: PlanRequest, queries: Sequence[AnalyzedQuery]) -> None:
     relations = list_relations(query.root for query in queries)
-    if request.saved_steps and any(isinstance(query.root, Opaque) for query in queries):
+    if request.saved_steps and any(
+        isinstance(query.root, Opaque) and not query.bound.is_value_dependent for query in queries
+    ):
         raise InvalidContractError(
             "reuse.save: the plan of this query cannot be divided into steps; replace parameters "
             "that DuckDB evaluates while binding, as in round(x, $digits), by literals, and use "
             "neither COLLATE in a set operation nor an aggregate in USING KEY"
         )
     labels = {relation.label for relation in relations if isinstance(relation, Saved)}
+    labels.update(  # These are computed, but not saved
+        entry["key"].lower()
+        for query in queries
+        if query.bound.is_value_dependent
+        for entry in query.statement.root["cte_map"]["map"]
+    )
     for label in request.saved_steps:
         if label.lower() not in labels:
             raise InvalidContractError(

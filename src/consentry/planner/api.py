@@ -1,11 +1,12 @@
 """The planner's entry points. They share one DuckDB instance, so calls must not overlap."""
 
 from consentry.model.draft_checks import DraftChecks
-from consentry.model.plan import Column, PlanRequest, TableSchema
+from consentry.model.parameters import get_python_value
+from consentry.model.plan import Column, Parameter, PlanRequest, TableSchema
 from consentry.planner.analysis import analyze_request
-from consentry.planner.binding import report_sql_errors
+from consentry.planner.binding import check_bound_values, report_sql_errors
 from consentry.planner.constants import check_literals, run_checks
-from consentry.planner.database import SESSION_SQL
+from consentry.planner.database import SESSION_SQL, SqlError, evaluate_expression
 from consentry.planner.form_defects import find_form_defect
 from consentry.planner.planning import create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
@@ -16,6 +17,7 @@ from consentry.planner.validation import parse_select
 
 __all__ = [
     "SESSION_SQL",
+    "check_parameter_values",
     "check_postconditions",
     "create_plan",
     "create_reuse_plan",
@@ -47,6 +49,22 @@ def find_draft_checks(request: PlanRequest) -> DraftChecks:
         tuple(check for query in queries for check in check_literals(query, types)),
         any(node.get("class") == "STAR" or node.get("ref_type") == "NATURAL" for node in nodes),
     )
+
+
+def check_parameter_values(request: PlanRequest, parameters: tuple[Parameter, ...]) -> None:
+    """Raise `InvalidContractError` unless the plan holds for its `checked_parameters`."""
+    texts = {
+        item.name.lower(): evaluate_expression(
+            "CAST($value AS VARCHAR)", {"value": get_python_value(item)}
+        )
+        for item in parameters
+    }
+    for query in analyze_request(request):
+        with report_sql_errors(query.name, query.sql):
+            try:
+                check_bound_values(query.bound, texts)
+            except SqlError as error:  # Its position is not in the author's text
+                raise SqlError(str(error)) from None
 
 
 def warm_up() -> None:

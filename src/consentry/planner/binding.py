@@ -2,8 +2,8 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 
 from consentry.model.errors import InvalidContractError
@@ -24,14 +24,25 @@ from consentry.planner.database import (
 )
 from consentry.planner.expressions import UNKNOWN_TYPE_PREFIX, UnsupportedError
 from consentry.planner.lineage import demand_columns, trace_columns
-from consentry.planner.relations import Relation, get_readable_columns, list_relations, list_scans
+from consentry.planner.parameters import TEXT_SAMPLES
+from consentry.planner.relations import (
+    Opaque,
+    Relation,
+    get_readable_columns,
+    list_relations,
+    list_scans,
+)
 from consentry.planner.statements import ALLIANCE_SCHEMA, Statement, TableKey
 from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import check_bound_plan, get_position
+from consentry.planner.value_dependence import BindingForm
 
 PLAN_DEPTH_MAX = 500  # Tracing the origins of columns takes time quadratic in the depth
 
 _UNKNOWN_VALUE_MESSAGE = "parameters need to have a known value"
+_LITERAL_REQUIRED_MESSAGE = (
+    "DuckDB must know the value of a parameter to bind this; use a literal instead"
+)
 _EXCERPT_WIDTH = 60  # Characters on each side of an error's position
 
 
@@ -42,6 +53,16 @@ class BoundStatement:
     tables: list[TableSchema]  # One per table reference
     conjunct_counts: list[int]  # How often the binder emitted each conjunct
     plan: Json
+    form: BindingForm
+    is_value_dependent: bool  # `root` is opaque only because `plan` may not be the one that runs
+
+    @property
+    def checked_parameters(self) -> set[str]:
+        """The parameters whose values could invalidate `root`. See `check_bound_values`."""
+        nodes = (
+            () if isinstance(self.root, Opaque) else self.form.statement.parameters.argument_nodes
+        )
+        return {node["identifier"].lower() for node in nodes}
 
 
 @contextmanager
@@ -73,13 +94,10 @@ def bind_statement(
         if (owner, table) not in schemas:
             raise SqlError(f"unknown table {owner or ALLIANCE_SCHEMA}.{table}", get_position(node))
     tables = [schemas[key] for _, key in statement.reads]
-    read_tables = {
-        ("main", f"{READ_TABLE_PREFIX}{index}"): get_readable_columns(table)
-        for index, table in enumerate(tables)
-    }
     try:
-        with declare_tables(read_tables):
-            plan, columns, sample_sites = _bind_variants(statement, saved_labels)
+        with _declare_reads(tables):
+            form, plan, columns, sample_sites = _bind_variants(statement, saved_labels)
+            is_value_dependent = form.depends_on_probes()
     except SqlError as error:
         raise _locate_error(error, sql, schemas) from None
     check_bound_plan(plan)
@@ -92,10 +110,10 @@ def bind_statement(
         statement.parameters.check_samples_are_visible(sample_sites, markers)
         root = convert_plan(plan, tables)
     except UnsupportedError:
-        try:
-            root = convert_opaque_plan(plan, tables, [column.type for column in columns])
-        except UnsupportedError as error:
-            raise SqlError(f"cannot determine the columns that are read: {error}") from None
+        root = _convert_opaque(plan, tables, [column.type for column in columns])
+        is_value_dependent = False
+    if is_value_dependent:
+        root = _convert_opaque(plan, tables, root.types)
     _check_depth(root)
     _check_row_ids(statement, root)
     # DESCRIBE ran with NULL parameters, which can erase a type that the plan has.
@@ -104,33 +122,75 @@ def bind_statement(
         for column, type_name in zip(columns, root.types, strict=True)
     )
     conjunct_counts = [markers[f"{CONJUNCT_PREFIX}{i}"] for i in range(len(statement.conjuncts))]
-    return BoundStatement(root, columns, tables, conjunct_counts, plan)
+    return BoundStatement(root, columns, tables, conjunct_counts, plan, form, is_value_dependent)
+
+
+def check_bound_values(bound: BoundStatement, texts: Mapping[str, str]) -> None:
+    """Raise `SqlError` unless `bound` describes its statement under the values `texts`."""
+    if not (names := sorted(bound.checked_parameters)):
+        return
+    with _declare_reads(bound.tables):
+        if bound.form.depends_on_values(texts):
+            raise SqlError(
+                f"the type of an expression depends on the value of ${' or $'.join(names)}, but "
+                "flows do not depend on values; pass the whole argument as one parameter, or use "
+                "a literal"
+            )
+
+
+def _declare_reads(tables: Sequence[TableSchema]) -> AbstractContextManager[None]:
+    return declare_tables(
+        {
+            ("main", f"{READ_TABLE_PREFIX}{index}"): get_readable_columns(table)
+            for index, table in enumerate(tables)
+        }
+    )
+
+
+def _convert_opaque(plan: Json, tables: Sequence[TableSchema], types: Sequence[str]) -> Relation:
+    try:
+        return convert_opaque_plan(plan, tables, types)
+    except UnsupportedError as error:
+        raise SqlError(f"cannot determine the columns that are read: {error}") from None
 
 
 def _bind_variants(
     statement: Statement, saved_labels: Collection[str]
-) -> tuple[Json, tuple[Column, ...], list[Json]]:
-    """Return the plan, columns and sample sites of the most informative form that binds."""
+) -> tuple[BindingForm, Json, tuple[Column, ...], list[Json]]:
+    """Return the most informative form that binds, with its plan, columns and sample sites."""
+    failures = []
+    for text_sample in TEXT_SAMPLES if statement.parameters.argument_nodes else TEXT_SAMPLES[:1]:
+        try:
+            return _bind_with_sample(statement, saved_labels, text_sample)
+        except SqlError as error:
+            failures.append(error)
+    # An error that quotes a sample says nothing about the statement.
+    if len({str(failure) for failure in failures[-2:]}) > 1:
+        raise SqlError(_LITERAL_REQUIRED_MESSAGE)
+    raise failures[-1]
+
+
+def _bind_with_sample(
+    statement: Statement, saved_labels: Collection[str], text_sample: str
+) -> tuple[BindingForm, Json, tuple[Column, ...], list[Json]]:
     errors: list[SqlError] = []
     # A lateral outer join refuses a marked condition, and some calls refuse an unknown argument.
     # A select item with a marked sample does not match its GROUP BY key; without, it is opaque.
     for marks_conjuncts, marks_samples in ((True, True), (False, True), (False, False)):
         errors.clear()
-        for sample_sites in statement.parameters.iter_sample_sites():
-            sql = statement.format_for_binding(
-                saved_labels,
-                marks_conjuncts=marks_conjuncts,
-                sample_sites=sample_sites,
-                marks_samples=marks_samples,
+        for sites in statement.parameters.iter_sample_sites():
+            uses = statement.parameters.format_uses(
+                sites, is_for_binding=True, marks_samples=marks_samples, text_sample=text_sample
             )
+            form = BindingForm(statement, saved_labels, uses, marks_conjuncts)
             try:
-                return bind_query(sql), describe_query(sql), sample_sites
+                return form, bind_query(form.sql), describe_query(form.sql), sites
             except SqlError as error:
                 errors.append(error)
     for failure in errors:
         if _UNKNOWN_VALUE_MESSAGE not in str(failure):
             raise failure
-    raise SqlError("DuckDB must know the value of a parameter to bind this; use a literal instead")
+    raise SqlError(_LITERAL_REQUIRED_MESSAGE)
 
 
 def _check_depth(root: Relation) -> None:

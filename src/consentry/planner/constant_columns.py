@@ -1,13 +1,24 @@
 """Follows text from VALUES, list parameters and constant select items to the casts of it."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 
-from consentry.planner.expressions import Expression, get_column_indexes, has_template
+from consentry.planner.binding import BoundStatement
+from consentry.planner.bound_plans import convert_plan
+from consentry.planner.database import Json
+from consentry.planner.expressions import (
+    Expression,
+    UnsupportedError,
+    get_column_indexes,
+    has_template,
+)
+from consentry.planner.predicates import strip_casts
 from consentry.planner.relations import (
     Aggregate,
     Extend,
     Filter,
     Join,
+    Opaque,
     Project,
     Relation,
     Saved,
@@ -16,19 +27,43 @@ from consentry.planner.relations import (
     Values,
     list_relations,
 )
+from consentry.planner.syntax import iter_nodes, replace_nodes
+
+_IMPLICIT_CAST = "__implicit_cast"
 
 
-def iter_constant_column_casts(root: Relation) -> Iterator[tuple[Expression, Expression]]:
+def iter_constant_column_casts(bound: BoundStatement) -> Iterator[tuple[Expression, Expression]]:
     """Yield each constant text that reaches a cast through a column, with that cast.
 
-    A list stands for its items. Text behind a filter or a CASE may not reach the cast.
+    A cast that the binder added has the kind `function`. A list stands for its items. Text behind
+    a filter or a CASE may not reach the cast.
     """
+    # A cast that the binder adds has the position of its operand.
+    sql = bound.form.sql.encode()
+    implicit_casts = [
+        id(node)
+        for node in iter_nodes(bound.plan)
+        if node.get("qname", {}).get("path", [""])[-1] == "__cast"
+        and node["children"][0].get("return_type", {}).get("id") == "VARCHAR"
+        and node["children"][0]["expression_class"] == "BOUND_REF"
+        and node["query_location"] < len(sql)
+        and not sql.startswith((b"CAST(", b"TRY_CAST("), node["query_location"])
+    ]
+    root = bound.root
+    if implicit_casts or isinstance(root, Opaque):
+        plan = replace_nodes(bound.plan, dict.fromkeys(implicit_casts, _mark_implicit_cast))
+        with suppress(UnsupportedError):
+            root = convert_plan(plan, bound.tables)
     for relation in list_relations([root]):
         for cast in _iter_casts(_get_expressions(relation)):
             (operand,) = cast.children
             if operand.kind == "column" and operand.type == "VARCHAR":
                 for text in _iter_constants(relation.inputs, operand, set()):
                     yield text, cast
+
+
+def _mark_implicit_cast(node: Json) -> Json:
+    return node | {"qname": {"path": [_IMPLICIT_CAST]}}
 
 
 def _get_expressions(relation: Relation) -> tuple[Expression, ...]:
@@ -46,7 +81,7 @@ def _get_expressions(relation: Relation) -> tuple[Expression, ...]:
 
 def _iter_casts(expressions: tuple[Expression, ...]) -> Iterator[Expression]:
     for expression in expressions:
-        if expression.kind == "cast":
+        if expression.kind == "cast" or expression.name == _IMPLICIT_CAST:
             yield expression
         if (expression.kind, expression.name) not in (("operator", "CASE"), ("operator", "TRY")):
             yield from _iter_casts(expression.children)
@@ -58,6 +93,11 @@ def _iter_constants(
     """Yield the constant values of `expression`, which reads the columns of `inputs`."""
     if has_template(expression, "unnest({})"):
         yield from _iter_constants(inputs, expression.children[0], visited)
+    elif (expression.kind, expression.name) == ("aggregate", "first"):  # Of a scalar subquery
+        yield from _iter_constants(inputs, expression.children[0].children[0], visited)
+    elif expression.name == "CASE" and strip_casts(expression.children[1]).name == "error":
+        # A scalar subquery's value follows the test of its row count.
+        yield from _iter_constants(inputs, expression.children[-1], visited)
     elif expression.kind == "column":
         index = expression.index
         for relation in inputs:

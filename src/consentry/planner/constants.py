@@ -62,8 +62,9 @@ _GUARD_COUNT_MAX = 8  # Per operator; keeps the cost of a long one linear
 def check_literals(query: AnalyzedQuery, parameter_types: Mapping[str, str]) -> list[ConstantCheck]:
     """Run the checks of `query` that need no parameter, and return the others."""
     collector = _Collector(query.name, parameter_types)
-    for text, cast in iter_constant_column_casts(query.bound.root):
-        collector.add_conversion(text, cast.type, True, _Context(may_fail=cast.name != "CAST"))
+    for text, cast in iter_constant_column_casts(query.bound):
+        context = _Context(may_fail=cast.name == "TRY_CAST")
+        collector.add_conversion(text, cast.type, cast.kind == "cast", context)
     checks = collector.collect(query.statement.root, query.bound.plan)
     run_checks([check for check in checks if not check.parameter_names], ())
     return [check for check in checks if check.parameter_names]

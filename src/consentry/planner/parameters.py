@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property, partial
 
+from consentry.model.sql import quote_literal
 from consentry.planner.bound_expressions import PARAMETER_SUFFIX
 from consentry.planner.database import RESERVED_PREFIX, Json, SqlError
 from consentry.planner.expressions import NULL_TYPE, UnsupportedError
@@ -15,7 +16,9 @@ from consentry.planner.syntax import (
 )
 from consentry.planner.validation import get_position
 
-_SAMPLE_PREFIX = f"{RESERVED_PREFIX}_sample_"
+SAMPLE_PREFIX = f"{RESERVED_PREFIX}_sample_"
+# The first is valid as a date, a format or a pattern, and the others as the options of a pattern.
+TEXT_SAMPLES = ("2000-01-01", "i", "c")
 
 
 class ParameterUses:
@@ -72,30 +75,63 @@ class ParameterUses:
             if not is_null and self._get_marker(node) not in markers:
                 raise UnsupportedError(f"the binder evaluated ${node['identifier']}")
 
-    def create_replacements(
-        self, sample_sites: Sequence[Json], *, is_for_binding: bool, marks_samples: bool = True
-    ) -> Replacements:
+    def format_uses(
+        self,
+        sample_sites: Sequence[Json],
+        *,
+        is_for_binding: bool,
+        marks_samples: bool = True,
+        text_sample: str = TEXT_SAMPLES[0],
+    ) -> list[str]:
+        """Return the SQL of each of `nodes`."""
         sample_ids = set(map(id, sample_sites))
-        replacements: Replacements = {}
+        uses = []
         for node in self.nodes:
-            name = node["identifier"].lower()
-            type_name = self._types[name]
+            name, type_name = node["identifier"].lower(), self.get_type(node)
             if type_name == NULL_TYPE:
                 sql = "NULL"
             elif id(node) in sample_ids:
                 marker = self._get_marker(node) if marks_samples else name
-                value = f"coalesce('{_get_sample_text(type_name)}', '{marker}')"
-                sql = f"CAST({value} AS {type_name})"
-            elif type_name == "VARCHAR" and id(node) in self._coercion_contexts:
+                text = text_sample if type_name == "VARCHAR" else list_sample_texts(type_name)[0]
+                sql = f"CAST(coalesce('{text}', '{marker}') AS {type_name})"
+            elif self._is_coerced(node):
                 suffix = f"{PARAMETER_SUFFIX}{self._coercion_contexts[id(node)]}"
                 sql = f"${name}{suffix if is_for_binding else ''}"
             else:
                 sql = f"CAST(${name} AS {type_name})"
-            replacements[id(node)] = partial(_replace_expression, parse_expression(sql))
-        return replacements
+            uses.append(sql)
+        return uses
+
+    def format_value(self, node: Json, text: str) -> str:
+        """Return the constant that DuckDB binds for `node`, given the `text` of its value."""
+        literal = quote_literal(text)
+        return literal if self._is_coerced(node) else f"CAST({literal} AS {self.get_type(node)})"
+
+    def create_replacements(self, uses: Sequence[str]) -> Replacements:
+        return {
+            id(node): partial(_replace_expression, parse_expression(sql))
+            for node, sql in zip(self.nodes, uses, strict=True)
+        }
+
+    def get_type(self, node: Json) -> str:
+        return self._types[node["identifier"].lower()]
+
+    @cached_property
+    def argument_nodes(self) -> list[Json]:
+        """The uses that can reach a function's argument, directly or through a select alias."""
+        enclosing = iter_nodes(self._root if self.nodes else (), _can_be_argument)
+        return [
+            parameter
+            for node in filter(_can_be_argument, enclosing)
+            for parameter in _find_parameters(node)
+            if self.get_type(parameter) != NULL_TYPE
+        ]
+
+    def _is_coerced(self, node: Json) -> bool:
+        return self.get_type(node) == "VARCHAR" and id(node) in self._coercion_contexts
 
     def _get_marker(self, node: Json) -> str:
-        return f"{_SAMPLE_PREFIX}{node['query_location']}"
+        return f"{SAMPLE_PREFIX}{node['query_location']}"
 
     @cached_property
     def _table_function_sites(self) -> list[Json]:
@@ -141,12 +177,27 @@ def _get_operands(node: Json) -> list[Json]:
     return []
 
 
-def _get_sample_text(type_name: str) -> str:
+def _can_be_argument(node: Json) -> bool:
+    """Return whether the binder may pass `node`, or a part of it, to a function."""
+    return "class" in node and (bool(node["alias"]) or not _is_logical_operator(node))
+
+
+def _is_logical_operator(node: Json) -> bool:
+    """Return whether the types of its operands alone determine how `node` binds."""
+    classes = ("PARAMETER", "COMPARISON", "BETWEEN", "CONJUNCTION", "CAST", "CASE", "SUBQUERY")
+    types = ("COMPARE_IN", "COMPARE_NOT_IN", "OPERATOR_NOT", "OPERATOR_IS_NULL")
+    return node["class"] in classes or node["type"] in types
+
+
+def list_sample_texts(type_name: str) -> tuple[str, str]:
+    """Return the texts of two values of a parameter's type."""
     if type_name.endswith("[]"):
-        return "[]"
-    if type_name.startswith(("DATE", "TIMESTAMP", "VARCHAR")):
-        return "2000-01-01"
-    return "0" if type_name.startswith("DECIMAL") else "1"
+        return "[]", f"[{list_sample_texts(type_name.removesuffix('[]'))[1]}]"
+    if type_name.startswith(("DATE", "TIMESTAMP")):
+        return "2000-01-01", "2001-02-03"
+    if type_name == "VARCHAR":
+        return TEXT_SAMPLES[:2]
+    return ("0", "1") if type_name.startswith("DECIMAL") else ("1", "0")
 
 
 def _replace_expression(replacement: Json, node: Json) -> Json:

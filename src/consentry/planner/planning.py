@@ -90,6 +90,8 @@ def create_plan(request: PlanRequest) -> Plan:
 
 def _create_reduced_plan(planner: "Planner", request: PlanRequest) -> Plan:
     plan = planner.assemble_plan(planner.aggregated_drafts)
+    names = {name for draft in planner.drafts for name in draft.query.bound.checked_parameters}
+    plan = structs.replace(plan, checked_parameters=tuple(sorted(names)))
     outputs = {draft.root: len(draft.query.bound.columns) for draft in planner.drafts}
     checks = [check for draft in planner.drafts for check in draft.checks]
     return reduce_fragments(

@@ -67,18 +67,15 @@ class Statement:
     def format_for_binding(
         self,
         saved_labels: Collection[str],
+        parameter_uses: Sequence[str],
         *,
         marks_conjuncts: bool,
-        sample_sites: Sequence[Json],
-        marks_samples: bool,
     ) -> str:
         """Return SQL whose bound plan identifies each table reference, conjunct and saved CTE.
 
-        Where DuckDB must know a parameter's value to bind, `sample_sites` lists its uses.
+        `parameter_uses` has the SQL of each of `parameters.nodes`.
         """
-        replacements = self.parameters.create_replacements(
-            sample_sites, is_for_binding=True, marks_samples=marks_samples
-        )
+        replacements = self.parameters.create_replacements(parameter_uses)
         for index, (node, _) in enumerate(self.reads):
             table = parse_table_reference("placeholder") | {
                 "table_name": f"{READ_TABLE_PREFIX}{index}",
@@ -104,7 +101,8 @@ class Statement:
 
         `step_queries` replaces CTEs by label. With `output_label`, the output is that CTE.
         """
-        replacements = self.parameters.create_replacements((), is_for_binding=False)
+        uses = self.parameters.format_uses((), is_for_binding=False)
+        replacements = self.parameters.create_replacements(uses)
         for (node, _), sql in zip(self.reads, read_queries, strict=True):
             replacements[id(node)] = partial(_replace_table, parse_table_reference(f"({sql})"))
         for index in removed_conjuncts:

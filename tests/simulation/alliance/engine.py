@@ -253,6 +253,9 @@ class FakeEngine:
     async def create_plan(self, request):
         return planner.create_plan(request)
 
+    async def check_parameter_values(self, request, parameters):
+        planner.check_parameter_values(request, parameters)
+
     async def create_reuse_plan(self, request):
         await self._machine.world.sleep_in_worker()
         return planner.create_reuse_plan(request)

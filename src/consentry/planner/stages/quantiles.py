@@ -10,6 +10,7 @@ from decimal import Decimal
 
 import msgspec
 
+from consentry.planner.database import RESERVED_PREFIX
 from consentry.planner.decomposition import ROW_COUNT, is_distinct_call
 from consentry.planner.expressions import (
     INTEGER_TYPES,
@@ -18,6 +19,7 @@ from consentry.planner.expressions import (
     Expression,
     create_generated,
     create_list_clause,
+    iter_subexpressions,
     shift_columns,
 )
 from consentry.planner.relations import Aggregate, Filter, Join, JoinKind, Project, Relation, Window
@@ -78,6 +80,12 @@ def expand_quantiles(aggregate: Aggregate) -> Relation:
 def _list_quantiles(call: Expression) -> list[_Quantile]:
     """Return what `call` computes, if it is an ascending quantile of a numeric column."""
     if call.name not in ("median", "quantile_cont", "quantile_disc") or is_distinct_call(call):
+        return []
+    # The bind data would hold the sample value of a parameter, whose marker is opaque.
+    if any(
+        part.kind == "opaque" and RESERVED_PREFIX in part.detail
+        for part in iter_subexpressions(call)
+    ):
         return []
     argument, data = get_arguments(call)[0], msgspec.json.decode(call.detail or "{}")
     is_numeric = argument.type in (*INTEGER_TYPES, "FLOAT", "DOUBLE") or (

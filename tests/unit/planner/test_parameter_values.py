@@ -1,0 +1,147 @@
+"""A plan, which is derived without the values of parameters, describes the statement that runs."""
+
+import datetime
+from decimal import Decimal
+
+import pytest
+
+from consentry.model.errors import InvalidContractError
+from consentry.model.parameters import create_parameters
+from consentry.planner import api
+from tests.unit.planner.stage_execution import plan_stages
+from tests.unit.planner.test_constants import check_draft
+
+PAYMENTS = "FROM alliance.payments"
+PART = "date_part($unit, DATE '2020-01-01')"
+VALUES = {
+    "unit": "year",
+    "path": "$[*]",
+    "n": 2,
+    "text": "ca",
+    "empty": "",
+    "quoted": "it's ü \\ $n",
+    "since": "2027-01-05",
+    "day": datetime.date(2027, 1, 5),
+    "ids": [1, 2, None],
+    "kinds": ["card", "a, 'b'", "NULL"],
+    "rate": Decimal("0.25"),
+    "format": "%Y",
+    "options": "i",
+    "nothing": None,
+    "none": [],
+}
+
+
+def check_values(alliance, sql, values=VALUES):
+    request = alliance.create_request(sql, values)
+    names = api.create_plan(request).checked_parameters
+    api.check_parameter_values(request, create_parameters({name: values[name] for name in names}))
+
+
+@pytest.mark.parametrize("call", ["quantile_cont(id, $q)", "quantile_disc(id, [$q, 0.5])"])
+@pytest.mark.parametrize("fraction", [0.5, Decimal("0.95")])
+def test_stages_do_not_use_the_sample_of_a_fraction(alliance, call, fraction):
+    request = alliance.create_request(f"SELECT {call} {PAYMENTS}", {"q": fraction})
+    assert plan_stages(request, api.create_plan(request), lambda _: 1 << 32) is None
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT if(typeof({PART}) = 'DOUBLE', 0, id), sum(amount) {PAYMENTS} GROUP BY 1",
+        f"SELECT if(can_cast_implicitly({PART}, id), id, 0), sum(amount) {PAYMENTS} GROUP BY 1",
+        f"SELECT cast_to_type(id, {PART}) // 2, sum(amount) {PAYMENTS} GROUP BY 1",
+        f"SELECT typeof(part), sum(amount) {PAYMENTS}, (SELECT {PART} AS part) GROUP BY 1",
+        f"SELECT $unit AS u, typeof(date_part(u, DATE '2020-01-01')), sum(amount) {PAYMENTS}",
+        f"SELECT greatest(0, $n) AS digits, round(sum(amount), digits) {PAYMENTS}",
+        f"SELECT date_part($unit, paid_at) // 6, sum(amount) {PAYMENTS} GROUP BY 1",
+        f"SELECT to_json([src, dst]) ->> $path, sum(amount) {PAYMENTS} GROUP BY 1",
+        f"SELECT to_json([src, dst]) -> $path, sum(amount) {PAYMENTS} GROUP BY 1",
+    ],
+)
+def test_statement_whose_types_depend_on_values_has_the_conservative_plan(alliance, sql):
+    plan = alliance.plan(sql, VALUES)
+    assert all("output" in usage.uses for usage in plan.column_usage)
+    assert (plan.queries[0].measured_sql, plan.queries[0].group_size_sql) == (None, None)
+    assert alliance.assert_matches_pooled(plan, sql, VALUES) > 0
+
+
+def test_step_whose_type_depends_on_a_value_is_computed_without_saving(alliance):
+    sql = (
+        f"WITH timed AS (SELECT date_part($unit, paid_at) AS part {PAYMENTS}) "
+        "SELECT part // 6, count(*) FROM timed GROUP BY 1"
+    )
+    plan = alliance.plan(sql, {"unit": "hour"}, save=["timed"])
+    assert alliance.assert_matches_pooled(plan, sql, {"unit": "hour"}) == 4
+    assert plan.steps == ()
+
+
+def test_value_that_changes_a_type_is_refused_if_no_probe_does(alliance):
+    sql = (
+        "SELECT if(typeof('[1]' ->> if($n = 4711, '$[*]', '$')) = 'VARCHAR', 0, id), sum(amount) "
+        f"{PAYMENTS} GROUP BY 1"
+    )
+    check_values(alliance, sql, {"n": 5})
+    with pytest.raises(InvalidContractError, match=r"depends on the value of \$n"):
+        check_values(alliance, sql, {"n": 4711})
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "src IN $ids OR kind IN $kinds OR src IN $none",
+        "kind = ANY($kinds)",
+        "kind LIKE $text || '%' OR memo = lower($quoted)",
+        "regexp_matches(kind, $text, $options)",
+        "date_diff('day', $since::DATE, paid_at::DATE) > $n",
+        "date_trunc($unit, paid_at) < $day + to_days($n)",
+        "strftime(paid_at, $format) = '2027'",
+        "amount * $rate > $n + 1 OR abs($nothing) = 1",
+        "nullif($empty, '') IS NULL OR lower(kind) = lower(nullif($empty, ''))",
+        "coalesce(amount > nullif($n, 2), true)",
+        "if(paid_at >= $since, true, false)",
+        "src IN (SELECT * FROM range($n))",
+        "src IN (SELECT unnest($ids) LIMIT $n + 1)",
+        "substr(memo, $n, $n) = 'em' AND round(amount::DOUBLE, $n) > 0",
+    ],
+)
+def test_ordinary_arguments_keep_the_narrow_plan(alliance, condition):
+    sql = f"SELECT id {PAYMENTS} WHERE dst > 1 AND ({condition})"
+    plan = alliance.plan(sql, VALUES)
+    assert "dst > 1" in plan.fragments[0].row_filter
+    assert alliance.assert_matches_pooled(plan, sql, VALUES) > 0
+    check_values(alliance, sql)
+
+
+def test_options_of_a_pattern_can_be_a_parameter(alliance):
+    sql = f"SELECT id {PAYMENTS} WHERE regexp_matches(upper(kind), $text, $options)"
+    assert alliance.assert_matches_pooled(alliance.plan(sql, VALUES), sql, VALUES) > 0
+
+
+def test_error_about_a_sample_asks_for_a_literal(alliance):
+    with pytest.raises(InvalidContractError, match="use a literal"):
+        alliance.plan("SELECT list_aggregate(tags, $name) FROM alliance.accounts", {"name": "sum"})
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "WITH s AS (SELECT $p AS v) SELECT id FROM alliance.t, s WHERE {} = s.v",
+        "SELECT id FROM alliance.t JOIN (VALUES ($p)) s(v) ON t.{} = s.v",
+        "SELECT id FROM alliance.t WHERE {} = (SELECT $p)",
+        "WITH s AS (SELECT $p AS v) SELECT id FROM alliance.t WHERE {} = (SELECT v FROM s)",
+        "WITH s AS (SELECT $p AS v) SELECT round(amount, $n) FROM alliance.t, s WHERE {} = s.v",
+    ],
+)
+@pytest.mark.parametrize(
+    ("column", "exact", "inexact"),
+    [("id", "2", "1.5"), ("amount", "1.5", "1.505"), ("day", "2026-12-15", "2026-12-15 10:00")],
+)
+def test_text_from_a_subquery_is_not_rounded(sql, column, exact, inexact):
+    check_draft(sql.format(column), p=exact, n=1)
+    with pytest.raises(InvalidContractError, match=r"would be rounded|would lose precision"):
+        check_draft(sql.format(column), p=inexact, n=1)
+
+
+def test_written_cast_of_text_from_a_subquery_may_round():
+    check_draft("SELECT id FROM alliance.t, (SELECT $p AS v) WHERE id = v::INTEGER", p="1.5")
