@@ -10,10 +10,9 @@ from pathlib import Path
 from typing import Any
 
 import click
-import uvloop
 
 from bench import alliance_size, consent, fixed_cost
-from bench.process import prepare_process
+from bench.process import prepare_process, run_unless_terminated
 from bench.report import Report, format_report
 from bench.testbed import CORE_COUNT, Settings
 from bench.workload import SIZE_CLASSES
@@ -74,7 +73,7 @@ def _add_measurement(
             "load_average_before": os.getloadavg()[0],
             **asdict(settings),
         }
-        report = {"conditions": conditions, **uvloop.run(measure(settings, **arguments))}
+        report = {"conditions": conditions, **run_unless_terminated(measure(settings, **arguments))}
         click.echo(json.dumps(report, default=str) if is_json else format_report(report))
 
     command = run_measurement

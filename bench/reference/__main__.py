@@ -18,10 +18,9 @@ from pathlib import Path
 from typing import Any, get_args
 
 import click
-import uvloop
 import yaml
 
-from bench.process import prepare_process
+from bench.process import prepare_process, run_unless_terminated
 from bench.reference import host
 from bench.reference.check import check_pass
 from bench.reference.comparison import compare_passes
@@ -258,7 +257,9 @@ def _start_observer(stack: ExitStack, directory: Path, output: Path, arguments: 
 
 def _run_and_log_pass(directory: Path, output: Path, kind: str, load: Load) -> None:
     log_progress(f"Running a pass: {kind}")
-    path = uvloop.run(run_pass(directory, host.read_dataset(directory), output, kind, load))
+    path = run_unless_terminated(
+        run_pass(directory, host.read_dataset(directory), output, kind, load)
+    )
     record = read_pass(path)
     report = summarize_pass(record, None, [], is_detailed=False)
     log_progress(f"Not yet checked:\n{format_report(report.get('classes', {}), '  ')}")
