@@ -4,10 +4,11 @@ import contextlib
 import datetime
 import io
 import os
+import sys
 import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, lru_cache
 
 from fsspec import AbstractFileSystem
 
@@ -20,10 +21,11 @@ from consentry.model.part_files import (
     compute_block_checksum,
 )
 from consentry.model.plan import Column
-from consentry.model.sql import quote_literal
+from consentry.model.sql import quote_identifier, quote_literal
 
 _PROTOCOL = "part"
 URL_PREFIX = f"{_PROTOCOL}://"
+_CACHED_PART_COUNT_MAX = 8192
 _SMALL_READ_BYTES_MAX = 16 << 10
 # A part is immutable. DuckDB trusts a cached footer only if the file is not recent.
 _MODIFIED_AT = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
@@ -64,12 +66,49 @@ def mount_parts(parts: Sequence[PartFile]) -> Iterator[None]:
                     del _mounts[mount.part.blob_id]
 
 
-def format_relation(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
+def format_relation(
+    parts: Sequence[PartFile], columns: Sequence[Column], virtual_names: Sequence[str] = ()
+) -> str:
     """Return the SQL relation that reads `columns` of `parts` while they are mounted.
 
     A column is NULL in the parts that were written before it was added, or got its type. Without
     `columns` the relation has the first part's own columns, and DuckDB knows their bounds.
+    `virtual_names` are those of DuckDB's virtual columns that the caller reads.
     """
+    # Column names ignore the case of every letter, but DuckDB ignores only that of ASCII letters.
+    spellings = {column.name.lower(): {_fold_ascii(column.name): column} for column in columns}
+    for name in dict.fromkeys(name for part in parts for name in _read_column_names(part)):
+        if known := spellings.get(name.lower()):
+            known.setdefault(_fold_ascii(name), Column(name, next(iter(known.values())).type))
+    stored_columns = [column for known in spellings.values() for column in known.values()]
+    relation = _format_read(parts, stored_columns)
+    if len(stored_columns) == len(columns):
+        return relation
+    items = [
+        f"coalesce({', '.join(quote_identifier(item.name) for item in known.values())}) "
+        f"AS {quote_identifier(column.name)}"
+        for column, known in zip(columns, spellings.values(), strict=True)
+    ]
+    return f"(SELECT {', '.join([*items, *virtual_names])} FROM {relation})"
+
+
+def has_columns(part: PartFile, columns: Sequence[Column]) -> bool:
+    """Return whether DuckDB resolves the name of each of `columns` to a column of the file."""
+    names = set(map(_fold_ascii, _read_column_names(part)))
+    return all(_fold_ascii(column.name) in names for column in columns)
+
+
+def _fold_ascii(name: str) -> bytes:
+    return name.encode().lower()
+
+
+@lru_cache(maxsize=_CACHED_PART_COUNT_MAX)
+def _read_column_names(part: PartFile) -> tuple[str, ...]:
+    with mount_parts([part]), database.open_cursor() as cursor:
+        return tuple(map(sys.intern, cursor.sql(f"FROM {_format_read([part], ())}").columns))
+
+
+def _format_read(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
     fields = ", ".join(
         f"{(name := quote_literal(column.name))}: "
         f"{{name: {name}, type: {quote_literal(column.type)}, default_value: NULL}}"

@@ -30,6 +30,7 @@ COLUMN_NAME_LENGTH_MAX = 128
 TYPE_LENGTH_MAX = 1000
 CONDITION_LENGTH_MAX = 100_000
 OWNER_COLUMN_NAME = "_owner"
+RESERVED_NAME_TEXT = "__consentry"  # Is in every name that the planner generates for itself
 # The type of a column that has had neither a value nor a declared type. An append determines it.
 UNDETERMINED_TYPE = '"NULL"'
 
@@ -101,7 +102,7 @@ def check_column_names(names: Sequence[str]) -> None:
                 f"invalid column name {name[:COLUMN_NAME_LENGTH_MAX]!r}: use 1 to "
                 f"{COLUMN_NAME_LENGTH_MAX} printable characters"
             )
-        if name.lower() == OWNER_COLUMN_NAME:
+        if name.lower() == OWNER_COLUMN_NAME or RESERVED_NAME_TEXT in name.lower():
             raise InvalidRequestError(f"the column name {name!r} is reserved; rename the column")
         if name.lower() in seen_names:
             raise InvalidRequestError(f"the column name {name!r} is repeated (case is ignored)")

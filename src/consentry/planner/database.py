@@ -12,6 +12,7 @@ import msgspec
 
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier, quote_literal
+from consentry.model.tables import RESERVED_NAME_TEXT
 
 Json = dict[str, Any]
 
@@ -19,7 +20,7 @@ Json = dict[str, Any]
 SESSION_SQL = "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'"
 
 # Prefix of the names and string constants that the planner adds to a statement before binding it.
-RESERVED_PREFIX = "__consentry"
+RESERVED_PREFIX = RESERVED_NAME_TEXT
 
 PLAN_BYTES_MAX = 32 * 2**20  # Aliases and macros can expand a short statement exponentially
 _RECURSION_LIMIT = 10_000  # Covers the deepest syntax tree that `validation` accepts

@@ -82,6 +82,8 @@ def find_partial_aggregations(
 
 def find_key_column(fragment: Fragment, key_text: str) -> Column | None:
     """Return the column in which a fragment of partial aggregates has one of its `group_by`."""
+    if not fragment.group_by:  # A fragment of rows has the table's own column names.
+        return None
     columns = (column for column in fragment.columns if column.name.startswith("_key_"))
     return dict(zip(fragment.group_by, columns, strict=True)).get(key_text)
 

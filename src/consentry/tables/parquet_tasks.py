@@ -35,6 +35,14 @@ def describe_part(path: str) -> PartDescription:
         except (duckdb.Error, pyarrow.ArrowException) as error:
             cause = str(error).splitlines()[0].replace(path, "part")
             raise InvalidRequestError(f"the part is not a valid Parquet file: {cause}") from None
+        for name, type_name, *_ in rows:
+            try:
+                cursor.sqltype(type_name)
+            except duckdb.Error:
+                raise InvalidRequestError(
+                    f"column {name!r} has the type {type_name[:200]}, which SQL cannot express. "
+                    "Give each field of a struct a name"
+                ) from None
     return PartDescription(
         tuple(Column(name, type_name) for name, type_name, *_ in rows), row_count
     )

@@ -67,8 +67,8 @@ class StorageMachine(Machine):
         snapshot_id = snapshot_id or (await self.tables.list_tables())["transfers"].snapshot_id
         parts = await self.tables.get_parts(snapshot_id)
         table = (await self.tables._catalog.read_snapshot(snapshot_id)).table
-        relation = format_relation(parts, table.columns)
         with self.tables.repair_on_corruption(parts), mount_parts(parts), open_cursor() as cursor:
+            relation = format_relation(parts, table.columns)
             rows = cursor.execute(f"SELECT {column} FROM {relation}").fetchall()
         return [value for (value,) in rows]
 

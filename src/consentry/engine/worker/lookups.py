@@ -35,7 +35,8 @@ def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
     ):
         return None
     queries = (
-        f"{format_source([scan.parts[part_index]], scan.table_columns)} "
+        f"SELECT {database.format_casts(scan.table_columns)} "
+        f"FROM {format_relation([scan.parts[part_index]], scan.table_columns, [ROW_INDEX_COLUMN])} "
         f"WHERE {ROW_INDEX_COLUMN} IN ({', '.join(map(str, row_indexes))})"
         for part_index, row_indexes in sorted(matches.items())
     )
@@ -59,7 +60,10 @@ def _find_matches(scan: Scan, values: Mapping[str, Any]) -> dict[int, list[int]]
     """Return row indexes by part index. Stop and return None as soon as there are too many."""
     indexes = f"{_PART_INDEX_COLUMN}, {ROW_INDEX_COLUMN}"
     casts = database.format_casts(scan.table_columns)
-    view_sql = f"SELECT {casts}, {indexes} FROM {format_relation(scan.parts, scan.table_columns)}"
+    relation = format_relation(
+        scan.parts, scan.table_columns, [_PART_INDEX_COLUMN, ROW_INDEX_COLUMN]
+    )
+    view_sql = f"SELECT {casts}, {indexes} FROM {relation}"
     limit = _MATCH_COUNT_PER_PART_MAX * len(scan.parts)
     sql = f"SELECT {indexes} {scan.fragment.count_sql.removeprefix(_COUNT_PREFIX)} LIMIT {limit}"
     try:

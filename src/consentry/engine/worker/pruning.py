@@ -15,7 +15,7 @@ import msgspec
 
 from consentry.engine import database
 from consentry.engine.interface import Scan
-from consentry.engine.part_file_system import format_relation, mount_parts
+from consentry.engine.part_file_system import format_relation, has_columns, mount_parts
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
@@ -176,20 +176,18 @@ def get_part_aggregates(
     missing_parts = [part for part in parts if part.blob_id not in bounds]
     for offset in range(0, len(missing_parts), _PARTS_PER_STATEMENT):
         batch = missing_parts[offset : offset + _PARTS_PER_STATEMENT]
-        try:
-            bounds |= _load_bounds(batch, aggregates, ())
-        except duckdb.BinderException:  # A part was written before one of `columns` was added
-            bounds |= _load_bounds(batch, aggregates, columns)
+        bounds |= _load_bounds(batch, aggregates, columns)
     return [bounds[part.blob_id] for part in parts]
 
 
 def _load_bounds(
-    parts: Sequence[PartFile], aggregates: Sequence[str], schema: Sequence[Column]
+    parts: Sequence[PartFile], aggregates: Sequence[str], columns: Sequence[Column]
 ) -> dict[str, list[str | None]]:
-    """DuckDB scans a part only if `schema` is given, or if the footer has no statistics."""
+    """DuckDB scans a part only if it lacks one of `columns`, or its footer has no statistics."""
     items = ", ".join(f"CAST({item} AS VARCHAR)" for item in aggregates)
     sql = " UNION ALL ".join(
-        f"SELECT {index}, [{items}] FROM {format_relation([part], schema)}"
+        f"SELECT {index}, [{items}] FROM "
+        + format_relation([part], () if has_columns(part, columns) else columns)
         for index, part in enumerate(parts)
     )
     with mount_parts(parts), database.open_cursor() as cursor:

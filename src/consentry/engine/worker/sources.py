@@ -95,7 +95,7 @@ def format_source(
 ) -> str:
     """Return a query for `columns` of the mounted `parts`, with their declared types."""
     if parts:
-        relation = format_relation(parts, columns)
+        relation = format_relation(parts, columns, [ROW_INDEX_COLUMN] if has_row_index else [])
     else:
         names = (quote_identifier(column.name) for column in columns)
         relation = f"(SELECT {', '.join(f'NULL AS {name}' for name in names)} LIMIT 0)"
