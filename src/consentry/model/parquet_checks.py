@@ -1,5 +1,6 @@
 """Finds what DuckDB's Parquet reader would misread. The node process must not import it."""
 
+import datetime
 import os
 import re
 from collections.abc import Iterator
@@ -11,6 +12,10 @@ import pyarrow.parquet
 
 from consentry.model.errors import InvalidRequestError
 
+GREGORIAN_START = datetime.datetime(1582, 10, 15, tzinfo=datetime.UTC)
+
+# Before this time, Spark's legacy calendar also has other offsets for most time zones.
+_STANDARD_TIME_START = datetime.datetime(1900, 1, 1, tzinfo=datetime.UTC)
 _PRECISION_MAX = 38  # Of DuckDB's DECIMAL
 # A page header is a Thrift struct. Its fourth consecutive 32-bit field is the optional checksum.
 _CHECKSUMMED_PAGE_PATTERN = re.compile(rb"(\x15[\x80-\xff]*[\x00-\x7f]){4}")
@@ -27,8 +32,12 @@ def check_page_checksums(path: str | os.PathLike[str]) -> None:
         for group_index in range(parquet.num_row_groups):
             for column_index in range(len(parquet.schema)):
                 chunk = parquet.metadata.row_group(group_index).column(column_index)
-                header = os.pread(file.fileno(), _PAGE_HEADER_PREFIX_BYTES, chunk.data_page_offset)
-                if not _CHECKSUMMED_PAGE_PATTERN.match(header):
+                headers = (
+                    os.pread(file.fileno(), _PAGE_HEADER_PREFIX_BYTES, offset)
+                    for offset in (chunk.dictionary_page_offset, chunk.data_page_offset)
+                    if offset
+                )
+                if not any(map(_CHECKSUMMED_PAGE_PATTERN.match, headers)):
                     continue
                 try:
                     _read_chunk(parquet, group_index, column_index)
@@ -49,6 +58,15 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
             # DuckDB reads a duration as an integer without its unit, and a wide decimal as DOUBLE.
             if pyarrow.types.is_duration(leaf_type) or is_wide_decimal(leaf_type)
         }
+        for field in filter(has_period_type, parquet.schema_arrow):
+            descriptions[field.name] = "pandas periods"
+        for index, column in enumerate(parquet.schema):
+            if column.physical_type == "FIXED_LEN_BYTE_ARRAY" and any(
+                "BYTE_STREAM_SPLIT" in parquet.metadata.row_group(group).column(index).encodings
+                for group in range(parquet.num_row_groups)
+            ):
+                descriptions[column.path] = "fixed-length values in BYTE_STREAM_SPLIT encoding"
+        descriptions |= dict.fromkeys(find_julian_columns(path), "dates of the Julian calendar")
         for name, nanoseconds, microseconds in _iter_int96_chunks(path, parquet):
             # Outside the range of nanoseconds, both sides wrap around alike.
             is_equal = pyarrow.compute.equal(
@@ -57,6 +75,43 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
             if is_equal.false_count:
                 descriptions[name] = "INT96 timestamps with nanoseconds"
     return descriptions
+
+
+def find_julian_columns(path: str | os.PathLike[str]) -> list[str]:
+    """Return the columns with a value that has another meaning in Spark's legacy calendar."""
+    with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit="us") as parquet:
+        metadata = parquet.metadata.metadata or {}
+        version = metadata.get(b"org.apache.spark.version", b"")
+        is_utc = metadata.get(b"org.apache.spark.timeZone") in (b"UTC", b"Etc/UTC", b"GMT", b"Z")
+        names = []
+        for index, column in enumerate(parquet.schema):
+            if column.physical_type == "INT96":
+                key, is_old = b"org.apache.spark.legacyINT96", version.startswith(b"3.0.")
+            elif column.logical_type.type in ("DATE", "TIMESTAMP"):
+                key, is_old = b"org.apache.spark.legacyDateTime", False
+            else:
+                continue
+            if not (key in metadata or is_old or version.startswith((b"1.", b"2."))):
+                continue
+            is_date = column.logical_type.type == "DATE"
+            start = GREGORIAN_START if is_date or is_utc else _STANDARD_TIME_START
+            for group_index in range(parquet.num_row_groups):
+                chunk = _read_chunk(parquet, group_index, index)
+                earliest = pyarrow.compute.min(_get_leaf_values(chunk))
+                seconds = earliest.cast(pyarrow.timestamp("s"), safe=False).value
+                if seconds is not None and seconds < start.timestamp():
+                    names += chunk.column_names
+    return list(dict.fromkeys(names))
+
+
+def has_period_type(field: pyarrow.Field) -> bool:
+    """Return whether `field` has pandas periods. Without pandas, only its metadata says so."""
+    data_type = field.type.value_type if pyarrow.types.is_dictionary(field.type) else field.type
+    return (
+        getattr(data_type, "extension_name", None) == "pandas.period"
+        or (field.metadata or {}).get(b"ARROW:extension:name") == b"pandas.period"
+        or any(has_period_type(data_type.field(index)) for index in range(data_type.num_fields))
+    )
 
 
 def exceeds_nanosecond_range(path: str | os.PathLike[str]) -> bool:
@@ -103,8 +158,12 @@ def _read_chunk(parquet: pyarrow.parquet.ParquetFile, group_index: int, column_i
 
 
 def _get_integers(chunk: pyarrow.Table) -> pyarrow.Array:
+    return _get_leaf_values(chunk).view(pyarrow.int64())
+
+
+def _get_leaf_values(chunk: pyarrow.Table) -> pyarrow.Array:
     """Return the values of the only leaf column of `chunk`."""
     array = chunk.column(0).combine_chunks()
     while array.type.num_fields:
         array = array.field(0) if pyarrow.types.is_struct(array.type) else array.values
-    return array.view(pyarrow.int64())
+    return array

@@ -114,3 +114,44 @@ def test_connection_error_does_not_show_the_password(uri):
     with pytest.raises(InvalidRequestError, match="unknown") as exception_info:
         convert(source)
     assert "hunter2" not in f"{exception_info.value} {source}"
+
+
+def test_text_options_apply_to_text_but_not_to_numeric(uri):
+    query = "SELECT '1.250'::text AS amount, '01.02.2026'::text AS day, 1.250 AS rate"
+    options = {"decimal_separator": ",", "date_format": "%m.%d.%Y"}
+    schema = {"amount": "DECIMAL(18,2)", "day": "DATE"}
+    actual = convert(PostgresSource(uri, query=query), schema=schema, **options)
+    assert [value for _, (value,) in actual.values()] == ["1250.00", "2026-01-02", "1.250"]
+
+
+@pytest.mark.parametrize(
+    ("sql_type", "value"), [("FLOAT", "1234567.89"), ("DOUBLE", "123456789012345678")]
+)
+def test_numeric_is_not_rounded_to_floating_point(uri, sql_type, value):
+    source = PostgresSource(uri, query=f"SELECT unnest(ARRAY[0.10, {value}]::numeric[]) AS v")
+    with pytest.raises(InvalidRequestError, match=r"row 2, .* not exactly representable"):
+        convert(source, table_types={"v": sql_type})
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected_type"),
+    [
+        ("NULL::numeric(18, 6)", "DECIMAL(18,6)"),
+        ("1::numeric(20, 0)", "DECIMAL(38,2)"),
+        ("1.5::numeric(100, 1)", "DECIMAL(18,2)"),
+        ("NULL::numeric", '"NULL"'),
+    ],
+)
+def test_numeric_type_determines_the_column_type(uri, expression, expected_type):
+    assert convert(PostgresSource(uri, query=f"SELECT {expression} AS v"))["v"][0] == expected_type
+
+
+def test_timestamp_beyond_the_range_of_arrow_is_refused(uri):
+    with pytest.raises(InvalidRequestError, match="valid_until"):
+        convert(PostgresSource(uri, query="SELECT '294276-12-31'::timestamp AS valid_until"))
+
+
+def test_invalid_password_is_not_quoted():
+    with pytest.raises(InvalidRequestError, match="percent-encoded") as error:
+        convert(PostgresSource("postgresql://loader:secret%zz@127.0.0.1:1/core", table="t"))
+    assert "secret" not in str(error.value)

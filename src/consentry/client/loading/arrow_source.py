@@ -1,5 +1,7 @@
 """Exposes Parquet files and Arrow data as the source view, without altering a value."""
 
+import datetime
+from dataclasses import replace
 from pathlib import Path
 
 import pyarrow
@@ -10,18 +12,29 @@ from consentry.client.loading.options import LoadProgress
 from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace
 from consentry.model.errors import InvalidRequestError
 from consentry.model.parquet_checks import (
+    GREGORIAN_START,
     check_page_checksums,
     exceeds_nanosecond_range,
     find_inexact_columns,
+    find_julian_columns,
+    has_period_type,
     is_wide_decimal,
     iter_leaf_types,
 )
 from consentry.model.sql import quote_literal
 
+_JULIAN_DAYS_BEFORE_EPOCH = 719_470  # From 1 March of the year 0 to 1970-01-01
+
+
+def needs_conversion(path: Path) -> bool:
+    """Return whether DuckDB alone would not read all values of a Parquet file exactly."""
+    return bool(find_inexact_columns(path) or _read_range_indexes(path))
+
 
 def open_parquet(workspace: Workspace, path: Path) -> Source:
     check_page_checksums(path)
-    if descriptions := find_inexact_columns(path):
+    descriptions, range_indexes = find_inexact_columns(path), _read_range_indexes(path)
+    if descriptions or range_indexes:
         has_nanoseconds = any("INT96" in description for description in descriptions.values())
         if has_nanoseconds and exceeds_nanosecond_range(path):
             raise InvalidRequestError(
@@ -32,7 +45,20 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
         with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit=unit) as file:
             batches = file.iter_batches()
             reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
-            return open_stream(workspace, reader)
+            table = _spool_stream(workspace, reader)
+        for name, values in range_indexes.items():
+            table = table.append_column(
+                name, pyarrow.arange(values.start, values.stop, values.step)
+            )
+        problems = {}
+        for name in find_julian_columns(path):
+            index = table.column_names.index(name)
+            try:
+                table = table.set_column(index, name, _convert_julian_dates(table[index]))
+            except ValueError as error:
+                problems[index] = f"Spark wrote it in its legacy calendar, and {error}"
+        source = open_table(workspace, table)
+        return replace(source, problems={**source.problems, **problems})
     names = pyarrow.parquet.read_schema(path).names
     # DuckDB would interpret `*`, `[` and `name=value` in the original path.
     link = workspace.directory / "source.parquet"
@@ -46,6 +72,10 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
 
 
 def open_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> Source:
+    return open_table(workspace, _spool_stream(workspace, reader))
+
+
+def _spool_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> pyarrow.Table:
     """Spool `reader`, which can be read only once, to a temporary Arrow file."""
     path = str(workspace.directory / "source.arrow")
     row_count = 0
@@ -55,13 +85,15 @@ def open_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> Sour
             writer.write_batch(batch)
             row_count += batch.num_rows
             workspace.report_progress(LoadProgress("reading", row_count))
-    return open_table(workspace, pyarrow.ipc.open_stream(pyarrow.memory_map(path)).read_all())
+    return pyarrow.ipc.open_stream(pyarrow.memory_map(path)).read_all()
 
 
 def open_table(workspace: Workspace, table: pyarrow.Table) -> Source:
     columns, problems = {}, {}
     for index, column in enumerate(table.columns):
         try:
+            if has_period_type(table.field(index)):
+                raise pyarrow.ArrowInvalid("it has the ordinals of pandas periods")
             columns[f"c{index}"] = _convert_column(column)
         except pyarrow.ArrowInvalid as error:
             columns[f"c{index}"] = pyarrow.nulls(table.num_rows)
@@ -71,6 +103,39 @@ def open_table(workspace: Workspace, table: pyarrow.Table) -> Source:
     return Source(
         table.column_names, text_indexes=indexes, decimal_indexes=indexes, problems=problems
     )
+
+
+def _read_range_indexes(path: Path) -> dict[str, range]:
+    """Return the named index of a pandas frame if it is evenly spaced, and so has no column."""
+    with pyarrow.parquet.ParquetFile(path) as file:
+        schema, row_count = file.schema_arrow, file.metadata.num_rows
+    ranges = {
+        str(index["name"]): range(index["start"], index["stop"], index["step"])
+        for index in (schema.pandas_metadata or {}).get("index_columns", ())
+        if isinstance(index, dict) and index["name"] not in (None, *schema.names)
+    }
+    # Like pandas, ignore the metadata if another program has changed the number of rows.
+    return {name: values for name, values in ranges.items() if len(values) == row_count}
+
+
+def _convert_julian_dates(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:
+    """Return the dates that have the same year, month and day. Raises `ValueError`."""
+    if not pyarrow.types.is_date32(column.type):
+        raise ValueError("only a column of dates can be converted from that calendar")
+    epoch = datetime.date(1970, 1, 1)
+
+    def convert_day(day: int) -> int:
+        if day >= (GREGORIAN_START.date() - epoch).days:
+            return day
+        year, quarter_days = divmod(4 * (day + _JULIAN_DAYS_BEFORE_EPOCH) + 3, 1461)
+        month, fifth_days = divmod(5 * (quarter_days // 4) + 2, 153)  # Month 0 is March.
+        date = datetime.date(year + month // 10, (month + 2) % 12 + 1, fifth_days // 5 + 1)
+        return (date - epoch).days
+
+    days = column.cast(pyarrow.int32())
+    distinct_days = days.drop_null().unique()
+    dates = pyarrow.array(map(convert_day, distinct_days.to_pylist()), pyarrow.date32())
+    return pyarrow.compute.take(dates, pyarrow.compute.index_in(days, distinct_days))
 
 
 def _convert_column(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:

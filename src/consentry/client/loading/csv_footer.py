@@ -16,6 +16,7 @@ TOTAL_WORDS = (
 
 _TAIL_BYTES = 1 << 20
 _TOTAL_LABEL_PATTERN = re.compile(rf"{TOTAL_WORDS}( amount)?( ?\(.*\))? ?:?", re.IGNORECASE)
+_ROW_COUNT_PATTERN = re.compile(r"\(\d+ rows?( affected)?\)|\d+ rows? selected\.")  # SQL clients
 _SENTENCE_PATTERN = re.compile(r'([^\s,"]+,? ){4,}[^\s,"]+\s*')
 
 _logger = logging.getLogger(__name__)
@@ -27,6 +28,8 @@ def remove_footer(
     line_count: int | None,
     sample_rows: Sequence[list[str]],
     describe_offset: Callable[[int], str],
+    *,
+    has_one_column: bool,
 ) -> list[str]:
     """Truncate the normalized rows in `path`. Return the last row's cells if it may be a total.
 
@@ -68,7 +71,21 @@ def remove_footer(
         ):
             notice_index -= 1
         is_separated = False
-        samples = [row[0] for row in sample_rows if any(row[1:])]
+        samples = [row[0] for row in sample_rows if any(row[1:]) and not has_one_column]
+        if has_one_column and line_count is None:
+            # Any line fits one column, and an empty line may be a NULL.
+            while indexes and _ROW_COUNT_PATTERN.fullmatch(text := "".join(get_cells(indexes[-1]))):
+                _logger.warning("skipped the footer line %.80r", text)
+                indexes.pop()
+            gaps = [i for i in range(1, len(indexes)) if indexes[i - 1] + 1 < indexes[i]]
+            if gaps and gaps[-1] >= notice_index:
+                values = [lines[i].decode(errors="replace") for i in indexes[: gaps[-1]]]
+                index = indexes[gaps[-1]]
+                if _is_prose(text := get_cells(index)[0], values, is_complete=False):
+                    raise InvalidRequestError(
+                        f"{describe_offset(get_offset(index))}: {text[:80]!r} may be a row or a "
+                        f"footer. {FOOTER_HINT}"
+                    )
         for position in range(notice_index, len(indexes)) if samples and notice_index else ():
             index, cells = indexes[position], get_cells(indexes[position])
             is_separated |= indexes[position - 1] + 1 < index

@@ -1,4 +1,4 @@
-"""Splits CSV text into records, for the header, the footer and the position of an error."""
+"""Splits CSV text into records, to validate them and to find the header and the footer."""
 
 import csv
 import re
@@ -27,7 +27,9 @@ def parse_records(
     lines: Iterable[str], delimiter: str, line_offset: int = 0, *, is_strict: bool = False
 ) -> Iterator[Record]:
     csv.field_size_limit(max(csv.field_size_limit(), LINE_BYTES_MAX))
-    reader = csv.reader(lines, delimiter=delimiter, strict=is_strict, skipinitialspace=True)
+    reader = csv.reader(
+        lines, delimiter=delimiter, strict=is_strict, skipinitialspace=delimiter != " "
+    )
     start = line_offset + 1
     try:
         for cells in reader:
@@ -51,12 +53,15 @@ def normalize_lines(chunks: Iterable[str], delimiter: str) -> Iterator[str]:
     pattern = re.compile(
         rf'((?:[^"]++|{single_line_field}|(?!{opening})")*+)(?:"(?:[^"]++|"")*+"|(".*)|\Z)', re.S
     )
+    padded_field_pattern = re.compile(rf'(?<![^{separators}]) *+("(?:[^"]++|"")*+"?)')
     unclosed_field = ""
     for chunk in chunks:
         text, unclosed_field = unclosed_field + chunk, ""
         if '"' not in text:
             yield _normalize_unquoted_lines(text)
             continue
+        if '  "' in text and delimiter != " ":  # DuckDB allows one space before an opening quote.
+            text = padded_field_pattern.sub(r"\1", text)
         pieces = []
         for match in pattern.finditer(text):
             pieces.append(_normalize_unquoted_lines(match[1]))

@@ -6,6 +6,7 @@ import re
 from collections.abc import Collection, Iterator
 from dataclasses import replace
 from pathlib import Path
+from typing import NoReturn
 
 import duckdb
 import pyarrow
@@ -24,13 +25,20 @@ from consentry.client.loading.csv_totals import (
     format_total_word_test,
 )
 from consentry.client.loading.options import CsvOptions, LoadProgress
-from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace, normalize_header
+from consentry.client.loading.source import (
+    SOURCE_VIEW,
+    Source,
+    Workspace,
+    check_unchanged,
+    normalize_header,
+)
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 from consentry.model.tables import COLUMN_COUNT_MAX
 
 _HEAD_LINE_COUNT = 100
 _COPY_CHARACTER_COUNT = 4 << 20
+_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _UNDECODED_PATTERN = re.compile("[\udc80-\udcff]")
 
 
@@ -44,9 +52,9 @@ def open_csv(
     rows_path = workspace.directory / "rows.csv"
     # Undecodable bytes are carried along, so that the error can name their line.
     with (
-        io.TextIOWrapper(
-            pyarrow.input_stream(path), options.encoding, "surrogateescape", ""
-        ) as file,
+        check_unchanged(path),
+        pyarrow.input_stream(path, _CODECS.get(path.suffix.lower())) as stream,
+        io.TextIOWrapper(stream, options.encoding, "surrogateescape", "") as file,
         rows_path.open("w", encoding="utf-8", errors="surrogateescape", newline="") as rows_file,
     ):
         lines = iter(lambda: file.readline(LINE_BYTES_MAX), "")
@@ -54,6 +62,11 @@ def open_csv(
         head = list(itertools.islice(lines, _HEAD_LINE_COUNT))
         for index, line in enumerate(head):
             _check_encoding(line, skipped_count + index + 1, options)
+        if head and "\0" in head[0] and not options.column_names:
+            raise InvalidRequestError(
+                f"line {skipped_count + 1} has a NUL character. Set encoding, for example to "
+                "utf-16-le or utf-16-be"
+            )
         delimiter = options.delimiter or detect_delimiter(head, options)
         header = Record(skipped_count, skipped_count, list(options.column_names))
         if not header.cells:
@@ -67,7 +80,7 @@ def open_csv(
             workspace.report_progress(LoadProgress("reading", rows_file.tell()))
 
     rows = _RowFile(rows_path, delimiter, header, options)
-    names = rows.create_view(
+    names, header_cells = rows.create_view(
         workspace.connection, [r.cells for r in parse_records(head, delimiter)]
     )
     return Source(
@@ -75,11 +88,12 @@ def open_csv(
         replace(options, delimiter=delimiter),
         text_indexes=frozenset(range(len(names))),
         describe_position=rows.describe_position,
+        header_cells=header_cells,
     )
 
 
 class _RowFile:
-    """The rows below the header. Python parses them only to find the line of an error."""
+    """The rows below the header. Python validates and counts them, and DuckDB reads them."""
 
     def __init__(self, path: Path, delimiter: str, header: Record, options: CsvOptions) -> None:
         self._path = path
@@ -90,8 +104,11 @@ class _RowFile:
 
     def create_view(
         self, connection: duckdb.DuckDBPyConnection, sample_rows: list[list[str]]
-    ) -> list[str]:
-        """Check every row, create the view without the empty rows, and return its column names."""
+    ) -> tuple[list[str], list[str]]:
+        """Check every row, and create the view without the empty rows.
+
+        Returns its column names, and their spelling in the header.
+        """
         options, names = self._options, self._header_cells
         if not options.column_names:
             names = [normalize_header(cell) for cell in names]
@@ -99,11 +116,17 @@ class _RowFile:
             self._path,
             self._delimiter,
             options.skip_footer_lines,
-            sample_rows if len(names) > 1 else [],
+            sample_rows,
             self._describe_offset,
+            has_one_column=len(names) == 1,
         )
+        row_count, field_count, has_line_breaks = self._check_records(is_strict=False)
+        names, self._header_cells = names[:field_count], self._header_cells[:field_count]
         fields = [f"f{index}" for index in range(len(names))]
-        relation, value_counts, has_total_word = self._check_rows(connection, fields)
+        # A thread that starts within a quoted field can take its lines for rows.
+        relation, value_counts, has_total_word = self._check_rows(
+            connection, fields, row_count, is_parallel=not has_line_breaks
+        )
         # A delimiter at the end of every line makes a column with neither a name nor values.
         indexes = [index for index, name in enumerate(names) if name or value_counts[index]]
         # Only the first column, often a row number, commonly has no name in a real header.
@@ -125,7 +148,10 @@ class _RowFile:
         if len(last_cells) >= len(names):
             cells = [last_cells[index] for index in indexes]
             check_total_row(connection, cells, counts, self.describe_position)
-        return _make_unique([names[index] or f"column_{index + 1}" for index in indexes])
+        return (
+            _make_unique([names[index] or f"column_{index + 1}" for index in indexes]),
+            [self._header_cells[index].strip() for index in indexes],
+        )
 
     def describe_position(self, row_index: int) -> str:
         numbers = (
@@ -141,9 +167,17 @@ class _RowFile:
         return f"line {line_number}"
 
     def _check_rows(
-        self, connection: duckdb.DuckDBPyConnection, fields: list[str], *, is_parallel: bool = True
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        fields: list[str],
+        row_count: int,
+        *,
+        is_parallel: bool,
     ) -> tuple[str, list[int], bool]:
-        """Return the rows' relation, each column's value count, and whether a row names a total."""
+        """Return the rows' relation, each column's value count, and whether a row names a total.
+
+        DuckDB can skip a range of the file without an error, so it must find `row_count` rows.
+        """
         types = ", ".join(f"{field}: 'VARCHAR'" for field in fields)
         relation = f"""read_csv(
             {quote_literal(str(self._path))}, columns = {{{types}}}, auto_detect = false,
@@ -158,18 +192,22 @@ class _RowFile:
             if cell
         )
         is_candidate = f"contains(f0, {quote_literal(header_cells[0])})"
+        has_value = f"f0 > '!' OR trim(concat({', '.join(fields)}), ' ') <> ''"
         try:
-            [(has_header_row, has_total_word, *value_counts)] = connection.execute(
-                f"SELECT bool_or(CASE WHEN {is_candidate} THEN {is_header} END), "
+            [(read_count, has_header_row, has_total_word, *value_counts)] = connection.execute(
+                f"SELECT count(*) FILTER ({has_value}), "
+                f"bool_or(CASE WHEN {is_candidate} THEN {is_header} END), "
                 f"bool_or({format_total_word_test(fields)}), "
                 f"{', '.join(f'count({field})' for field in fields)} FROM {relation}"
             ).fetchall()
+            problem = None if read_count == row_count else f"read {read_count} of {row_count} rows"
         except (duckdb.InvalidInputException, duckdb.NotImplementedException) as error:
+            problem = str(error).splitlines()[0]
+        if problem is not None:
             if is_parallel:
-                self._check_records()  # The serial reader drops a last field that is not closed.
-                # A thread that starts within a quoted field fails if its lines look like rows.
-                return self._check_rows(connection, fields, is_parallel=False)
-            raise InvalidRequestError(f"invalid CSV: {str(error).splitlines()[0]}") from None
+                return self._check_rows(connection, fields, row_count, is_parallel=False)
+            self._check_records(is_strict=True)
+            raise InvalidRequestError(f"invalid CSV: {problem}")
         if has_header_row and (len(fields) > 1 or self._options.skip_lines is None):
             for number, _, cells in self._iter_records():
                 if [cell.strip(" \ufeff") for cell in cells] == header_cells:
@@ -180,22 +218,49 @@ class _RowFile:
                     )
         return relation, value_counts, bool(has_total_word)
 
-    def _iter_records(self) -> Iterator[Record]:
+    def _iter_records(self, *, is_strict: bool = False) -> Iterator[Record]:
+        """Unlike DuckDB, the strict parser refuses a space after a closing quote."""
         with self._path.open(encoding="utf-8", errors="surrogateescape", newline="") as file:
-            yield from parse_records(file, self._delimiter, self._line_offset, is_strict=True)
+            lines = iter(lambda: file.readline(2 * LINE_BYTES_MAX), "")
+            yield from parse_records(lines, self._delimiter, self._line_offset, is_strict=is_strict)
 
-    def _check_records(self) -> None:
-        field_count = len(self._header_cells)
-        for line_number, _, cells in self._iter_records():
-            _check_encoding("".join(cells), line_number, self._options)
-            if 0 < len(cells) < field_count or any(cells[field_count:]):
-                hint = ONE_COLUMN_HINT if field_count == 1 else f"Is it a footer? {FOOTER_HINT}"
-                raise InvalidRequestError(
-                    f"line {line_number}, column {min(len(cells), field_count) + 1}: expected "
-                    f"{field_count} fields separated by {self._delimiter!r}, found {len(cells)}. "
-                    f"The header ends on line {self._line_offset}; if that is wrong, set "
-                    f"skip_lines or delimiter. {hint}"
-                )
+    def _check_records(self, *, is_strict: bool) -> tuple[int, int, bool]:
+        """Return the number of rows with a value, their field count, and whether one spans lines.
+
+        The header or the rows may end with delimiters, but all rows with equally many: a single
+        row with a further empty field has an unquoted delimiter in one of its values.
+        """
+        field_count = header_count = len(self._header_cells)
+        row_count, first_line_number, has_line_breaks = 0, 0, False
+        for line_number, last_line_number, cells in self._iter_records(is_strict=is_strict):
+            text = "".join(cells)
+            if not text.isascii():
+                _check_encoding(text, line_number, self._options)
+            has_line_breaks |= line_number != last_line_number
+            if not text.strip(" "):
+                if row_count and 0 < len(cells) < min(field_count, header_count):
+                    self._reject_field_count(line_number, len(cells))
+                continue
+            if not row_count and not "".join(self._header_cells[len(cells) :]).strip():
+                first_line_number, field_count = line_number, len(cells)
+            if any(cells[header_count:]):
+                self._reject_field_count(line_number, len(cells))
+            if len(cells) != field_count:
+                if len(cells) == header_count:
+                    self._reject_field_count(first_line_number, field_count)
+                self._reject_field_count(line_number, len(cells))
+            row_count += 1
+        return row_count, field_count, has_line_breaks
+
+    def _reject_field_count(self, line_number: int, field_count: int) -> NoReturn:
+        expected_count = len(self._header_cells)
+        hint = ONE_COLUMN_HINT if expected_count == 1 else f"Is it a footer? {FOOTER_HINT}"
+        raise InvalidRequestError(
+            f"line {line_number}, column {min(field_count, expected_count) + 1}: expected "
+            f"{expected_count} fields separated by {self._delimiter!r}, found {field_count}. "
+            f"The header ends on line {self._line_offset}; if that is wrong, set "
+            f"skip_lines or delimiter. {hint}"
+        )
 
 
 def _make_unique(names: list[str]) -> list[str]:

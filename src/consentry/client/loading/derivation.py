@@ -1,17 +1,19 @@
 """Adds the columns that a load derives by SQL expressions to its source."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 
 import duckdb
 
+from consentry.client.loading.column_names import ColumnNames
 from consentry.client.loading.options import ColumnMapping
-from consentry.client.loading.projection import Projection, apply_renames
+from consentry.client.loading.projection import Projection
 from consentry.client.loading.source import Source, normalize_header
+from consentry.client.loading.time_zones import check_time_zone
 from consentry.model.errors import InvalidRequestError
 from consentry.model.expressions import describe_error, format_expression, parse_expression
 from consentry.model.plan import Column
-from consentry.model.sql import quote_identifier
+from consentry.model.sql import quote_identifier, quote_literal
 
 _DERIVED_VIEW = "derived"
 
@@ -25,51 +27,80 @@ def derive_columns(
     """Return `source` with the derived columns, and the mapping that remains to be applied.
 
     An expression reads converted values. A derived column replaces the source's of that name, and
-    the type that `mapping` or the table has for the name applies to the result.
+    the type that `mapping` or the table has for the name applies to the result. If that is VARCHAR,
+    it applies to the source's text too, unless an expression that reads it accepts no text.
     """
-    names = apply_renames(source.names, mapping)
+    column_names = ColumnNames(source, mapping.rename)
+    names, header_cells = column_names.names, column_names.header_cells
+    derived_names = {normalize_header(name): name for name in mapping.derive}
+
+    def resolve_name(parameter: str, name: str) -> str:
+        if _is_among(name, mapping.derive):
+            return name
+        if not _is_among(name, header_cells) and normalize_header(name) in derived_names:
+            return derived_names[normalize_header(name)]
+        return names[column_names.find_index(parameter, name)]
+
+    mapping = replace(
+        mapping,
+        columns=[resolve_name("columns", name) for name in mapping.columns],
+        schema={resolve_name("schema", name): item for name, item in mapping.schema.items()},
+    )
     expressions = {name.lower(): sql for name, sql in mapping.derive.items()}
     if len(expressions) < len(mapping.derive):
         raise InvalidRequestError("derive names a column twice (case is ignored)")
-    read_names = set().union(
-        *(
-            parse_expression(connection, f"derive {name!r}", sql)
-            for name, sql in expressions.items()
-        )
-    )
+    read_names_by_column = {
+        name: parse_expression(connection, f"derive {name!r}", sql)
+        for name, sql in expressions.items()
+    }
+    read_names = set().union(*read_names_by_column.values())
     input_names = [name for name in names if name.lower() in read_names]
     input_schema = {
         name: sql_type
         for name, sql_type in mapping.schema.items()
         if _is_among(name, input_names) and not _is_among(name, expressions)
     }
-    selections = [f'c{index} AS "#{index}"' for index in range(len(names))]
-    if input_names:
-        inputs = Projection(
-            connection,
-            source,
-            replace(mapping, columns=input_names, schema=input_schema),
-            [column for column in table_columns if column.name.lower() not in expressions],
-        )
-        selections += inputs.list_expressions()
-        source = replace(source, check_inputs=inputs.check_values)
-    relation = f"(SELECT {', '.join(selections)} FROM {source.view})"
-    for name, sql in expressions.items():
-        try:
-            # A filter admits neither an aggregate nor UNNEST, which would change the row count.
-            connection.sql(f"FROM {relation} WHERE {format_expression(sql)} IS NULL")
-        except duckdb.Error as error:
+    types = {column.name.lower(): column.type for column in table_columns}
+    types |= {name.lower(): sql_type for name, sql_type in mapping.schema.items()}
+    text_names = read_names & {
+        name
+        for index, name in enumerate(map(str.lower, names))
+        if index in source.text_indexes
+        and name in expressions
+        and _is_text_type(connection, types.get(name))
+    }
+    if mapping.time_zone is not None:
+        check_time_zone(connection, mapping.time_zone)
+        connection.execute(f"SET SESSION TimeZone = {quote_literal(mapping.time_zone)}")
+    while True:
+        selections = [f'c{index} AS "#{index}"' for index in range(len(names))]
+        if input_names:
+            schema = input_schema | dict.fromkeys(text_names, "VARCHAR")
+            inputs = Projection(
+                connection,
+                source,
+                replace(mapping, columns=input_names, schema=schema),
+                [column for column in table_columns if column.name.lower() not in expressions],
+            )
+            selections += inputs.list_expressions()
+            source = replace(source, check_inputs=inputs.check_values)
+        relation = f"(SELECT {', '.join(selections)} FROM {source.view})"
+        if (failure := _find_binding_failure(connection, relation, expressions)) is None:
+            break
+        name, cause = failure
+        if text_names.isdisjoint(read_names_by_column[name]):
             known_names = ", ".join(map(quote_identifier, names))
-            cause = describe_error(error).partition(" Candidate bindings")[0]
             raise InvalidRequestError(
                 f"derive {name!r}: {cause}. The data has the columns {known_names}"
-            ) from None
+            )
+        text_names -= read_names_by_column[name]
 
     values = [f'"#{index}"' for index in range(len(names))]
     indexes = {name.lower(): index for index, name in enumerate(names)}
     for name, sql in mapping.derive.items():
         index = indexes.get(name.lower(), len(names))
         names[index : index + 1], values[index : index + 1] = [name], [format_expression(sql)]
+        header_cells[index : index + 1] = [name]
     aliased_values = ", ".join(f"{value} AS c{index}" for index, value in enumerate(values))
     connection.execute(f"CREATE VIEW {_DERIVED_VIEW} AS SELECT {aliased_values} FROM {relation}")
     kept_indexes = {index for name, index in indexes.items() if name not in expressions}
@@ -77,8 +108,12 @@ def derive_columns(
         source,
         view=_DERIVED_VIEW,
         names=names,
+        header_cells=header_cells,
         text_indexes=source.text_indexes & kept_indexes,
         decimal_indexes=source.decimal_indexes & kept_indexes,
+        decimal_lengths={
+            i: item for i, item in source.decimal_lengths.items() if i in kept_indexes
+        },
         problems={i: problem for i, problem in source.problems.items() if i in kept_indexes},
     )
     columns = list(mapping.columns)
@@ -92,5 +127,25 @@ def derive_columns(
     return derived_source, replace(mapping, rename={}, columns=columns, schema=schema, derive={})
 
 
+def _find_binding_failure(
+    connection: duckdb.DuckDBPyConnection, relation: str, expressions: Mapping[str, str]
+) -> tuple[str, str] | None:
+    """Return the name and the error of the first expression that is invalid over `relation`."""
+    for name, sql in expressions.items():
+        try:
+            # A filter admits neither an aggregate nor UNNEST, which would change the row count.
+            connection.sql(f"FROM {relation} WHERE {format_expression(sql)} IS NULL")
+        except duckdb.Error as error:
+            return name, describe_error(error).partition(" Candidate bindings")[0]
+    return None
+
+
+def _is_text_type(connection: duckdb.DuckDBPyConnection, type_name: str | None) -> bool:
+    try:
+        return type_name is not None and str(connection.sqltype(type_name)) == "VARCHAR"
+    except (duckdb.Error, TypeError):  # `Projection` reports an invalid type.
+        return False
+
+
 def _is_among(name: str, names: Collection[str]) -> bool:
-    return normalize_header(name) in map(normalize_header, names)
+    return name.lower() in map(str.lower, names)

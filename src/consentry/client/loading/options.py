@@ -1,6 +1,5 @@
 """The arguments and progress reports of a load."""
 
-import codecs
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
@@ -26,7 +25,7 @@ class CsvOptions:
         if self.delimiter is not None and (len(self.delimiter) != 1 or self.delimiter in '"\r\n'):
             raise InvalidRequestError(f"delimiter={self.delimiter!r} is not a separator character")
         try:
-            codecs.lookup(self.encoding)
+            "".encode(self.encoding)
         except LookupError:
             raise InvalidRequestError(f"encoding={self.encoding!r} is unknown") from None
         if self.decimal_separator not in (None, ".", ","):

@@ -3,7 +3,9 @@
 import os
 import tempfile
 from collections.abc import Generator, Iterable, Iterator
+from contextlib import nullcontext
 from dataclasses import dataclass, replace
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -11,9 +13,10 @@ import duckdb
 import pyarrow
 import pyarrow.parquet
 
-from consentry.client.loading.arrow_source import open_parquet, open_stream, open_table
+from consentry.client.loading.arrow_source import needs_conversion, open_parquet, open_table
 from consentry.client.loading.csv_source import open_csv
 from consentry.client.loading.derivation import derive_columns
+from consentry.client.loading.frame_source import open_frame
 from consentry.client.loading.options import (
     ColumnMapping,
     CsvOptions,
@@ -22,9 +25,8 @@ from consentry.client.loading.options import (
     ProgressCallback,
 )
 from consentry.client.loading.projection import Projection
-from consentry.client.loading.source import Source, Workspace, normalize_header
+from consentry.client.loading.source import Source, Workspace, check_unchanged, normalize_header
 from consentry.model.errors import InvalidRequestError
-from consentry.model.parquet_checks import find_inexact_columns
 from consentry.model.sql import quote_literal
 from consentry.model.storage import TableInfo
 from consentry.model.tables import PART_BYTES_TARGET, PART_FORMAT_SQL, PART_ROWS_TARGET
@@ -48,17 +50,28 @@ def iter_parts(
     report_progress: ProgressCallback,
 ) -> Generator[EncodedPart]:
     """Yield at least one part. `table` is the existing table if the load appends to one."""
+    if isinstance(data, str | os.PathLike):
+        data = Path(data)
+    # A Parquet file is read until the last part. Other sources are copied first.
+    with check_unchanged(data) if isinstance(data, Path) and _is_parquet(data) else nullcontext():
+        yield from _encode_parts(data, mapping, csv_options, table, report_progress)
+
+
+def _encode_parts(
+    data: object,
+    mapping: ColumnMapping,
+    csv_options: CsvOptions,
+    table: TableInfo | None,
+    report_progress: ProgressCallback,
+) -> Iterator[EncodedPart]:
     try:
-        if isinstance(data, str | os.PathLike):
-            data = Path(data)
-            if _is_parquet(data) and table is None and not any(vars(mapping).values()):
-                row_count = pyarrow.parquet.read_metadata(data).num_rows
-                is_small = (
-                    row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET
-                )
-                if is_small and not find_inexact_columns(data):
-                    yield EncodedPart(data.read_bytes(), row_count)
-                    return
+        is_unmapped = table is None and not any(vars(mapping).values())
+        if is_unmapped and isinstance(data, Path) and _is_parquet(data):
+            row_count = pyarrow.parquet.read_metadata(data).num_rows
+            is_small = row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET
+            if is_small and not needs_conversion(data):
+                yield EncodedPart(data.read_bytes(), row_count)
+                return
         with (
             tempfile.TemporaryDirectory(prefix="consentry-load-") as directory,
             _connect(directory) as connection,
@@ -90,7 +103,7 @@ def _connect(directory: str) -> duckdb.DuckDBPyConnection:
     connection = duckdb.connect(config=settings)
     connection.execute(
         "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL arrow_lossless_conversion = true; "
-        "SET enable_progress_bar = false; "
+        "SET GLOBAL arrow_large_buffer_size = true; SET enable_progress_bar = false; "
         # Its planning time is quadratic in the number of converted columns.
         "SET disabled_optimizers = 'common_subexpressions'"
     )
@@ -116,7 +129,7 @@ def _open_source(
     if isinstance(data, PostgresSource):
         from consentry.client.loading.postgres_source import open_postgres
 
-        return open_postgres(workspace, data)
+        return replace(open_postgres(workspace, data), text_options=csv_options)
     if isinstance(data, Path) and not _is_parquet(data):
         return open_csv(workspace, data, csv_options, known_names)
     return replace(_open_typed_source(workspace, data), text_options=csv_options)
@@ -132,10 +145,7 @@ def _open_typed_source(workspace: Workspace, data: object) -> Source:
             f"cannot load a {type(data).__name__}: pass a path, a PostgresSource, a data frame, or "
             "an Arrow table or stream"
         )
-    source = open_stream(workspace, pyarrow.RecordBatchReader.from_stream(data))
-    # pandas appends an unnamed index under such a name once rows have been filtered or sorted.
-    names = [name for name in source.names if not name.startswith("__index_level_")]
-    return replace(source, names=names)
+    return open_frame(workspace, data)
 
 
 def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPart]:
@@ -152,11 +162,19 @@ def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPa
         raise
 
 
+def _split_batch(batch: pyarrow.RecordBatch) -> Iterator[pyarrow.RecordBatch]:
+    if batch.nbytes <= _PART_ARROW_BYTES_TARGET or batch.num_rows <= 1:
+        yield batch
+    else:
+        yield from _split_batch(batch.slice(0, batch.num_rows // 2))
+        yield from _split_batch(batch.slice(batch.num_rows // 2))
+
+
 def _group_batches(batches: Iterable[pyarrow.RecordBatch]) -> Iterator[list[pyarrow.RecordBatch]]:
     """Yield the batches of each part. A source without rows has one empty part."""
     group: list[pyarrow.RecordBatch] = []
     row_count = byte_count = 0
-    for batch in batches:
+    for batch in chain.from_iterable(map(_split_batch, batches)):
         row_count += batch.num_rows
         byte_count += batch.nbytes
         if group and (row_count > PART_ROWS_TARGET or byte_count > _PART_ARROW_BYTES_TARGET):

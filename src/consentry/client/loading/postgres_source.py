@@ -1,11 +1,12 @@
 """Reads a PostgreSQL table or query in one read-only transaction."""
 
+import re
 from typing import Any
 
 import adbc_driver_postgresql.dbapi as postgresql
 
 from consentry.client.loading.arrow_source import open_stream
-from consentry.client.loading.options import CsvOptions, PostgresSource
+from consentry.client.loading.options import PostgresSource
 from consentry.client.loading.source import Source, Workspace
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
@@ -27,6 +28,9 @@ _NATIVE_TYPES = frozenset(
     }
 )
 _DATE_TYPES = frozenset({"date", "timestamp without time zone", "timestamp with time zone"})
+_TIMESTAMP_END = "294247-01-01"  # Arrow's microseconds overflow in that year.
+_PASSWORD_PATTERN = re.compile(r"://[^:/@]*:(.+)@|[?&]password=([^&]+)")
+_PRECISION_MAX = 38  # A wider type is inferred from its values.
 _DECIMAL_TYPES = frozenset({"numeric", "money"})
 
 
@@ -38,7 +42,8 @@ def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
             cursor.execute("SET LOCAL standard_conforming_strings = on")
             query = _get_query(cursor, source)
             cursor.execute(f"SELECT * FROM {query} AS q LIMIT 0")
-            names = cursor.fetch_arrow_table().column_names
+            schema = cursor.fetch_arrow_table().schema
+            names = schema.names
             columns = [f"c{index}" for index in range(len(names))]
             relation = f"{query} AS q({', '.join(columns)})"
             types = _get_types(cursor, relation, columns)
@@ -46,9 +51,30 @@ def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
             cursor.execute(f"SELECT {', '.join(expressions)} FROM {relation}")
             open_stream(workspace, cursor.fetch_record_batch())
     except (postgresql.Error, OSError) as error:
-        raise InvalidRequestError(f"PostgreSQL: {str(error).replace(source.uri, 'URI')}") from None
+        message = str(error).replace(source.uri, "URI")
+        for match in _PASSWORD_PATTERN.finditer(source.uri):  # libpq quotes an invalid one.
+            message = message.replace(f'"{match[1] or match[2]}"', "the password")
+        raise InvalidRequestError(f"PostgreSQL: {message}") from None
     indexes = frozenset(index for index, name in enumerate(types) if name in _DECIMAL_TYPES)
-    return Source(names, CsvOptions(decimal_separator="."), indexes, indexes)
+    modifiers = {
+        index: int(schema.field(index).metadata[b"POSTGRESQL:typmod"])
+        for index in indexes
+        if b"POSTGRESQL:typmod" in (schema.field(index).metadata or {})
+    }
+    lengths = {index: _decode_lengths(value) for index, value in modifiers.items() if value >= 0}
+    return Source(
+        names,
+        text_indexes=indexes,
+        decimal_indexes=indexes,
+        decimal_lengths={i: item for i, item in lengths.items() if sum(item) <= _PRECISION_MAX},
+    )
+
+
+def _decode_lengths(type_modifier: int) -> tuple[int, int]:
+    """Return the digits of a `numeric(precision, scale)` before and after the point."""
+    precision, scale_bits = divmod(type_modifier - 4, 1 << 16)
+    scale = ((scale_bits & 0x7FF) ^ 0x400) - 0x400  # Signed, in 11 bits
+    return max(precision - scale, 0), max(scale, 0)
 
 
 def _get_query(cursor: Any, source: PostgresSource) -> str:
@@ -70,10 +96,13 @@ def _get_types(cursor: Any, relation: str, columns: list[str]) -> tuple[str, ...
 
 def _get_expression(column: str, name: str, type_name: str) -> str:
     if type_name in _DATE_TYPES:
-        # The driver does not report infinity, which Arrow cannot represent. The failing cast does.
-        problem = quote_literal(f"column {name} must be finite, but is ")
+        # The driver does not report a value that Arrow cannot represent. The failing cast does.
+        problem = quote_literal(f"column {name} must be finite and in range, but is ")
         failure = f"({problem} || {column}::text)::{type_name}"
-        return f"CASE WHEN isfinite({column}) THEN {column} ELSE {failure} END AS {column}"
+        is_valid = f"isfinite({column})"
+        if type_name != "date":
+            is_valid += f" AND {column} < '{_TIMESTAMP_END}'"
+        return f"CASE WHEN {is_valid} THEN {column} ELSE {failure} END AS {column}"
     if type_name in _NATIVE_TYPES:
         return column
     return f"{column}{'::numeric' if type_name in _DECIMAL_TYPES else ''}::text AS {column}"

@@ -9,10 +9,16 @@ from typing import NoReturn
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
-from consentry.client.loading.options import ColumnMapping
-from consentry.client.loading.source import Source, normalize_header
-from consentry.client.loading.text_column import (
+from consentry.client.loading.column_names import ColumnNames
+from consentry.client.loading.exact_casts import (
+    INTEGER_TYPE_IDS,
     NUMBER_TYPE_IDS,
+    cast_exactly,
+    format_text_test,
+)
+from consentry.client.loading.options import ColumnMapping
+from consentry.client.loading.source import Source
+from consentry.client.loading.text_column import (
     SERIAL_HINT,
     Conversion,
     TextColumn,
@@ -28,13 +34,13 @@ from consentry.client.loading.time_zones import (
     check_time_zone,
     convert_local_time,
 )
-from consentry.model.conversion import suggest_name
 from consentry.model.errors import InvalidRequestError
 from consentry.model.plan import Column
-from consentry.model.sql import quote_identifier
+from consentry.model.sql import quote_identifier, quote_literal
 from consentry.model.storage import TableInfo
 from consentry.model.tables import UNDETERMINED_TYPE, check_column_names, unite_columns
 
+_UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index under such a name.
 _DATE_NAME_PATTERN = re.compile(r"(^|_)(date|datetime|timestamp|dob|fecha)(_|$)|datum$|_(at|on)$")
 _DATE_SERIAL_RANGE_SQL = "BETWEEN 10000 AND 73051"  # The years 1927 to 2099
 
@@ -68,7 +74,8 @@ class Projection:
         self._time_zone = mapping.time_zone
         if mapping.time_zone is not None:
             check_time_zone(connection, mapping.time_zone)
-        self._outputs = self._select_outputs(mapping)
+        self._names = ColumnNames(source, mapping.rename)
+        self._outputs = self._select_outputs(mapping, table_columns)
         self._assign_types(mapping, table_columns)
         self.row_count = self._plan_conversions()
         self.columns = [
@@ -96,6 +103,7 @@ class Projection:
                 "which has no zone. Omit time_zone, or load the column as TIMESTAMPTZ"
             )
         if table is not None:
+            self._names.check_order_independence([output.index for output in self._outputs])
             # The node checks the types, since Parquet stores some under another name.
             types = {column.name.lower(): column.type for column in table.columns}
             stored = [Column(c.name, types.get(c.name.lower(), c.type)) for c in self.columns]
@@ -129,11 +137,23 @@ class Projection:
                     "declare another type in schema",
                 )
 
-    def _select_outputs(self, mapping: ColumnMapping) -> list[_Output]:
-        names = apply_renames(self._source.names, mapping)
+    def _select_outputs(
+        self, mapping: ColumnMapping, table_columns: Sequence[Column]
+    ) -> list[_Output]:
+        names = self._names.names
         types = self._connection.sql(f"FROM {self._source.view}").types
-        indexes = [_find_column("columns", name, names) for name in mapping.columns]
-        outputs = [_Output(i, names[i], types[i]) for i in indexes or range(len(names))]
+
+        def is_omitted(index: int) -> bool:
+            if not names[index].startswith(_UNNAMED_INDEX_PREFIX):
+                return False
+            if table_columns:
+                return all(column.name != names[index] for column in table_columns)
+            # These are the former positions of rows that were filtered or sorted.
+            return self._source.is_stream and types[index].id in INTEGER_TYPE_IDS
+
+        indexes = [self._names.find_index("columns", name) for name in mapping.columns]
+        indexes = indexes or [index for index in range(len(names)) if not is_omitted(index)]
+        outputs = [_Output(index, names[index], types[index]) for index in indexes]
         check_column_names([output.name for output in outputs])
         for output in outputs:
             if problem := self._source.problems.get(output.index):
@@ -161,9 +181,11 @@ class Projection:
                     or type_ids <= LOCAL_TYPE_IDS | ZONED_TYPE_IDS
                 ):
                     output.target_type = table_type
-        names = [output.name for output in self._outputs]
+        outputs = {output.index: output for output in self._outputs}
         for name, type_name in mapping.schema.items():
-            output = self._outputs[_find_column("schema", name, names)]
+            if (index := self._names.find_index("schema", name)) not in outputs:
+                raise InvalidRequestError(f"schema: the selected data has no column {name!r}")
+            output = outputs[index]
             try:
                 output.target_type = self._connection.sqltype(type_name)
             except (duckdb.Error, TypeError):
@@ -184,6 +206,10 @@ class Projection:
                 # Parquet stores milliseconds.
                 sql = f"CASE WHEN microsecond({output.column}) % 1000 = 0 THEN {output.column} END"
                 output.conversion = Conversion("INTERVAL", sql, output.column)
+            elif "INTERVAL" in str(source_type) and target_type in (None, source_type):
+                is_exact = format_text_test(f"{output.column}::VARCHAR", source_type)
+                sql = f"CASE WHEN {is_exact} THEN {output.column} END"
+                output.conversion = Conversion(str(source_type), sql, output.column)
             is_text = output.index in self._source.text_indexes
             if target_type == source_type:
                 if is_text and not output.is_declared:
@@ -199,6 +225,8 @@ class Projection:
         columns = [column for _, column in text_columns]
         row_count, profiles = compute_profiles(self._connection, columns, self._source)
         for (output, column), profile in zip(text_columns, profiles, strict=True):
+            if type_lengths := self._source.decimal_lengths.get(output.index):
+                profile.number_lengths["."] = type_lengths
             output.conversion = column.convert(
                 profile,
                 is_declared=output.is_declared,
@@ -242,7 +270,7 @@ class Projection:
             if self._time_zone is None:
                 self._reject(output, f"{column} IS NOT NULL", MISSING_ZONE_PROBLEM)
             instant = convert_local_time(
-                _cast_exactly(column, source_type, "TIMESTAMP"), self._time_zone
+                cast_exactly(column, str(source_type), "TIMESTAMP"), quote_literal(self._time_zone)
             )
             return Conversion(
                 str(target_type), f"{instant}::{target_type}", column, LOCAL_TIME_PROBLEM
@@ -254,7 +282,7 @@ class Projection:
                 f"has a time zone, which {target_type} cannot store. Declare the column as "
                 "TIMESTAMPTZ, or derive it",
             )
-        sql = _cast_exactly(column, source_type, str(target_type))
+        sql = cast_exactly(column, str(source_type), str(target_type))
         return Conversion(str(target_type), sql, column)
 
     def _reject(self, output: _Output, condition: str, problem: str) -> NoReturn:
@@ -271,27 +299,3 @@ class Projection:
             position = self._source.describe_position(row_number - 1)
             name = self._source.names[output.index]
             raise InvalidRequestError(f"{position}, column {name!r}: {value[:80]!r} {problem}")
-
-
-def apply_renames(source_names: Sequence[str], mapping: ColumnMapping) -> list[str]:
-    names = list(source_names)
-    for old_name, new_name in mapping.rename.items():
-        names[_find_column("rename", old_name, source_names)] = new_name
-    return names
-
-
-def _cast_exactly(column: str, source_type: DuckDBPyType, target_type: str) -> str:
-    """Return SQL for `column` as `target_type`, or NULL if that changes the value."""
-    cast = f"TRY_CAST({column} AS {target_type})"
-    return f"CASE WHEN TRY_CAST({cast} AS {source_type}) = {column} THEN {cast} END"
-
-
-def _find_column(parameter: str, name: str, names: Sequence[str]) -> int:
-    """Return the index of `name`, which may also be spelled as in the header of a CSV file."""
-    lowered_names = [candidate.lower() for candidate in names]
-    for spelling in (name.lower(), normalize_header(name)):
-        if spelling in lowered_names:
-            return lowered_names.index(spelling)
-    raise InvalidRequestError(
-        f"{parameter}: the data has no column {name!r}; {suggest_name(name.lower(), lowered_names)}"
-    )

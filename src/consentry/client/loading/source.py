@@ -1,13 +1,15 @@
 """The common form of all sources: a DuckDB view that can be scanned more than once."""
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import duckdb
 
 from consentry.client.loading.options import CsvOptions, ProgressCallback
+from consentry.model.errors import InvalidRequestError
 
 SOURCE_VIEW = "source"
 
@@ -39,6 +41,26 @@ class Source:
     view: str = SOURCE_VIEW
     # Raises an error that locates a value on which the view itself fails, if there is one.
     check_inputs: Callable[[], None] = lambda: None
+    header_cells: Sequence[str] = ()  # The names as a CSV file spells them
+    # For some of `decimal_indexes`, the digits that their type has before and after the point
+    decimal_lengths: Mapping[int, tuple[int, int]] = field(default_factory=dict)
+    is_stream: bool = False  # A data frame or an Arrow stream
+
+
+@contextmanager
+def check_unchanged(path: Path) -> Iterator[None]:
+    """Raise an error if the regular file at `path` is written or replaced during the body."""
+
+    def get_version() -> tuple[int, ...]:
+        if not path.is_file():
+            return ()
+        status = path.stat()
+        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+    version = get_version()
+    yield
+    if get_version() != version:
+        raise InvalidRequestError(f"{path} changed during the load. Nothing was loaded")
 
 
 def normalize_header(name: str) -> str:

@@ -7,6 +7,13 @@ from typing import NoReturn
 from duckdb import DuckDBPyConnection
 from duckdb.sqltypes import DuckDBPyType
 
+from consentry.client.loading.exact_casts import (
+    FLOAT_TYPE_IDS,
+    NUMBER_TYPE_IDS,
+    format_digits_test,
+    format_significant_digits,
+    format_text_test,
+)
 from consentry.client.loading.options import CsvOptions
 from consentry.client.loading.source import Source
 from consentry.client.loading.text_forms import (
@@ -14,10 +21,10 @@ from consentry.client.loading.text_forms import (
     DATE_FORMS,
     NUMBER_FORMS,
     ROUNDED_PROBLEM,
-    TIME_PATTERNS,
     Form,
     classify_text,
     clean_text,
+    has_time_specifier,
     normalize_number,
     parse_date,
 )
@@ -28,12 +35,9 @@ from consentry.client.loading.time_zones import (
     ZONED_TYPE_IDS,
     convert_local_time,
 )
+from consentry.model.sql import quote_literal
 from consentry.model.tables import UNDETERMINED_TYPE
 
-INTEGER_TYPE_IDS = frozenset(
-    sign + size for sign in ("", "u") for size in ("tinyint", "smallint", "integer", "bigint")
-)
-NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "float", "double"}
 DATE_TYPE_IDS = ZONED_TYPE_IDS | {"date", "timestamp", "timestamp_ns"}
 SERIAL_HINT = (
     "export the cells as dates, or derive the column as DATE '1899-12-30' + COLUMN::INTEGER (with "
@@ -44,6 +48,7 @@ SERIAL_HINT = (
 _SCALE_MIN = 2
 _PRECISIONS = (18, 38)
 _DOUBLE_DIGIT_COUNT = 15  # Also what a spreadsheet keeps of a longer number
+_ZONE_NAME_PROBLEM = f"has a zone other than UTC or Area/City, or {LOCAL_TIME_PROBLEM}"
 _FORMS_HINT = "Correct the value, add it to null_values, or declare the column as VARCHAR in schema"
 
 
@@ -111,9 +116,7 @@ class TextColumn:
         if self.is_date:
             return self._convert_date(profile)
         sql = f"TRY_CAST({self.value} AS {target_type})"
-        if pattern := TIME_PATTERNS.get(target_type.id):
-            # The cast alone would drop or assume an offset, and drop a date or nanoseconds.
-            sql = f"CASE WHEN regexp_full_match({self.value}, '{pattern}') THEN {sql} END"
+        sql = f"CASE WHEN {format_text_test(self.value, target_type)} THEN {sql} END"
         return Conversion(str(target_type), sql, self.value)
 
     def _check_spreadsheet_rounding(self, profile: TextProfile, is_decimal: bool) -> None:
@@ -133,7 +136,7 @@ class TextColumn:
             return 2 * sum(counts.get(form, 0) for form in forms) > sum(counts.values())
 
         has_fractions = counts.keys() & {Form.POINT, Form.COMMA, Form.POINT_OR_COMMA}
-        if is_decimal:
+        if is_decimal and (counts or any(profile.number_lengths["."])):
             return self._convert_number(profile, NUMBER_FORMS | CODE_FORMS, is_decimal=True)
         if not counts:
             return Conversion(UNDETERMINED_TYPE, f"NULL::{UNDETERMINED_TYPE}", "NULL")
@@ -171,7 +174,7 @@ class TextColumn:
         self, profile: TextProfile, valid_forms: frozenset[Form], *, is_decimal: bool = False
     ) -> Conversion:
         forms = frozenset(profile.form_counts)
-        if invalid_forms := forms - valid_forms:
+        if invalid_forms := forms - valid_forms - {Form.POINT_GROUPS}:
             self._reject_forms(invalid_forms, f"is not a number. {_FORMS_HINT}")
         separator = "." if is_decimal else self._choose_decimal_separator(profile.form_counts)
         number = normalize_number(self.value, separator)
@@ -179,16 +182,25 @@ class TextColumn:
         target_type = self._target_type
         if target_type is not None:
             sql_type = str(target_type)
-            if target_type.id not in ("float", "double"):
-                # A cast would round, so digits beyond the scale of the type must be zeros.
-                type_scale = _get_scale(target_type)
-                if scale > type_scale or forms & {Form.EXPONENT, Form.ROUNDED, Form.CODE}:
-                    is_exact = (
-                        rf"regexp_full_match({number}, '[-+]?\d*(\.\d{{0,{type_scale}}}0*)?')"
-                    )
-                    number = f"CASE WHEN {is_exact} THEN {number} END"
+            cast = f"TRY_CAST({number} AS {sql_type})"
+            is_exact = format_digits_test(number, cast)
+            if target_type.id not in FLOAT_TYPE_IDS:
+                unmeasured_forms = {Form.EXPONENT, Form.ROUNDED, Form.CODE}
+                if scale > _get_scale(target_type) or forms & unmeasured_forms:
+                    # A spreadsheet writes a positive exponent for a number that it has rounded.
+                    is_rounded = f"regexp_matches({number}, '[eE][+]?0*[1-9]')"
+                    number = f"CASE WHEN {is_exact} AND NOT {is_rounded} THEN {number} END"
+            elif is_decimal:
+                is_integer = format_digits_test(number, f"TRY_CAST({cast} AS HUGEINT)")
+                number = f"CASE WHEN {is_exact} OR {is_integer} THEN {number} END"
         elif Form.EXPONENT in forms:
             sql_type = "DOUBLE"
+            # The text must be that of a DOUBLE, printed with some number of digits.
+            cast = f"TRY_CAST({number} AS DOUBLE)"
+            places = f"least(greatest(strlen({format_significant_digits(number)}) - 1, 0), 99)"
+            is_printed = format_digits_test(number, f"printf('%.' || {places} || 'e', {cast})")
+            is_shortest = format_digits_test(number, cast)
+            number = f"CASE WHEN {is_shortest} OR {is_printed} THEN {number} END"
         elif scale or is_decimal:
             scale = max(scale, _SCALE_MIN)
             precision = _PRECISIONS[whole_length + scale > _PRECISIONS[0]]
@@ -204,7 +216,7 @@ class TextColumn:
 
     def _choose_decimal_separator(self, counts: dict[Form, int]) -> str:
         point_count = counts.get(Form.POINT, 0) + counts.get(Form.EXPONENT, 0)
-        comma_count = counts.get(Form.COMMA, 0)
+        comma_count = counts.get(Form.COMMA, 0) + counts.get(Form.POINT_GROUPS, 0)
         separator = self._options.decimal_separator
         if separator is None:
             if Form.POINT_OR_COMMA in counts and not point_count and not comma_count:
@@ -216,7 +228,9 @@ class TextColumn:
             separator = "." if point_count >= comma_count else ","
         if comma_count if separator == "." else point_count:
             self._reject_forms(
-                [Form.COMMA] if separator == "." else [Form.POINT, Form.EXPONENT],
+                [Form.COMMA, Form.POINT_GROUPS]
+                if separator == "."
+                else [Form.POINT, Form.EXPONENT],
                 f"does not use the column's decimal separator {separator!r}. {_FORMS_HINT}",
             )
         return separator
@@ -253,7 +267,7 @@ class TextColumn:
         has_offset_format = "%z" in (self._options.date_format or "").lower()
         zoned_forms = forms & {Form.ZONED, *([Form.DATE_FORMAT] if has_offset_format else [])}
         has_time = profile.has_time or (
-            Form.DATE_FORMAT in forms and "%M" in (self._options.date_format or "")
+            Form.DATE_FORMAT in forms and has_time_specifier(self._options.date_format or "")
         )
         local_forms = forms - zoned_forms
         if self._target_type is not None:
@@ -272,14 +286,17 @@ class TextColumn:
         if is_zoned and local_forms:
             if self._time_zone is None:
                 self._reject_forms(local_forms, MISSING_ZONE_PROBLEM)
-            instant = f"{convert_local_time(timestamp, self._time_zone)}::{sql_type}"
+            instant = (
+                convert_local_time(timestamp, quote_literal(self._time_zone)) + f"::{sql_type}"
+            )
             if zoned_forms:
                 is_local = self._format_form_test(local_forms)
                 instant = f"CASE WHEN {is_local} THEN {instant} ELSE {sql} END"
             return Conversion(sql_type, instant, self.value, LOCAL_TIME_PROBLEM)
         if sql_type == "DATE" and has_time:
             sql = f"CASE WHEN {timestamp} = {timestamp}::DATE THEN {timestamp}::DATE END"
-        return Conversion(sql_type, sql, self.value)
+        has_zone_name = Form.DATE_FORMAT in forms and "%Z" in (self._options.date_format or "")
+        return Conversion(sql_type, sql, self.value, _ZONE_NAME_PROBLEM if has_zone_name else None)
 
     def _reject_forms(self, forms: Iterable[Form], problem: str) -> NoReturn:
         self._reject(self._format_form_test(forms), problem)

@@ -1,9 +1,11 @@
 """The written forms of numbers and dates, as SQL that classifies and parses text."""
 
+import re
 from collections.abc import Sequence
 from enum import IntEnum, auto
 
 from consentry.client.loading.options import CsvOptions
+from consentry.client.loading.time_zones import convert_local_time
 from consentry.model.sql import quote_literal
 
 
@@ -14,6 +16,7 @@ class Form(IntEnum):
     CODE = auto()  # Digits with a leading zero
     LONG_INTEGER = auto()  # Over 18 digits
     DIGIT_GROUPS = auto()  # 555 123 456: an amount, a telephone number or an id
+    POINT_GROUPS = auto()  # 1.000.000.000: an amount or an IP address
     POINT = auto()  # 1,234.5
     COMMA = auto()  # 1.234,5
     POINT_OR_COMMA = auto()  # 1.234 or 1,234
@@ -50,8 +53,25 @@ _TIME = rf"( {_CLOCK}( [AaPp][Mm])?)?"
 _SPACED_DIGITS = rf"[1-9]\d{{0,2}}([{_SPACING_CHARACTERS}]\d{{3}})+"
 _OVER_TWELVE = "(1[3-9]|2[0-9]|3[01])"
 _MONTH = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
-_TIME_FORMATS = ("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%n", " %I:%M %p", " %I:%M:%S %p")
-TIME_PATTERNS = {"time": _CLOCK, "time with time zone": _CLOCK + OFFSET_PATTERN}
+_TIME_FORMATS = ("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%f", " %I:%M %p", " %I:%M:%S %p")
+_TIME_SPECIFIER_PATTERN = re.compile(r"%-?[HIMSTXcfgn]")
+_DAY = r"\d{4}(-\d\d?-\d\d?|/\d\d?/\d\d?)"
+_YEAR_FIRST = rf"{_DAY}([T ]{_CLOCK})?"
+_ZONED = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}{OFFSET_PATTERN}"
+_ZONE_NAME = r"[A-Za-z]+(/[A-Za-z][\w+-]*)+"
+# By type id. For other text, a cast drops or assumes an offset, or drops a date or digits.
+EXACT_PATTERNS = {
+    "time": _CLOCK,
+    "time_ns": _CLOCK.replace("{1,6}", "{1,9}"),
+    "time with time zone": _CLOCK + OFFSET_PATTERN,
+    "date": rf"{_DAY}([T ][0:.]+)?",
+    "timestamp": _YEAR_FIRST,
+    "timestamp_s": _YEAR_FIRST.replace("{1,6}", "{0}"),
+    "timestamp_ms": _YEAR_FIRST.replace("{1,6}", "{1,3}"),
+    "timestamp_ns": _YEAR_FIRST.replace("{1,6}", "{1,9}"),
+    "timestamp with time zone": _ZONED,
+    "timestamptz_ns": _ZONED.replace("{1,6}", "{1,9}"),
+}
 
 
 def _add_signs(number: str) -> str:
@@ -69,17 +89,16 @@ _PATTERNS = (
     (Form.PLUS_INTEGER, r"\+(0|[1-9]\d*)"),
     (Form.LONG_INTEGER, r"-?[1-9]\d*"),
     (Form.DIGIT_GROUPS, r"[1-9]\d\d( \d{3}){2,5}"),
-    (Form.CODE, r"[-+]?\d+|0\d+[.,]\d+"),
-    (Form.YEAR_FIRST, rf"\d{{4}}(-\d\d?-\d\d?|/\d\d?/\d\d?)([T ]{_CLOCK})?"),
+    (Form.CODE, r"[-+]?(\d+|0\d+[.,]\d+)"),
+    (Form.YEAR_FIRST, _YEAR_FIRST),
     (Form.POINT_OR_COMMA, _add_signs(r"[1-9]\d{0,2}[.,]\d{3}")),
     (Form.POINT, _create_decimal_pattern(r"\.", r"(,\d{2,3})*,\d{3}")),
-    # Four groups without a fraction are more likely an IP address than an amount.
-    (Form.TEXT, r"\d{1,3}(\.\d{3}){3}"),
+    (Form.POINT_GROUPS, r"[1-9]\d{0,2}(\.\d{3}){3}"),
     (Form.COMMA, _create_decimal_pattern(",", r"(\.\d{3})+")),
     (Form.INTEGER, _add_signs(rf"0|[1-9]\d{{0,17}}|{_SPACED_DIGITS}")),
     (Form.ROUNDED, ROUNDED_PATTERN),
     (Form.EXPONENT, r"[-+]?\d(\.\d+)?[eE][-+]\d{1,3}|[-+]?\d\.\d+[eE]\d{1,3}"),
-    (Form.ZONED, rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}{OFFSET_PATTERN}"),
+    (Form.ZONED, _ZONED),
     (Form.DAY_FIRST, rf"(\d\d?\.\d\d?\.|{_OVER_TWELVE}[-/]\d\d?[-/])\d{{4}}{_TIME}"),
     (Form.MONTH_FIRST, rf"\d\d?[-/]{_OVER_TWELVE}[-/]\d{{4}}{_TIME}"),
     (Form.DAY_OR_MONTH_FIRST, rf"\d\d?[-/]\d\d?[-/]\d{{4}}{_TIME}"),
@@ -108,7 +127,9 @@ def classify_text(value: str, options: CsvOptions, is_date: str) -> str:
         for form, pattern in _PATTERNS
     ]
     if options.date_format is not None:
-        parsed = _parse_formats(value, [options.date_format])
+        # A fraction that is too long is reported by the conversion.
+        truncated = rf"regexp_replace({value}, '(:\d\d[.,]\d{{6}})\d+', '\1')"
+        parsed = _parse_formats(truncated, [options.date_format])
         # `%Y` also accepts one or two digits, which would be a year of the first century.
         is_candidate = rf"({is_date} OR NOT regexp_full_match({value}, '\d+'))"
         cases.insert(0, f"WHEN {is_candidate} AND year({parsed}) >= 1000 THEN {Form.DATE_FORMAT:d}")
@@ -121,8 +142,12 @@ def normalize_number(value: str, decimal_separator: str) -> str:
     removed = quote_literal(f"{group_separator}+-\u2212(){_SPACING_CHARACTERS}")
     is_negative = " OR ".join(f"contains({value}, '{sign}')" for sign in "-(\u2212")
     # A group separator cannot follow a leading zero, so such a value becomes NULL.
+    has_zero = " OR ".join(f"prefix({value}, '{sign}0')" for sign in ("", "-", "+"))
+    # A number with an exponent has no group separator.
     rewritten = (
-        f"CASE WHEN NOT (prefix({value}, '0') AND contains({value}, '{group_separator}')) "
+        f"CASE WHEN contains({value}, 'E') OR contains({value}, 'e') "
+        f"THEN replace({value}, ',', '.') "
+        f"WHEN NOT (({has_zero}) AND contains({value}, '{group_separator}')) "
         f"THEN if({is_negative}, '-', '') || translate({value}, {removed}, '') END"
     )
     if decimal_separator == ",":
@@ -130,31 +155,57 @@ def normalize_number(value: str, decimal_separator: str) -> str:
     return f"CASE WHEN TRY_CAST({value} AS DOUBLE) IS NULL THEN {rewritten} ELSE {value} END"
 
 
+def has_time_specifier(date_format: str) -> bool:
+    return bool(_TIME_SPECIFIER_PATTERN.search(date_format))
+
+
 def parse_date(value: str, forms: frozenset[Form], options: CsvOptions, sql_type: str) -> str:
     """Return SQL for the timestamp in `value`, or NULL. All values have one of `forms`."""
     parsers = []
     if Form.DATE_FORMAT in forms and options.date_format is not None:
-        parsed = _parse_formats(value, [options.date_format])
+        parsed = _parse_date_format(value, options.date_format, sql_type)
         parsers.append(f"CASE WHEN year({parsed}) >= 1000 THEN {parsed} END")
     if forms & {Form.DAY_FIRST, Form.MONTH_FIRST}:
         order = "%d/%m/%Y" if Form.DAY_FIRST in forms else "%m/%d/%Y"
         slashed = rf"regexp_replace({value}, '^(\d\d?)[-.](\d\d?)[-.]', '\1/\2/')"
-        parsed = _parse_formats(slashed, [order])
+        parsed = _parse_formats(_trim_fraction(slashed), [order])
         parsers.append(f"CASE WHEN year({parsed}) >= 1000 THEN {parsed} END")
     if Form.MONTH_NAME in forms:
         formats = ["%d-%b-%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y"]
-        parsers.append(_parse_formats(value, formats))
+        parsers.append(_parse_formats(_trim_fraction(value), formats))
     if not parsers:
         return f"TRY_CAST({value} AS {sql_type})"
-    is_year_first = rf"regexp_matches({value}, '^\d{{4}}[-/]')"
+    is_year_first = f"regexp_full_match({value}, '{_YEAR_FIRST}|{_ZONED}')"
     parsers.append(f"CASE WHEN {is_year_first} THEN TRY_CAST({value} AS {sql_type}) END")
     return f"coalesce({', '.join(f'TRY_CAST({parser} AS {sql_type})' for parser in parsers)})"
 
 
-def _parse_formats(value: str, date_formats: Sequence[str]) -> str:
+def _parse_date_format(value: str, date_format: str, sql_type: str) -> str:
+    def parse_text(text: str) -> str:
+        if sql_type.endswith("_NS"):
+            return _parse_formats(text, [date_format], "%n")
+        # With `%n`, the result has nanoseconds: it would be rounded, and end in the year 2262.
+        return _parse_formats(_trim_fraction(text), [date_format.replace("%n", "%f")])
+
+    if "%Z" not in date_format:
+        return parse_text(value)
+    # An abbreviation such as BST has several meanings.
+    zone = f"regexp_extract({value}, '{_ZONE_NAME}')"
+    local_time = parse_text(f"regexp_replace({value}, '{_ZONE_NAME}', 'UTC')")
+    instant = convert_local_time(f"make_timestamp(epoch_us({local_time}))", zone)
+    is_unique = rf"if({zone} = '', regexp_matches({value}, 'UTC|GMT'), {instant} IS NOT NULL)"
+    return f"CASE WHEN {is_unique} THEN {parse_text(value)} END"
+
+
+def _trim_fraction(value: str) -> str:
+    """Return SQL for `value` without zeros after the sixth digit of its fraction."""
+    return rf"regexp_replace({value}, '([.,]\d{{6}})0+(\D|$)', '\1\2')"
+
+
+def _parse_formats(value: str, date_formats: Sequence[str], fraction_specifier: str = "%f") -> str:
     formats = [
-        quote_literal(date_format + time_format)
+        quote_literal(date_format + time_format.replace("%f", fraction_specifier))
         for date_format in date_formats
-        for time_format in (("",) if "%M" in date_format else _TIME_FORMATS)
+        for time_format in (("",) if has_time_specifier(date_format) else _TIME_FORMATS)
     ]
     return f"try_strptime({value}, [{', '.join(formats)}])"

@@ -3,7 +3,6 @@
 import duckdb
 
 from consentry.model.errors import InvalidRequestError
-from consentry.model.sql import quote_literal
 
 ZONED_TYPE = "TIMESTAMP WITH TIME ZONE"
 ZONED_TYPE_IDS = frozenset({ZONED_TYPE.lower(), "timestamptz_ns"})
@@ -31,9 +30,8 @@ def check_time_zone(connection: duckdb.DuckDBPyConnection, time_zone: str) -> No
         )
 
 
-def convert_local_time(timestamp: str, time_zone: str) -> str:
-    """Return SQL for the instant of `timestamp`, or NULL unless there is exactly one."""
-    zone = quote_literal(time_zone)
+def convert_local_time(timestamp: str, zone: str) -> str:
+    """Return SQL for the instant of `timestamp` in `zone` (SQL), or NULL unless there is one."""
 
     def convert_with_offset_after(day_count: int) -> str:
         instant = f"epoch_us(timezone({zone}, t + INTERVAL ({day_count}) DAY))"

@@ -1,0 +1,60 @@
+"""Finds the source column that an option names. A name that fits several is an error."""
+
+from collections.abc import Callable, Mapping, Sequence
+
+from consentry.client.loading.source import Source, normalize_header
+from consentry.model.conversion import suggest_name
+from consentry.model.errors import InvalidRequestError
+
+
+class ColumnNames:
+    """The names of a source's columns after `rename`."""
+
+    def __init__(self, source: Source, rename: Mapping[str, str]) -> None:
+        self.names = list(source.names)
+        self.header_cells = list(source.header_cells or source.names)
+        new_names = {self.find_index("rename", old): new for old, new in rename.items()}
+        if len(new_names) < len(rename):
+            raise InvalidRequestError("rename names a column twice")
+        for index, name in new_names.items():
+            self.names[index] = self.header_cells[index] = name
+
+    def find_index(self, parameter: str, name: str) -> int:
+        """Return the index of `name`, which may also be spelled as in the header of a CSV file."""
+        indexes = (
+            (_find_equal(name, self.names, str) if parameter == "rename" else [])
+            or _find_equal(name, [item.lower() for item in self.names], str)
+            or _find_equal(name, self.header_cells, str.lower)
+            or _find_equal(name, self.names, str.lower)
+            or _find_equal(name, self.header_cells, normalize_header)
+            or _find_equal(name, self.names, normalize_header)
+        )
+        if not indexes:
+            suggestion = suggest_name(name.lower(), [item.lower() for item in self.names])
+            raise InvalidRequestError(f"{parameter}: the data has no column {name!r}; {suggestion}")
+        if len(indexes) > 1:
+            columns = " or ".join(f"column {i + 1} ({self.names[i]!r})" for i in indexes)
+            raise InvalidRequestError(
+                f"{parameter}: {name!r} may be {columns}. Give them different names in rename or "
+                "in the source"
+            )
+        return indexes[0]
+
+    def check_order_independence(self, indexes: Sequence[int]) -> None:
+        """Refuse a column whose name would belong to another one if the header were reordered."""
+        spellings: dict[str, set[str]] = {}
+        for cell in self.header_cells:
+            spellings.setdefault(normalize_header(cell), set()).add(cell.lower())
+        for index in indexes:
+            cell, name = self.header_cells[index], self.names[index]
+            if cell != name and len(cells := spellings[normalize_header(cell)]) > 1:
+                raise InvalidRequestError(
+                    f"the headers {' and '.join(map(repr, sorted(cells)))} differ only in "
+                    f"punctuation, so either may be the table's column {name!r}. Map each to its "
+                    "column in rename"
+                )
+
+
+def _find_equal(name: str, names: Sequence[str], normalize: Callable[[str], str]) -> list[int]:
+    key = normalize(name)
+    return [index for index, candidate in enumerate(names) if normalize(candidate) == key]

@@ -1,0 +1,79 @@
+"""SQL that tests whether a cast keeps a value. DuckDB's casts round and truncate silently."""
+
+from typing import Any
+
+from duckdb.sqltypes import DuckDBPyType
+
+from consentry.client.loading.text_forms import EXACT_PATTERNS
+from consentry.model.sql import quote_identifier
+
+INTEGER_TYPE_IDS = frozenset(
+    sign + size for sign in ("", "u") for size in ("tinyint", "smallint", "integer", "bigint")
+)
+FLOAT_TYPE_IDS = frozenset({"float", "double"})
+NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | FLOAT_TYPE_IDS | {"decimal"}
+
+_EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "bignum"}
+
+
+def cast_exactly(value: str, source_type: str, target_type: str) -> str:
+    """Return SQL for `value` as `target_type`, or NULL if that changes the value."""
+    cast = _format_cast(value, source_type, target_type)
+    return f"CASE WHEN {_format_cast(cast, target_type, source_type)} = {value} THEN {cast} END"
+
+
+def format_significant_digits(number: str) -> str:
+    """Return SQL for the digits of `number` without an exponent, and leading or trailing zeros."""
+    return rf"trim(regexp_replace(({number})::VARCHAR, '[eE].*|\D', '', 'g'), '0')"
+
+
+def format_digits_test(text: str, number: str) -> str:
+    """Return SQL for whether `number`, which was parsed from `text`, has all of its digits."""
+    return f"({format_significant_digits(text)} = {format_significant_digits(number)})"
+
+
+def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
+    """Return SQL that is false if `sql_type` in Parquet stores another value than `text` states."""
+
+    def test_items(items: str, item_type: DuckDBPyType) -> str:
+        test = format_text_test(f"item_{depth}", item_type, depth + 1)
+        return f"NOT list_contains(list_transform({items}, lambda item_{depth}: {test}), false)"
+
+    children: dict[str, Any] = {}
+    if sql_type.id in ("list", "array", "map", "struct"):
+        children = dict(sql_type.children)
+    if sql_type.id in ("list", "array"):
+        tests = [test_items(f"TRY_CAST({text} AS VARCHAR[])", children["child"])]
+    elif sql_type.id == "map":
+        entries = f"TRY_CAST({text} AS MAP(VARCHAR, VARCHAR))"
+        tests = [test_items(f"map_{name}s({entries})", child) for name, child in children.items()]
+    elif sql_type.id == "struct":
+        fields = ", ".join(f"{quote_identifier(name)} VARCHAR" for name in children)
+        struct = f"(TRY_CAST({text} AS STRUCT({fields})))"
+        tests = [
+            format_text_test(f"{struct}.{quote_identifier(name)}", child, depth)
+            for name, child in children.items()
+        ]
+    elif sql_type.id in _EXACT_NUMBER_TYPE_IDS:
+        tests = [format_digits_test(text, f"TRY_CAST({text} AS {sql_type})")]
+    elif sql_type.id == "interval":  # Parquet stores milliseconds.
+        tests = [
+            f"microsecond(TRY_CAST({text} AS INTERVAL)) % 1000 = 0",
+            rf"NOT regexp_matches({text}, '\.\d{{6}}0*[1-9]')",
+        ]
+    elif pattern := EXACT_PATTERNS.get(sql_type.id):
+        tests = [f"regexp_full_match({text}, '{pattern}')"]
+    else:
+        return "true"
+    return f"(({' AND '.join(tests)}) IS NOT FALSE)"
+
+
+def _format_cast(value: str, source_type: str, target_type: str) -> str:
+    type_names = source_type + target_type
+    if "DECIMAL" not in type_names or not ("DOUBLE" in type_names or "FLOAT" in type_names):
+        return f"TRY_CAST({value} AS {target_type})"
+    # The direct cast scales in floating point, which changes digits. Text is converted exactly.
+    text = f"({value})::VARCHAR"
+    if source_type in ("FLOAT", "DOUBLE"):  # The shortest text of a large integer lacks digits.
+        text = f"if({value} = trunc({value}), TRY_CAST({value} AS HUGEINT)::VARCHAR, {text})"
+    return f"TRY_CAST({text} AS {target_type})"

@@ -1,0 +1,177 @@
+"""A conversion keeps each value, or names the one that it cannot keep."""
+
+import datetime
+import re
+import uuid
+from decimal import Decimal
+
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from consentry.model.errors import InvalidRequestError
+from tests.unit.loading.conversion import convert
+
+ZONE_FORMAT = "%Y-%m-%d %H:%M %Z"
+
+
+def convert_texts(texts, sql_type, **options):
+    content = "key;v\n" + "".join(f"k;{text}\n" for text in texts)
+    schema = {"v": sql_type} if sql_type else {}
+    return convert(content.encode(), schema=schema, delimiter=";", skip_lines=0, **options)["v"][1]
+
+
+@pytest.mark.parametrize(
+    ("text", "sql_type", "date_format", "expected"),
+    [
+        ("4,11111E+15", "DOUBLE", None, "4111110000000000.0"),
+        ("0E-8", "DECIMAL(18,8)", None, "0.00000000"),
+        ("3.8e-07", "DECIMAL(18,8)", None, "0.00000038"),
+        ("-00012.50", "DECIMAL(18,2)", None, "-12.50"),
+        ("1.000.000.000", "BIGINT", None, "1000000000"),
+        ("31.12.9999", None, None, "9999-12-31"),
+        ("31-Dec-9999", None, None, "9999-12-31"),
+        ("12/31/9999 23:59:59.9999990", None, None, "9999-12-31 23:59:59.999999"),
+        ("99991231", "DATE", "%Y%m%d", "9999-12-31"),
+        ("2026-01-13 10", None, "%Y-%m-%d %H", "2026-01-13 10:00:00"),
+        ("1/2/2026 10:00:00.1234567", "TIMESTAMP_NS", "%d/%m/%Y", "2026-02-01 10:00:00.1234567"),
+        ("2026-07-13 10:00 Europe/London", None, ZONE_FORMAT, "2026-07-13 09:00:00+00"),
+        ("2026-07-13 10:00 GMT", None, ZONE_FORMAT, "2026-07-13 10:00:00+00"),
+        ("[1.5, NULL]", "DECIMAL(9,2)[]", None, "[1.50, NULL]"),
+        ("{a: [1], b: 2026-01-13}", "STRUCT(a INT[], b DATE)", None, "{'a': [1], 'b': 2026-01-13}"),
+        ("00:00:00.999", "INTERVAL", None, "00:00:00.999"),
+    ],
+)
+def test_text_is_converted_exactly(text, sql_type, date_format, expected):
+    assert convert_texts([text, ""], sql_type, date_format=date_format) == [expected, None]
+
+
+@pytest.mark.parametrize(
+    ("text", "sql_type", "date_format"),
+    [
+        ("3.85e-07", "DECIMAL(18,8)", None),
+        ("1e-300", "DECIMAL(18,8)", None),
+        ("1.23E+09", "BIGINT", None),
+        ("-01,50", "DECIMAL(18,2)", None),
+        ("00:00:00.000999", "INTERVAL", None),
+        ("00:00:00.0000009", "INTERVAL", None),
+        ("[1.555]", "DECIMAL(18,2)[]", None),
+        ("{a=[1.5]}", "MAP(VARCHAR, INT[])", None),
+        ("{a: 2026-01-13 10:00}", "STRUCT(a DATE)", None),
+        ("1.5", "BIGNUM", None),
+        ("10:00:00+02", "TIME_NS", None),
+        ("31/12/2026 23:59:59.9999999", None, "%d/%m/%Y"),
+        ("2026-12-31 23:59:59.9999999", None, "%Y-%m-%d %H:%M:%S.%n"),
+        ("2026-01-13 10", "DATE", "%Y-%m-%d %H"),
+        ("2026-07-13 10:00 BST", None, ZONE_FORMAT),
+        ("2026-10-25 02:30 Europe/Berlin", None, ZONE_FORMAT),
+    ],
+)
+def test_text_that_its_type_would_change_is_refused(text, sql_type, date_format):
+    with pytest.raises(InvalidRequestError, match=r"^line 2, column 'v'"):
+        convert_texts([text], sql_type, date_format=date_format)
+
+
+def test_inferred_double_rounds_no_decimal():
+    assert convert_texts(["1.5e-7", "0.10000000000000001"], None) == ["1.5e-07", "0.1"]
+    with pytest.raises(InvalidRequestError, match=r"^line 3, .* not exactly"):
+        convert_texts(["0E-8", "1234567890.12345678"], None)
+
+
+@pytest.mark.parametrize(
+    ("value", "sql_type", "expected"),
+    [
+        (1e6, "DECIMAL(38,18)", "1000000"),
+        (0.1, "DECIMAL(38,20)", "0.1"),
+        (5000000001.0, "DECIMAL(38,10)", "5000000001"),
+        (4111111111111111.0, "DECIMAL(18,2)", "4111111111111111"),
+        (2.0**60, "DECIMAL(38,2)", str(2**60)),
+    ],
+)
+def test_double_keeps_its_value_as_a_decimal(value, sql_type, expected):
+    _, (actual,) = convert(pa.table({"v": [value]}), schema={"v": sql_type})["v"]
+    assert Decimal(actual) == Decimal(expected)
+
+
+def create_object_frame(*values):
+    return pd.DataFrame({"v": pd.Series(values, dtype=object)})
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        pl.DataFrame({"v": [uuid.UUID(int=1)]}),
+        pd.DataFrame({"v": [pd.Period("2026-02")]}),
+        pd.DataFrame({"v": pd.arrays.SparseArray([1, 0])}),
+        create_object_frame(datetime.date(2026, 1, 1), datetime.datetime(2026, 1, 2, 13)),
+        create_object_frame(pd.Timestamp("2026-01-01", tz="UTC"), pd.Timestamp("2026-01-01")),
+        create_object_frame(pd.Timestamp("2026-01-01 00:00:00.000000001")),
+        create_object_frame(datetime.time(10, tzinfo=datetime.UTC)),
+        create_object_frame(10**30),
+        pa.table({"v": [[pa.MonthDayNano([0, 0, 1000])]]}),
+    ],
+)
+def test_column_that_its_export_would_change_is_refused(frame):
+    with pytest.raises(InvalidRequestError, match=r"\bv\b|int too large"):
+        convert(frame)
+
+
+def test_pandas_column_without_values_has_no_type():
+    assert convert(pd.DataFrame({"v": [float("nan")]})) == {"v": ('"NULL"', [None])}
+
+
+def test_derivation_uses_the_time_zone():
+    derive = {"day": "booked_at::DATE", "instant": "(d || ' 16:30')::TIMESTAMPTZ"}
+    content = b"booked_at,d\n2026-01-13 16:30,2026-01-13\n"
+    actual = convert(content, derive=derive, time_zone="America/Juneau")
+    assert actual["day"][1] == ["2026-01-13"]
+    assert actual["instant"][1] == actual["booked_at"][1] == ["2026-01-14 01:30:00+00"]
+
+
+@pytest.mark.parametrize("option", ["schema", "table_types"])
+def test_replaced_text_column_is_read_as_text_if_its_expression_accepts_text(option):
+    derive = {"id": "'B-' || id", "day": "strftime(day, '%Y')"}
+    types = {option: {"id": "VARCHAR", "day": "VARCHAR"}}
+    actual = convert(b"id,day\n4711.1,2026-01-13\n4712,2027-01-13\n", derive=derive, **types)
+    assert (actual["id"][1], actual["day"][1]) == (["B-4711.1", "B-4712"], ["2026", "2027"])
+
+
+def write_legacy_spark_file(path, values):
+    metadata = {"org.apache.spark.version": "3.3.0", "org.apache.spark.legacyDateTime": ""}
+    pq.write_table(pa.table({"v": values}, metadata=metadata), path)
+    return path
+
+
+def test_julian_dates_of_spark_keep_their_day(tmp_path):
+    days = pa.array([-719164, -141428, -141427, 0, None], pa.date32())
+    actual = convert(write_legacy_spark_file(tmp_path / "dates.parquet", days))["v"][1]
+    assert actual == ["0001-01-01", "1582-10-04", "1582-10-15", "1970-01-01", None]
+    path = write_legacy_spark_file(tmp_path / "times.parquet", [datetime.datetime(1500, 1, 1)])
+    with pytest.raises(InvalidRequestError, match="legacy calendar"):
+        convert(path)
+
+
+def test_decimal_in_byte_stream_split_encoding_loads(tmp_path):
+    table, path = pa.table({"v": [Decimal("1.25")]}), tmp_path / "split.parquet"
+    pq.write_table(table, path, use_dictionary=False, use_byte_stream_split=True)
+    assert convert(path)["v"][1] == ["1.25"]
+
+
+def test_checksum_of_a_dictionary_page_is_verified_alone(tmp_path):
+    path = tmp_path / "accounts.parquet"
+    options = {"compression": "none", "write_page_checksum": True, "write_statistics": False}
+    pq.write_table(pa.table({"v": ["ACCT1001"] * 2}), path, **options)
+    data = path.read_bytes()
+    start = pq.read_metadata(path).row_group(0).column(0).data_page_offset
+    end = len(data) - 8 - int.from_bytes(data[-8:-4], "little")
+    # Remove field 4 of the data page's Thrift header, and add 1 to the next field id's increment.
+    field = rb"\x15[\x80-\xff]*[\x00-\x7f]"
+    head, next_id, rest = re.match(
+        rb"(?s)((?:%b){3})%b(.)(.*)" % (field, field), data[start:end]
+    ).groups()
+    page = (head + bytes([next_id[0] + 0x10]) + rest).ljust(end - start, b"\0")
+    path.write_bytes(data[:start].replace(b"ACCT1001", b"ACCT1003") + page + data[end:])
+    with pytest.raises(InvalidRequestError, match="corrupt"):
+        convert(path, columns=["v"])
