@@ -195,6 +195,9 @@ class SimulatedTransport:
             network.send_message(connection, request, False, serve)
         return future
 
+    async def call_former_member(self, member, index, request, timeout_seconds):
+        return await self.call(member.node_ids[index], request, timeout_seconds)
+
     def rank_nodes(self, member, affinity=None):
         nodes = self._roster.get_member(member).node_ids
         if affinity is None:

@@ -57,7 +57,7 @@ def add(member_files: tuple[Path, ...], fingerprints: tuple[str, ...]) -> None:
 @roster.command()
 @click.argument("name")
 def remove(name: str) -> None:
-    """Remove the member NAME, and reset its connections."""
+    """Remove the member NAME, stop its transfers, and reset its connections."""
     _print_roster(connect().remove_member(name))
 
 
@@ -73,5 +73,10 @@ def _print_roster(view: "RosterView") -> None:
         ]
         print_table(("Member", "Nodes", "Fingerprint"), rows)
         print_line(f"Roster version {view.version}")
+        for permit in view.unconfirmed_permits:
+            print_line(
+                f"Not confirmed as stopped: the {permit.kind} of run {permit.run_id} "
+                f"(contract {permit.contract_id[:8]}) at {permit.holder}"
+            )
 
     print_result(view, print_text)

@@ -213,6 +213,11 @@ class _ReleaseVerifier:
             self._verify_key_check(release, attempt, contract)
         elif release.kind in ("release", "estimate"):
             self._verify_fragment(release, attempt, contract, snapshots)
+        elif release.kind == "precondition":
+            if attempt.kind != "execution" or release.table not in contract.get_tables(
+                self._member
+            ):
+                raise InvalidExportError(f"the permits are not for a run on {release.table!r}")
         elif attempt.kind != "delivery" or attempt.escrow != self._member:
             raise InvalidExportError(f"the permits are not for a delivery by {self._member}")
         elif not is_recipient(attempt.recipient or "", contract.recipients):

@@ -112,17 +112,13 @@ class Approvals:
 
         def start_permit_write(proposal: DecisionRecord, pin: SlotRecord) -> None:
             # The record authorizes nothing, and `grant_permit` checks the chosen decision and pin.
-            preconditions = entry.contract.conditions.pre + proposal.conditions.pre
-            if attempt.escrow in proposal.escrows and not preconditions:
+            if attempt.escrow in proposal.escrows:
                 snapshot_ids = pin.snapshots.values()
-                writes.append(
-                    self._permits.start_write(entry, plan.plan, attempt, proposal, snapshot_ids)
-                )
+                writes.append(self._permits.start_write(entry, attempt, proposal, snapshot_ids))
 
         async with self._admit_proposal(signed.member):
             entry = await self._accept_contract(signed, signed.member)
             self._permits.check_attempt(peer, attempt, entry.contract)
-            plan = await self._contracts.plans.get_plan(entry.contract_id, entry.contract)
             proposal = RequestApproval(signed, attempt.run_id, attempt.slot)
             approval = self._find_approval(entry, attempt) or await self._approve_run(
                 entry, proposal, start_permit_write

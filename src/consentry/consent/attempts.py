@@ -1,20 +1,27 @@
 """The holder's side of permits: the attempts in this node's memory."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NoReturn
 
+from msgspec.structs import replace
+
 from consentry.consent.messages import (
     ApprovalReply,
     CheckMajority,
+    ConfirmOutcome,
     Delegation,
+    EvaluatePreconditions,
     FinishedAttempt,
     PermitGrant,
     Ping,
+    PreconditionOutcome,
     ProposeAttempt,
+    ReadOutcome,
     ReportApprovals,
     RequestPermit,
     ReturnPermits,
@@ -22,17 +29,22 @@ from consentry.consent.messages import (
 )
 from consentry.consent.resources import Resources
 from consentry.model.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
-from consentry.model.errors import ConsentryError, PermissionDeniedError, UnavailableError
+from consentry.model.errors import (
+    ConsentryError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
 from consentry.model.signing import Signed, decode_document
 from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.runtime.overload import get_confirmation_seconds
-from consentry.transport.hedging import call_from_node, rank_from_node
+from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
 
-# A permit request may include counting rows for a precondition.
-_PERMIT_TIMEOUT_SECONDS = 120.0
+_PERMIT_TIMEOUT_SECONDS = 120.0  # The approver may have to plan the contract first.
 _PROPOSAL_TIMEOUT_SECONDS = 10.0
 _WATCH_INTERVAL_SECONDS = 0.1
 _RETURN_DELAY_SECONDS = 1.0
@@ -56,6 +68,8 @@ class HeldAttempt:
     grants: dict[str, PermitGrant] = field(default_factory=dict)
     permits: dict[str, Permit] = field(default_factory=dict)  # Of `grants`
     driver: NodeId | None = None  # Known if the run's approvals were delegated
+    # `ReadOutcome` requests in flight. `stop` must reset their connections.
+    unanswered: Counter[NodeId] = field(default_factory=Counter)
 
     @property
     def permit_set(self) -> PermitSet:
@@ -145,6 +159,54 @@ class Attempts:
         held.driver = NodeId(requester, delegation.driver_index)
         notify_driver(resources, held, ReportApprovals(held.attempt.run_id, replies))
 
+    async def confirm_preconditions(self, held: HeldAttempt, timeout_seconds: float) -> None:
+        """Exchange each provisional permit for a final one, or raise the first refusal."""
+        if owners := [name for name, permit in held.permits.items() if permit.is_provisional]:
+            exchanges = (self._exchange_permit(held, owner, timeout_seconds) for owner in owners)
+            await wait_for_first([gather_or_cancel(exchanges), self.watch_approvers(held)])
+
+    async def _exchange_permit(self, held: HeldAttempt, owner: str, timeout_seconds: float) -> None:
+        resources, permit_set = self._resources, held.permit_set
+
+        async def read_outcome(node: NodeId) -> PreconditionOutcome:
+            held.unanswered[node] += 1
+            try:
+                call = resources.transport.call(node, ReadOutcome(permit_set), timeout_seconds)
+                outcome = await call
+            except ConsentryError:
+                held.unanswered[node] -= 1
+                raise
+            held.unanswered[node] -= 1
+            resources.send_hint(node, ConfirmOutcome(outcome.release_keys))
+            return outcome
+
+        request = EvaluatePreconditions(permit_set)
+        index = await self._call_approver(held.approvers[owner], request, timeout_seconds)
+        try:
+            nodes = rank_from_node(resources.transport, NodeId(owner, index))
+            outcome = await hedge(resources.transport, nodes, read_outcome)
+        except UnavailableError as error:
+            raise MemberUnavailableError(str(error), owner) from None
+        if outcome.permit is None:
+            raise RefusedError(
+                RefusalReason.PRECONDITION_FAILED,
+                owner,
+                f"the precondition {outcome.failed_expression!r} does not hold at {owner}. "
+                "Widen the query's filters or remove that owner.",
+            )
+        permit = resources.signer.verify(outcome.permit, Permit)
+        expected = replace(held.permits[owner], is_provisional=False)
+        if (outcome.permit.member, permit) != (owner, expected):
+            raise PermissionDeniedError(f"the permit of {owner} differs from its provisional one")
+        held.grants[owner] = replace(held.grants[owner], permit=outcome.permit)
+        held.permits[owner] = permit
+
+    def discard_outcomes(self, held: HeldAttempt) -> None:
+        """An owner that answers a `ReadOutcome` of `held` later then has nothing to write to."""
+        for node in +held.unanswered:
+            self._resources.transport.reset_deliveries(node)
+        held.unanswered.clear()
+
     async def _ask_approvers(
         self,
         held: HeldAttempt,
@@ -222,12 +284,15 @@ class Attempts:
         """Call this only once the attempt can move no more bytes."""
         self._attempts.pop(held.attempt_id, None)
 
-    def return_permits(self, attempt_id: str, permits: Iterable[tuple[NodeId, str]]) -> None:
+    def return_permits(
+        self, attempt_id: str, permits: Iterable[tuple[NodeId, str]], end: Signed | None = None
+    ) -> None:
         """Tell each issuer that an attempt has ended for good. They sweep what this misses."""
         if attempt_id in self._attempts:  # A gateway's message names the attempt of a delivery.
             raise PermissionDeniedError(f"this node still holds attempt {attempt_id}")
         for issuer, variant in permits:
-            self._unreturned.setdefault(issuer, []).append(FinishedAttempt(attempt_id, variant))
+            finished = FinishedAttempt(attempt_id, variant, end)
+            self._unreturned.setdefault(issuer, []).append(finished)
         if not self._is_return_scheduled:
             self._is_return_scheduled = True
             self._resources.tasks.start(self._send_returns())

@@ -149,7 +149,11 @@ def _read_event(record: Record) -> _Fields:
 # (key prefix, kinds, reader). The last entry takes `event/` records, which state their own kind.
 _READERS: list[tuple[str, tuple[str, ...], Callable[[Record], _Fields]]] = [
     (PERMIT_PREFIX, ("permit",), _read_permit),
-    (RELEASE_PREFIX, ("release", "estimate", "join_keys", "key_check", "delivery"), _read_release),
+    (
+        RELEASE_PREFIX,
+        ("release", "estimate", "precondition", "join_keys", "key_check", "delivery"),
+        _read_release,
+    ),
     (TARGET_SIZE_PREFIX, ("target_size",), _read_release),
     ("decision/", ("approval", "rejection"), _read_decision),
     ("endorsement/", ("endorsement",), _read_endorsement),

@@ -14,21 +14,24 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, CheckReceipts, FenceAttempts, StopAttempts
 from consentry.consent.open_permits import OpenPermit, OpenPermitIndex
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import Record
+from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import Attempt
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError, PermissionDeniedError
+from consentry.model.errors import ConsentryError, PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import ROSTER_PREFIX, ClosureRoute, PermitClosure, RosterVersion
 from consentry.model.tasks import Backoff, TaskSet, retry_while_unavailable
 from consentry.protocol.closing import Closing, Evidence, find_route
 from consentry.transport.hedging import call_member
+from consentry.transport.interface import Request, ResponseT
 
 KeyT = TypeVar("KeyT")
 
 # Fencing an execution costs a ledger write at every owner, so the holder is asked first.
 _BYPASS_DELAY_SECONDS = 0.15
 _CALL_TIMEOUT_SECONDS = 3.0
+# A removed member may still be running, so it is asked for this long before its removal counts.
+_REMOVAL_DELAY_SECONDS = 3.0
 _CLOSURE_BATCH_SIZE = 1024
 _CONTRACTS_PER_ITERATION = 128  # Each iteration of a busy event loop delays all fences
 _FIRST_LOG_SECONDS = 5.0
@@ -43,6 +46,7 @@ class _Entry:
     permit: OpenPermit
     closing: Closing
     is_closed: bool = False
+    route: ClosureRoute | None = None  # Set if this closer has found the evidence
 
 
 @dataclass(slots=True, eq=False)
@@ -128,6 +132,15 @@ class PermitCloser:
                 reasons.append(f"{reason}: {cause}" if cause else reason)
         return tuple(sorted(reasons))
 
+    def list_unconfirmed(self) -> list[OpenPermit]:
+        """Return the permits that are open, or that only a member's removal has closed."""
+
+        def find_closure_route(entry: _Entry) -> ClosureRoute | None:
+            record = self._resources.ledger.get_local(CLOSED_PREFIX + entry.permit.key)
+            return entry.route or (decode(record.value, PermitClosure).route if record else None)
+
+        return [e.permit for e in self._entries if find_closure_route(e) in (None, "removal")]
+
     async def close_permits(self) -> list[Record]:
         """Return the closures that remain to be recorded, once every permit is closed."""
         with self._index.attend_permits([entry.permit for entry in self._entries]):
@@ -144,6 +157,7 @@ class PermitCloser:
             self._tasks.start(self._bypass_holders())
             self._tasks.start(self._record_closures())
             self._tasks.start(self._find_closures())
+            self._tasks.start(self._find_removals())
             self._tasks.start(self._log_waits())
             await self._all_closed.wait()
         finally:
@@ -163,7 +177,7 @@ class PermitCloser:
         """Without `route`, the ledger already has the closure."""
         if entry.is_closed:
             return
-        entry.is_closed = True
+        entry.is_closed, entry.route = True, route
         del self._open_entries[entry]
         if route is not None:
             self._closures.append((entry.permit.key, route))
@@ -182,6 +196,30 @@ class PermitCloser:
             self._skip_recorded(list(islice(self._open_entries, ATTEMPT_COUNT_MAX)))
             is_unchanged = self.open_count == open_count
             await asyncio.sleep(self._retry_seconds_max / 10 if is_unchanged else 0)
+
+    async def _find_removals(self) -> None:
+        roster = self._resources.environment.roster
+        while True:
+            await asyncio.sleep(2 * _BYPASS_DELAY_SECONDS)
+            members = dict.fromkeys(query.peer.partition("/")[0] for query in self._queries)
+            if missing := [member for member in members if member not in roster]:
+                await asyncio.sleep(_REMOVAL_DELAY_SECONDS)
+                with suppress(ConsentryError):
+                    for member in missing:
+                        if await self._is_removed(member):
+                            self._add_removal(member)
+
+    def _add_removal(self, member: str) -> None:
+        entries = list(self._open_entries)
+        for entry in entries:
+            attempt, closing = entry.permit.attempt, entry.closing
+            if attempt.kind == "delivery":
+                if member == attempt.holder.member:
+                    closing.evidence.add(Evidence.GATEWAY_REMOVED)
+                if member == attempt.escrow and not closing.has_stopped(member):
+                    self._receipt_queries[attempt.holder.member].entries.append(entry)
+            closing.add_removal(member)
+        self._apply_rules(entries)
 
     async def _record_closures(self) -> None:
         """Record closures meanwhile, so that one permit that stays open keeps no other open."""
@@ -246,7 +284,7 @@ class PermitCloser:
 
     async def _stop_holder(self, holder: NodeId, query: _Query, entries: list[_Entry]) -> None:
         request = StopAttempts(tuple(entry.permit.attempt_id for entry in entries))
-        if not await self._resources.transport.call(holder, request, _CALL_TIMEOUT_SECONDS):
+        if not await self._call_node(holder, request):
             self._add_evidence(entries, Evidence.HOLDER_STOPPED)
 
     def _fence_deliveries(self) -> None:
@@ -299,14 +337,8 @@ class PermitCloser:
 
     async def _request_fences(self, query: _Query, entries: list[_Entry]) -> None:
         member = query.peer
-        if member == entries[0].permit.attempt.escrow and await self._is_removed(member):
-            self._add_evidence(entries, Evidence.ESCROW_REMOVED)
-            return
         ids = tuple(entry.permit.attempt_id for entry in entries)
-        transport, request = self._resources.transport, FenceAttempts(ids)
-        receipts = await call_member(
-            transport, member, request, timeout_seconds=_CALL_TIMEOUT_SECONDS
-        )
+        receipts = await self._call_member(member, FenceAttempts(ids))
         if tuple(receipt.attempt_id for receipt in receipts) != ids:
             raise PermissionDeniedError(f"{member} returned fence receipts of other attempts")
         for entry, receipt in zip(entries, receipts, strict=True):
@@ -315,18 +347,32 @@ class PermitCloser:
                 query.open_senders[entry] = receipt.open_senders
 
     async def _check_receipts(self, query: _Query, entries: list[_Entry]) -> None:
-        if await self._is_removed(query.peer):
-            self._add_evidence(entries, Evidence.GATEWAY_REMOVED)
-            return
         attempts = (entry.permit.attempt for entry in entries)
         fetches = tuple((item.recipient or "", item.fetch_id or "") for item in attempts)
-        answers = await call_member(
-            self._resources.transport,
-            query.peer,
-            CheckReceipts(fetches),
-            timeout_seconds=_CALL_TIMEOUT_SECONDS,
-        )
+        answers = await self._call_member(query.peer, CheckReceipts(fetches))
         self._add_evidence(compress(entries, answers), Evidence.CLIENT_CONFIRMED)
+
+    async def _call_node(self, node: NodeId, request: Request[ResponseT]) -> ResponseT:
+        transport = self._resources.transport
+        former = self._resources.environment.roster.former_members.get(node.member)
+        if former is None or node not in former.node_ids:
+            return await transport.call(node, request, _CALL_TIMEOUT_SECONDS)
+        return await transport.call_former_member(
+            former, node.index, request, _CALL_TIMEOUT_SECONDS
+        )
+
+    async def _call_member(self, member: str, request: Request[ResponseT]) -> ResponseT:
+        resources = self._resources
+        if (former := resources.environment.roster.former_members.get(member)) is None:
+            return await call_member(
+                resources.transport, member, request, timeout_seconds=_CALL_TIMEOUT_SECONDS
+            )
+        # No failure detector watches the nodes of a removed member, so all are called at once.
+        calls = [self._tasks.start(self._call_node(node, request)) for node in former.node_ids]
+        for call in asyncio.as_completed(calls):
+            with suppress(UnavailableError):
+                return await call
+        raise UnavailableError(f"no node of the removed member {member} answers")
 
     async def _is_removed(self, member: str) -> bool:
         """Confirm with a majority, since this node's roster may predate the member."""

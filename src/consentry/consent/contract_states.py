@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from consentry.consent.approvals import REVIEW_GROUP, get_review_prefix
 from consentry.consent.contracts import SignedContract
-from consentry.consent.decisions import Decisions, get_decision_prefix
+from consentry.consent.decisions import Assessment, Decisions, get_decision_prefix
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX
 from consentry.consent.validity import Validity
@@ -14,6 +14,7 @@ from consentry.model.encoding import decode
 from consentry.model.records import (
     DecisionRecord,
     ReviewRecord,
+    ScopeGeneration,
     ScopeRecord,
     get_sequence_key,
 )
@@ -27,6 +28,7 @@ class ContractStatus(Struct, frozen=True):
     decision: DecisionRecord | None = None  # The latest one
     decided_by: tuple[str, ...] = ()  # The authors of the first decision
     revoked_by: str | None = None
+    scopes: tuple[ScopeGeneration, ...] = ()  # Without a decision: those of an approval made now
 
 
 class ContractStates:
@@ -44,7 +46,9 @@ class ContractStates:
         await resources.ledger.complete_decisions(prefixes[0])
         decision, review = map((await resources.ledger.read_last(prefixes)).get, prefixes)
         if decision is None:
-            status = await self._describe_undecided(entry, review)
+            assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
+            status = await self._describe_undecided(entry, assessment, review)
+            status = replace(status, scopes=assessment.proposal.scopes)
         else:
             status = await self._describe_decided(entry, decision)
         is_expired = resources.environment.get_time() >= entry.contract.expires_at
@@ -53,10 +57,9 @@ class ContractStates:
         return status
 
     async def _describe_undecided(
-        self, entry: SignedContract, review: Record | None
+        self, entry: SignedContract, assessment: Assessment, review: Record | None
     ) -> ContractStatus:
         ledger = self._resources.ledger
-        assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
         for item in assessment.proposal.scopes:
             if item.scope == assessment.revoked_scope and (
                 revocation := await self._resources.find_record(item.revocation_key)

@@ -26,6 +26,7 @@ from consentry.model.views import RevocationPreview
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import evaluate_limits
 from consentry.policy.expressions import list_string_literals
+from consentry.protocol.approving import is_covered
 
 _LISTED_CONTRACT_COUNT_MAX = 100
 # How long the report may delay an acknowledgment, if it reads one page of approvals or several
@@ -68,15 +69,9 @@ class Coverage:
         on_page: Callable[[], object] = bool,
     ) -> RevocationPreview:
         """Return the approved and the pending contracts that a revocation of `target` ends."""
-        ledger = self._resources.ledger
         covered = await list_covered_contracts(self._resources, target, on_page)
         pending = [entry async for entry in self.iter_pending(target.scope)]
-        approved = [
-            item
-            for item in covered
-            if (decision := find_local_decision(ledger, item.contract_id)) is None
-            or is_in_force(ledger, decision, ignored_key=target.revocation_key)
-        ]
+        approved = [item for item in covered if await self._is_ended_by(item.contract_id, target)]
         limit = _LISTED_CONTRACT_COUNT_MAX
         return RevocationPreview(
             len(approved),
@@ -84,6 +79,18 @@ class Coverage:
             open_permit_count,
             len(pending),
             tuple((entry.contract_id, entry.contract.title) for entry in pending[:limit]),
+        )
+
+    async def _is_ended_by(self, contract_id: str, target: ScopeGeneration) -> bool:
+        """A coverage record may belong to a proposal that was not chosen."""
+        ledger = self._resources.ledger
+        decision = find_local_decision(ledger, contract_id)
+        if decision is not None and not is_covered(decision.scopes, target):
+            await ledger.read_last([get_decision_prefix(contract_id)])  # Writes back a renewal
+            decision = find_local_decision(ledger, contract_id)
+        return decision is None or (
+            is_covered(decision.scopes, target)
+            and is_in_force(ledger, decision, ignored_key=target.revocation_key)
         )
 
     async def _is_known(self, scope: Scope) -> bool:
@@ -103,7 +110,7 @@ class Coverage:
         cursor = (resources.environment.get_time(), "")
         async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
             approvals = (decode(record.value, CoverageRecord) for record in page)
-            if any(item.scope == scope for approval in approvals for item in approval.scopes):
+            if any(item.scope.fold_case() == scope for a in approvals for item in a.scopes):
                 return True
         return await anext(self.iter_pending(scope), None) is not None
 
@@ -187,7 +194,7 @@ def _list_policy_names(policy: Policy, scope: Scope) -> list[str]:
         return []
     expressions = (entry.when or "" for entry in policy.entries)
     return [
-        literal
+        Scope("purpose", literal).fold_case().name
         for expression in expressions
         if "purpose" in expression
         for literal in list_string_literals(expression)

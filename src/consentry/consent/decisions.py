@@ -1,5 +1,7 @@
 """A member's decision on a contract: evaluation, recording and re-evaluation."""
 
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -8,10 +10,10 @@ from consentry.consent.contracts import SignedContract
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
-from consentry.ledger.interface import Record, get_next_void_key
+from consentry.ledger.interface import GuardError, Record, get_next_void_key
 from consentry.model.consent import Scope, get_origin_id
 from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract
-from consentry.model.encoding import decode, encode
+from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import UnavailableError
 from consentry.model.records import (
     AUDIT_TOPIC,
@@ -22,6 +24,7 @@ from consentry.model.records import (
     VOID_PREFIX,
     CoverageRecord,
     DecisionRecord,
+    ScopeGeneration,
     get_audit_index_fields,
     get_scope_prefix,
     get_sequence_key,
@@ -33,6 +36,7 @@ from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_
 from consentry.policy.retention import iter_terms
 from consentry.protocol.approving import check_approved, get_coverage_end, renew_approval
 
+RENEWAL_GROUP = "renewal"
 _DAY_SECONDS = 86400.0
 
 
@@ -156,9 +160,11 @@ class Decisions:
         # A revocation must find the contract for as long as an escrow may keep what it added.
         ends = (contract.expires_at + term.retention_seconds for term in proposal.retention)
         coverage_end = max([get_coverage_end(contract), *ends])
+        # The digest keeps a rival proposal from replacing the record of the chosen one.
+        coverage_prefix = get_sequence_key(f"coverage/{contract_id}/", number)
         index_records = [
             Record(
-                get_sequence_key(f"coverage/{contract_id}/", number),
+                f"{coverage_prefix}/{compute_digest(coverage)[:16]}",
                 encode(coverage),
                 coverage_end,
                 topic=COVERAGE_TOPIC,
@@ -223,8 +229,31 @@ class Decisions:
             if is_outdated and proposal == decision:
                 return decision
             number = get_sequence_number(record.key) + 1
-            record, index_records = self.create_records(entry, proposal, number)
-            (record,) = await ledger.decide([record], index_records)
+            records = self.create_records(entry, proposal, number)
+            scopes = proposal.scopes if proposal.is_approved else ()
+            added_scopes = [item for item in scopes if item not in decision.scopes]
+            with suppress(GuardError):  # The next evaluation reads the revocation.
+                record = await self._decide_renewal(*records, added_scopes)
+
+    async def _decide_renewal(
+        self,
+        record: Record,
+        index_records: Sequence[Record],
+        added_scopes: Sequence[ScopeGeneration],
+    ) -> Record:
+        """Return the chosen decision, or raise `GuardError` if one of `added_scopes` is revoked."""
+        resources, ledger = self._resources, self._resources.ledger
+        if not added_scopes:
+            return (await ledger.decide([record], index_records))[0]
+        key = f"{RENEWAL_GROUP}/{record.subject}/{resources.environment.create_id()}"
+        marker = resources.create_record(key, added_scopes, group=RENEWAL_GROUP)
+        # Either this append sees the revocation, or the revocation sees the marker.
+        await ledger.append([marker], [item.revocation_key for item in added_scopes])
+        (chosen,) = await ledger.decide([record], index_records)
+        # A revocation that finds the marker closed reads the decision from a majority.
+        await ledger.append([chosen])
+        ledger.publish([resources.create_closure(key)])
+        return chosen
 
     async def _reevaluate(self, entry: SignedContract, decision: DecisionRecord) -> DecisionRecord:
         member = self._resources.member

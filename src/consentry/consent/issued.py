@@ -1,9 +1,10 @@
-"""The issuer's sweep: closes, in the background, the permits whose work has ended or moved."""
+"""The issuer's sweep: closes the permits whose work has ended, moved or expired."""
 
 import asyncio
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 
 from consentry.consent.closing import PermitCloser
 from consentry.consent.contracts import Contracts
@@ -79,7 +80,16 @@ class IssuedPermits:
             await self._close_permits(permits)
         else:
             ended = [permit for permit in permits if permit.attempt_id not in live_ids]
+            live = [permit for permit in permits if permit.attempt_id in live_ids]
+            if expired := [permit for permit in live if await self._has_expired(permit)]:
+                self._resources.tasks.start(self._close_permits(expired))
             await self._close_permits(ended, [Evidence.HOLDER_STOPPED])
+
+    async def _has_expired(self, permit: OpenPermit) -> bool:
+        with suppress(ConsentryError):  # The next sweep reads the contract again.
+            entry = await self._contracts.get_contract(permit.attempt.contract_id)
+            return self._resources.environment.get_time() >= entry.contract.expires_at
+        return False
 
     async def _find_live_attempts(
         self, holder: NodeId, permits: list[OpenPermit]

@@ -9,6 +9,7 @@ from consentry.engine.interface import JoinKeys
 from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Attempt, FenceReceipt
 from consentry.model.identity import NodeId
+from consentry.model.records import PermitSet
 from consentry.model.retention import CellSet
 from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
@@ -86,13 +87,13 @@ class NotifyChange(Request[None], frozen=True):
 class PermitGrant(Struct, frozen=True):
     permit: Signed
     approval: ApprovalReply | None = None  # Only in the reply to `ProposeAttempt`
-    has_large_target: bool = False  # For the escrow alone: a speculative key check may pay
     step_key_shares: dict[str, bytes] = {}  # For the escrow alone, by origin id
 
 
 class FinishedAttempt(Struct, frozen=True):
     attempt_id: str
     variant: str
+    end: Signed | None = None  # Delivery only: the gateway's `DeliveryEnd`
 
 
 class RequestPermit(Request[PermitGrant], frozen=True):
@@ -109,6 +110,31 @@ class ProposeAttempt(RequestPermit, frozen=True, kw_only=True):
 
     contract: Signed
     requester_approval: Signed  # Authorizes the attempt's run id, slot and escrow
+
+
+class EvaluatePreconditions(Request[int], frozen=True):
+    """Holder to the issuer of a provisional permit. Returns the index of the node that counted."""
+
+    permit_set: PermitSet
+
+
+class PreconditionOutcome(Struct, frozen=True):
+    release_keys: tuple[str, ...]
+    permit: Signed | None  # Replaces the provisional one, if every precondition holds
+    failed_expression: str = ""
+
+
+class ReadOutcome(Request[PreconditionOutcome], frozen=True):
+    """Follows `EvaluatePreconditions`, on a connection that either end resets when it stops."""
+
+    lane: ClassVar[Lane] = Lane.DELIVERY
+    permit_set: PermitSet
+
+
+class ConfirmOutcome(Request[None], frozen=True):
+    """Holder to owner: a hint that a `PreconditionOutcome` has arrived."""
+
+    release_keys: Annotated[tuple[str, ...], Meta(max_length=_INPUT_COUNT_MAX)]
 
 
 class Delegation(Struct, frozen=True):
@@ -194,6 +220,7 @@ class EndDelivery(Request[None], frozen=True):
 
     attempt: Attempt
     permits: tuple[tuple[NodeId, Annotated[str, Meta(max_length=64)]], ...]  # Issuer and variant
+    signature: Annotated[bytes, Meta(max_length=64)]  # Of the attempt's `DeliveryEnd`
 
 
 class StopAttempts(Request[tuple[str, ...]], frozen=True):

@@ -9,8 +9,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.consent import Attempt
 from consentry.model.encoding import decode
 from consentry.model.identity import NodeId
-from consentry.model.records import PermitRecord, ScopeGeneration
-from consentry.protocol.approving import is_covered
+from consentry.model.records import PermitRecord
 
 PERMIT_GROUP = "permit"
 _PERMIT_PREFIX = "permit/"
@@ -32,14 +31,6 @@ class OpenPermit:
 
 def decode_permit(record: Record) -> OpenPermit:
     return OpenPermit(record.key, decode(record.value, PermitRecord).attempt)
-
-
-def select_covered(records: Iterable[Record], target: ScopeGeneration) -> list[OpenPermit]:
-    """Return the permits among `records` that a revocation of `target` has to close."""
-    values = ((record.key, decode(record.value, PermitRecord)) for record in records)
-    return [
-        OpenPermit(key, item.attempt) for key, item in values if is_covered(item.scopes, target)
-    ]
 
 
 @dataclass(slots=True)

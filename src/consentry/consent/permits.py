@@ -1,7 +1,7 @@
 """Issues permits: reads what `decide_permit` needs, and appends the permit under its guard."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -10,12 +10,10 @@ from consentry.consent.decisions import Decisions, get_origin_key
 from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
 from consentry.consent.policies import Policies, PolicyVersion
-from consentry.consent.preconditions import enforce_preconditions
 from consentry.consent.resources import Resources
 from consentry.consent.step_keys import create_key_shares
-from consentry.consent.target_sizes import create_size_records, has_large_target, list_sized_tables
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
-from consentry.model.consent import Attempt, Permit
+from consentry.model.consent import Attempt
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import NotFoundError, RefusedError, UnavailableError
@@ -38,6 +36,7 @@ from consentry.protocol.issuing import (
     PermitRequest,
     check_request,
     decide_permit,
+    get_next_roster_key,
     guard_permit,
 )
 from consentry.transport.interface import Peer
@@ -48,7 +47,6 @@ class PermitWrite:
     """A guarded append of a permit record."""
 
     guarded: GuardedPermit
-    sized_tables: Sequence[str]  # The append also logs that the reply depends on their sizes
     refusals: asyncio.Task[list[str]]  # The guard keys that replicas hold; empty on success
 
 
@@ -80,7 +78,8 @@ class Permits:
             if record is None:
                 continue
             attempt = decode(record.value, PermitRecord).attempt
-            if route := find_route(attempt.kind, get_return_evidence(peer.node, attempt)):
+            evidence = get_return_evidence(resources.signer, peer.node, attempt, finished.end)
+            if route := find_route(attempt.kind, evidence):
                 closures.append(resources.create_closure(key, PermitClosure(route)))
         # A lost closure only makes the sweep or a revocation ask the holder again.
         resources.ledger.publish(closures)
@@ -124,7 +123,9 @@ class Permits:
                 pin=pin,
                 plan_id=plan.plan_id if plan else "",
                 has_column_limits=plan is not None and self._has_limits(policy, contract),
+                has_fragments=plan is not None and self._has_fragments(contract, plan.plan),
                 outcome=outcome,
+                roster=resources.environment.roster,
                 policy_version=policy.version,
                 stored_keys=stored_keys,
             )
@@ -136,62 +137,47 @@ class Permits:
                 if policy.version == state.policy_version:
                     raise
                 continue
-            assert pin is not None
-            sized_tables = []
-            if plan is not None:
-                sized_tables = list_sized_tables(resources.member, contract, plan.plan, permit)
-                await enforce_preconditions(
-                    resources,
-                    contract,
-                    plan.plan,
-                    permit.conditions.pre,
-                    pin.snapshots,
-                    attempt,
-                    guarded.guard,
-                )
-            if write is None or (write.guarded, write.sized_tables) != (guarded, sized_tables):
-                write = self._start_append(entry, guarded, sized_tables)
+            if write is None or write.guarded != guarded:
+                write = self._start_append(entry, guarded)
             if not (refusals := await write.refusals):
                 break
             if CLOSED_PREFIX + get_permit_key(permit.attempt_id, permit.variant) in refusals:
                 raise UnavailableError(f"the permit for {permit.attempt_id} is closed")
+            if get_next_roster_key(resources.environment.roster) in refusals:
+                raise UnavailableError(f"the roster of {resources.environment.node} is outdated")
             stored_keys += refusals
             if policy.successor_key in refusals:
                 policy = await self._policies.get_policy()
-        is_large = await has_large_target(resources, (pin.snapshots[t] for t in sized_tables))
         shares = create_key_shares(resources.signer, contract, attempt, permit)
-        return PermitGrant(
-            resources.signer.sign(permit), has_large_target=is_large, step_key_shares=shares
-        )
+        return PermitGrant(resources.signer.sign(permit), step_key_shares=shares)
 
     def start_write(
         self,
         entry: SignedContract,
-        plan: Plan,
         attempt: Attempt,
         decision: DecisionRecord,
         snapshot_ids: Iterable[str],
     ) -> PermitWrite:
         """Start the append that `grant_permit` needs if `decision` and the pin become final."""
-        guarded = guard_permit(attempt, [decision], decision.policy_version, snapshot_ids)
-        has_limits = self._has_limits(self._policies.get_known_policy(), entry.contract)
-        permit = Permit("", guarded.variant, decision.conditions, has_column_limits=has_limits)
-        sized_tables = list_sized_tables(self._resources.member, entry.contract, plan, permit)
-        return self._start_append(entry, guarded, sized_tables)
+        roster = self._resources.environment.roster
+        guarded = guard_permit(attempt, [decision], decision.policy_version, roster, snapshot_ids)
+        return self._start_append(entry, guarded)
+
+    def _has_fragments(self, contract: Contract, plan: Plan) -> bool:
+        member = self._resources.member
+        return member in contract.owners and bool(plan.get_fragments(member))
 
     def _has_limits(self, current: PolicyVersion, contract: Contract) -> bool:
         tables = contract.get_tables(self._resources.member)
         return any(map(current.policy.has_column_limits, tables))
 
-    def _start_append(
-        self, entry: SignedContract, guarded: GuardedPermit, sized_tables: Sequence[str]
-    ) -> PermitWrite:
+    def _start_append(self, entry: SignedContract, guarded: GuardedPermit) -> PermitWrite:
         resources, attempt = self._resources, guarded.record.attempt
         key = get_permit_key(attempt.attempt_id, guarded.variant)
         record = resources.create_record(
             key, guarded.record, group=PERMIT_GROUP, topic=AUDIT_TOPIC, subject=attempt.contract_id
         )
-        records = [record, *create_size_records(resources, attempt, sized_tables)]
+        records = [record]
         resources.charge_records([attempt.holder.member, entry.contract.requester], records)
         self._index.add_permit(key, attempt)  # At once, so that concurrent requests count it.
         terms = guarded.record.list_index_terms()
@@ -204,7 +190,7 @@ class Permits:
                 return error.keys
             return []
 
-        return PermitWrite(guarded, sized_tables, resources.tasks.start(append_record()))
+        return PermitWrite(guarded, resources.tasks.start(append_record()))
 
     async def _get_approval(self, entry: SignedContract, policy_version: int) -> DecisionRecord:
         contract = await self._contracts.plans.add_current_uses(entry.contract_id, entry.contract)

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import starmap
 
+from consentry.consent.decisions import get_decision_prefix
 from consentry.consent.messages import FenceAttempts, StopRelease
 from consentry.consent.open_permits import get_permit_key
 from consentry.consent.resources import Resources
@@ -14,12 +15,14 @@ from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import (
     AUDIT_TOPIC,
+    DecisionRecord,
     PermitRecord,
     PermitSet,
     ReleaseClosure,
     ReleaseRecord,
     ScopeGeneration,
     get_audit_index_fields,
+    get_sequence_number,
 )
 from consentry.model.signing import Signed
 from consentry.model.tasks import gather_or_cancel
@@ -70,7 +73,12 @@ class ReleaseLog:
             record = await resources.find_record(get_permit_key(own.attempt_id, own.variant))
             if record is None:
                 raise UnavailableError(f"{resources.member} has no record of its permit")
-            scopes = decode(record.value, PermitRecord).scopes
+            permit = decode(record.value, PermitRecord)
+            scopes = permit.scopes
+            for prefix in map(get_decision_prefix, permit.list_contract_ids()):
+                decision = resources.ledger.get_last_local(prefix)
+                if decision is not None and get_sequence_number(decision.key) > 0:
+                    scopes += decode(decision.value, DecisionRecord).scopes
         return verify_release(
             Release(
                 content=content,
@@ -79,6 +87,7 @@ class ReleaseLog:
                 attempt=attempt,
                 permits=permits,
                 own_scopes=scopes,
+                roster=resources.environment.roster,
                 now=resources.environment.get_time(),
             )
         )
@@ -152,6 +161,10 @@ class ReleaseLog:
         records.append(resources.create_record(_get_permit_set_key(attempt_id), permit_set))
         terms = dict.fromkeys(term for item in releases for term in item.list_index_terms())
         return records + [Record(**get_audit_index_fields(t, records[0].time)) for t in terms]
+
+    def get_open_record(self, key: str) -> ReleaseRecord | None:
+        release = self._open_releases.get(key)
+        return release.record if release else None
 
     async def close_releases(self, keys: Iterable[str]) -> None:
         for key in keys:

@@ -1,7 +1,7 @@
 """Officers' review of contracts."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from consentry.consent.contracts import Contracts, SignedContract, get_contract_
 from consentry.consent.decisions import (
     Decisions,
 )
+from consentry.consent.endorsements import list_endorsements
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
@@ -20,7 +21,7 @@ from consentry.consent.validity import Validity
 from consentry.ledger.interface import Record
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.description import describe_flows, describe_terms, summarize_contract
-from consentry.model.encoding import decode
+from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
     ConflictError,
     NotFoundError,
@@ -36,6 +37,7 @@ from consentry.model.records import (
     DecisionRecord,
     EndorsementRecord,
     ReviewRecord,
+    ScopeGeneration,
 )
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import ContractInfo
@@ -151,13 +153,13 @@ class Reviews:
             entry = await self._contracts.get_contract(contract_id)
             decision = check_result.decision
             if not check_result.is_recorded:
-                endorsements = await self._endorse(contract_id, user, conditions)
-                if len(endorsements) < check_result.required_officers:
+                endorsements = await self._endorse(contract_id, user, conditions, decision.scopes)
+                officers = tuple(dict.fromkeys(item.user for item in endorsements))
+                if len(officers) < check_result.required_officers:
                     return await self._describe(contract_id)
                 for endorsement in endorsements:
                     merged = decision.conditions.merge(endorsement.conditions)
                     decision = replace(decision, conditions=merged)
-                officers = tuple(dict.fromkeys(item.user for item in endorsements))
                 proposal = replace(decision, officers=officers, message="")
                 decision = await self._decide(entry, proposal)
 
@@ -252,13 +254,19 @@ class Reviews:
             ) from None
 
     async def _endorse(
-        self, contract_id: str, user: User, conditions: Conditions
+        self,
+        contract_id: str,
+        user: User,
+        conditions: Conditions,
+        scopes: Sequence[ScopeGeneration],
     ) -> list[EndorsementRecord]:
-        """Record the officer's endorsement, and return one endorsement for each officer."""
+        """Record the officer's endorsement, and return those of the generations in `scopes`."""
         resources = self._resources
+        reinstated = tuple(item for item in scopes if item.generation)
+        suffix = f"/{compute_digest(reinstated)[:16]}" if reinstated else ""
         proposal = resources.create_record(
-            f"endorsement/{contract_id}/{user.name}",
-            EndorsementRecord(user.name, conditions),
+            f"endorsement/{contract_id}/{user.name}{suffix}",
+            EndorsementRecord(user.name, conditions, reinstated),
             topic=AUDIT_TOPIC,
             subject=contract_id,
         )
@@ -269,15 +277,7 @@ class Reviews:
             raise ConflictError(
                 f"{user.name} has already approved contract {contract_id} without these conditions"
             )
-        return await self._list_endorsements(contract_id)
-
-    async def _list_endorsements(self, contract_id: str) -> list[EndorsementRecord]:
-        records = await self._resources.ledger.list_records(AUDIT_TOPIC, subject=contract_id)
-        return [
-            decode(record.value, EndorsementRecord)
-            for record in records
-            if record.key.startswith("endorsement/")
-        ]
+        return await list_endorsements(self._resources, contract_id, scopes)
 
     async def _decide(self, entry: SignedContract, proposal: DecisionRecord) -> DecisionRecord:
         resources = self._resources
@@ -304,7 +304,8 @@ class Reviews:
         status = await self._states.get_status(entry)
         decided_by = status.decided_by
         if status.decision is None:
-            decided_by = tuple(item.user for item in await self._list_endorsements(contract_id))
+            endorsements = await list_endorsements(self._resources, contract_id, status.scopes)
+            decided_by = tuple(dict.fromkeys(item.user for item in endorsements))
         terms = status.decision.retention if status.decision else ()
         if status.state == "pending":
             terms = await self._decisions.preview_retention(entry)

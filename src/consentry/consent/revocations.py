@@ -10,9 +10,11 @@ from msgspec.structs import replace
 from consentry.consent.closing import PermitCloser
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage, CoverageReport
+from consentry.consent.decisions import RENEWAL_GROUP
 from consentry.consent.holdings import Holdings
 from consentry.consent.older_attempts import OlderAttempts
-from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex, select_covered
+from consentry.consent.open_permits import PERMIT_GROUP, OpenPermitIndex
+from consentry.consent.renewals import select_covered
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation
 from consentry.consent.witnesses import Witnesses
@@ -199,6 +201,8 @@ class Revocations:
     async def get_status(self, user: User, scope: Scope) -> RevocationStatus:
         user.require_role("officer", "auditor")
         _, record = await self._read_scope(_normalize_scope(scope))
+        if record is None and scope.fold_case() != scope:  # Reinstated by a release up to 0.4.0
+            _, record = await self._read_scope(scope)
         if record is None:
             raise NotFoundError(f"{scope} has never been revoked")
         return await self._describe(record)
@@ -209,14 +213,16 @@ class Revocations:
         ledger = self._resources.ledger
         records = await ledger.list_records(_SCOPE_TOPIC, limit=_LIST_LIMIT, is_descending=True)
         records += await ledger.list_open(REVOCATION_GROUP)
-        scopes = dict.fromkeys(decode(record.value, ScopeRecord).target.scope for record in records)
+        stored_scopes = (decode(record.value, ScopeRecord).target.scope for record in records)
+        scopes = {scope.fold_case(): scope for scope in stored_scopes}.values()
         return await gather_or_cancel(self.get_status(user, scope) for scope in scopes)
 
     async def preview(self, user: User, scope: Scope) -> RevocationPreview:
         user.require_role("officer", "auditor")
         target, _ = await self._read_scope(_normalize_scope(scope))
         permits = await self._resources.ledger.list_open(PERMIT_GROUP)
-        return await self._coverage.describe_coverage(target, len(select_covered(permits, target)))
+        covered = await select_covered(self._resources, permits, target)
+        return await self._coverage.describe_coverage(target, len(covered))
 
     async def _pin_target(self, current: ScopeGeneration, idempotency_key: str) -> ScopeGeneration:
         """Keep a delayed copy of a request from undoing a later reinstatement."""
@@ -308,10 +314,12 @@ class Revocations:
         # Always `revoke`: an `append` followed by a `read` could miss a permit.
         with ledger.expedite_operations():
             permits = await retry_while_unavailable(
-                random, lambda: ledger.revoke(record, PERMIT_GROUP)
+                random, lambda: ledger.revoke_all([record], [PERMIT_GROUP, RENEWAL_GROUP])
+            )
+            covered = await retry_while_unavailable(
+                random, lambda: select_covered(resources, permits, value.target)
             )
         recorded_at = get_time()
-        covered = select_covered(permits, value.target)
         progress.permit_count = len(covered)
         progress.closer = PermitCloser(
             resources,
@@ -354,4 +362,4 @@ def _normalize_scope(scope: Scope) -> Scope:
         raise InvalidRequestError(f"contract_id must be 64 hexadecimal digits, got {name[:80]!r}")
     if not 0 < len(name) <= 100:
         raise InvalidRequestError(f"the {scope.kind} name must have 1 to 100 characters")
-    return Scope(scope.kind, name)
+    return Scope(scope.kind, name).fold_case()

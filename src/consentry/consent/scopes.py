@@ -15,7 +15,7 @@ def list_scopes(
 ) -> list[Scope]:
     """Return every scope whose revocation withdraws the approval of `member`."""
     parties = {*contract.approvers, *contract.recipient_members, *evaluation.escrows} - {member}
-    scopes = [Scope("contract", contract_id), Scope("purpose", contract.purpose)]
+    scopes = [Scope("contract", contract_id), Scope("purpose", contract.purpose).fold_case()]
     scopes += [Scope("table", table) for table in contract.get_tables(member)]
     scopes += [Scope("counterparty", party) for party in sorted(parties)]
     scopes += [Scope("escrow", escrow) for escrow in evaluation.escrows]

@@ -10,7 +10,7 @@ from consentry.consent.attempts import Attempts, HeldAttempt
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
 from consentry.engine.interface import Workspace
-from consentry.escrow.messages import ExecuteRun
+from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
 from consentry.model.consent import Snapshots
 from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
@@ -75,15 +75,18 @@ class AttemptRunner:
             execution = Execution(entry, held, workspace, await get_plan())
             check_plan_ids(resources.member, execution.plan, held.permits)
             await resources.engine.check_postconditions(execution.conditions.post, None)
+            await self._attempts.confirm_preconditions(held, EXECUTION_TIMEOUT_SECONDS)
             return await operation(execution)
 
         async def stop_attempt() -> None:
             task.cancel()
+            self._attempts.discard_outcomes(held)
             await workspace.stop()  # A worker has no network, so its exit need not be awaited.
 
         async def end_attempt() -> None:
             task.cancel()
             await workspace.close()
+            self._attempts.discard_outcomes(held)
             self._attempts.remove_attempt(held)
             self._attempts.return_permits(held.attempt_id, held.list_variants())
 

@@ -33,35 +33,22 @@ async def stage_plan(
         await _stage_with_keys(staging, plan, get_observer, memory_bytes)
         return
     joins = list_checked_joins(execution.entry.contract, plan, execution.held.permits)
-    certain_joins = [join for join in joins if join.check and not join.check.is_speculative]
-    unlogged_joins = joins
-    if certain_joins != joins:  # The first requests then show whether any owner's target is large.
-        await staging.log_key_checks(joins)
-        unlogged_joins = []
-    if not any(grant.has_large_target for grant in execution.held.grants.values()):
-        joins = certain_joins
     if joins:
-        await _stage_with_checks(staging, plan, joins, unlogged_joins, memory_bytes)
+        await _stage_with_checks(staging, plan, joins, memory_bytes)
     else:
         await staging.stage_small_inputs(plan.fragments)
     await staging.stage_large_inputs(get_observer(True))
 
 
 async def _stage_with_checks(
-    staging: Staging,
-    plan: Plan,
-    joins: Sequence[LocalJoin],
-    unlogged_joins: Sequence[LocalJoin],
-    memory_bytes: int,
+    staging: Staging, plan: Plan, joins: Sequence[LocalJoin], memory_bytes: int
 ) -> None:
     """Ask for only the matching rows of each target of `joins` whose check passes."""
     execution = staging.execution
     targets = [plan.get_fragment(join.target_fragment) for join in joins]
     proofs = [join.check.proof for join in joins if join.check is not None]
     fragments = [f for f in plan.fragments if f not in targets] + proofs
-    await gather_or_cancel(
-        [staging.stage_small_inputs(fragments), staging.log_key_checks(unlogged_joins)]
-    )
+    await gather_or_cancel([staging.stage_small_inputs(fragments), staging.log_key_checks(joins)])
     passed = []
     # A check that lacks any row of its source or proof shows nothing.
     if await staging.stage_moderate_inputs():

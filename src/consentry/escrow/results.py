@@ -10,7 +10,8 @@ from consentry.consent.resources import Resources
 from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
 from consentry.escrow.objects import StoredResult, get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX
-from consentry.model.encoding import decode
+from consentry.model.consent import DeliveryEnd
+from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
     ConsentryError,
     InvalidRequestError,
@@ -19,8 +20,9 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.model.signing import Signed
 from consentry.model.storage import Blob
-from consentry.protocol.issuing import check_holder
+from consentry.protocol.issuing import check_holder, get_next_roster_key
 from consentry.protocol.releasing import ResultContent, authenticate_permits, get_fence_key
 from consentry.transport.interface import Peer
 
@@ -30,6 +32,7 @@ class _Stream:
     peer: Peer
     attempt_id: str
     blob: Blob
+    expires_at: float
     key: str = ""
     byte_count: int = 0
     is_complete: bool = False
@@ -50,7 +53,7 @@ class ResultSender:
     async def _handle_open(self, peer: Peer, request: OpenDelivery) -> ResultChunk:
         resources, attempt = self._resources, request.permit_set.attempt
         result, guard = await self._check_release(peer, request.permit_set)
-        stream = _Stream(peer, attempt.attempt_id, result.blob)
+        stream = _Stream(peer, attempt.attempt_id, result.blob, result.expires_at)
 
         async def stop_stream(is_received: bool) -> ReleaseClosure:
             self._streams.pop(stream.key, None)
@@ -83,16 +86,19 @@ class ResultSender:
         if stream is None or stream.peer != peer:
             raise UnavailableError("the delivery is not open on this connection")
         # A fence may not have reached this node, and a gateway's claim of a reset is not trusted.
-        chunk, fences = await asyncio.gather(
+        # Nor may the removal of the gateway's member, which the read writes back.
+        environment, fence_key = self._resources.environment, get_fence_key(stream.attempt_id)
+        chunk, records = await asyncio.gather(
             self._read_chunk(stream.blob, request.chunk_index),
-            self._resources.ledger.read([get_fence_key(stream.attempt_id)]),
+            self._resources.ledger.read([fence_key, get_next_roster_key(environment.roster)]),
         )
-        if fences:
+        if records or environment.get_time() >= stream.expires_at:
+            # The permits of the next attempt give the authoritative refusal.
             await self._releases.close_release(stream.key)
         return self._send_chunk(stream, chunk)
 
     async def _handle_end(self, peer: Peer, request: EndDelivery) -> None:
-        """An issuer needs the gateway's word and this member's fence, and trusts it for both."""
+        """An issuer needs this member's fence, and the gateway's signed `DeliveryEnd`."""
         attempt, member = request.attempt, self._resources.member
         check_holder(peer.node, attempt)
         if attempt.kind != "delivery" or attempt.escrow != member:
@@ -103,8 +109,9 @@ class ResultSender:
         # One return per member, so that a gateway cannot make this node flood an issuer.
         permits = {node.member: (node, variant) for node, variant in request.permits}
         roster = self._resources.environment.roster
+        end = Signed(peer.member, encode(DeliveryEnd(attempt_id)), request.signature)
         self._attempts.return_permits(
-            attempt_id, [item for issuer, item in permits.items() if issuer in roster]
+            attempt_id, [item for issuer, item in permits.items() if issuer in roster], end
         )
 
     def _send_chunk(self, stream: _Stream, chunk: tuple[bytes, bool]) -> ResultChunk:

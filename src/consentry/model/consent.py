@@ -25,6 +25,10 @@ class Scope(Struct, frozen=True, order=True, array_like=True):
     def __str__(self) -> str:
         return f"{self.kind} {self.name}"
 
+    def fold_case(self) -> "Scope":
+        """Return the scope that is recorded for this one. A purpose matches in any letter case."""
+        return Scope(self.kind, self.name.lower()) if self.kind == "purpose" else self
+
 
 class Approval(Struct, frozen=True):
     """The signed yes of one approver for one run, with the snapshots that it pinned."""
@@ -88,6 +92,13 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     plan_id: str = ""  # Execution only: names the plan that the issuer derived from the contract
     has_column_limits: bool = False  # Execution only: the issuer limits a table that is read
     retention: tuple[RetentionTerm, ...] = ()  # Execution only: its terms with this escrow
+    is_provisional: bool = False  # Execution only: the issuer has yet to check its preconditions
+
+
+class DeliveryEnd(Struct, frozen=True):
+    """A gateway's signed statement that it relays nothing more under a delivery attempt."""
+
+    attempt_id: str
 
 
 class FenceReceipt(Struct, frozen=True):

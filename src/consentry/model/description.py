@@ -256,8 +256,7 @@ def _describe_key_checks(contract: Contract) -> Iterator[str]:
             f"To release fewer rows of {target.table}, the escrow checks whether any owner's "
             f"released {source.table}.{check.source_key} can match another owner's "
             f"{target.table}.{check.target_key}. If so, it asks for all the rows listed. "
-            "The owners learn whether that check passed, and no key. With its permit, an owner "
-            f"may tell the escrow whether its {target.table} is too small to merit the check. "
+            "The owners learn whether that check passed, and no key. "
             "There is no check if an approver sets a minimum group size or limits the columns of "
             "these tables."
         )

@@ -61,6 +61,9 @@ class Roster:
     def __init__(self, members: Iterable[MemberInfo]) -> None:
         self._members = {member.name: member for member in members}
         self._listeners: list[Callable[[], None]] = []
+        self.version = 0
+        # The last entry of each removed member, which is still asked to stop its attempts
+        self.former_members: dict[str, MemberInfo] = {}
 
     def __contains__(self, name: object) -> bool:
         return name in self._members
@@ -75,7 +78,9 @@ class Roster:
             raise NotFoundError(f"member {name!r} is not in the roster") from None
 
     def replace_members(self, members: Iterable[MemberInfo]) -> None:
+        known = self.former_members | self._members
         self._members = {member.name: member for member in members}
+        self.former_members = {name: known[name] for name in known if name not in self._members}
         for listener in self._listeners:
             listener()
 

@@ -20,9 +20,19 @@ class RosterEntry(Struct, frozen=True):
     fingerprint: str
 
 
+class UnconfirmedPermit(Struct, frozen=True):
+    """A permit of an attempt that involves a removed member, and may still be running."""
+
+    kind: str  # "execution" or "delivery"
+    contract_id: str
+    run_id: str
+    holder: str
+
+
 class RosterView(Struct, frozen=True):
     version: int
     entries: tuple[RosterEntry, ...]
+    unconfirmed_permits: tuple[UnconfirmedPermit, ...] = ()  # Only in the reply to a removal
 
 
 class RosterChange(Struct, frozen=True, forbid_unknown_fields=True):

@@ -7,10 +7,11 @@ id, if any, as their subject.
 |------------------------------------------|----------------------------------------------|
 | `contract/<contract>`                    | `Signed` contract; topic `contract`          |
 | `review/<contract>/<run>`                | `ReviewRecord`; open until decided           |
-| `endorsement/<contract>/<user>` *        | `EndorsementRecord`                          |
+| `endorsement/<contract>/<user>[/<id>]` * | `EndorsementRecord`                          |
 | `review_request/<digest>`                | Result of the checks of an approve or reject |
 | `decision/<contract>/<n>` *              | `DecisionRecord`; n > 0 is a re-evaluation   |
-| `coverage/<contract>/<n>`                | `CoverageRecord`; its time is the expiry     |
+| `renewal/<contract>/<id>`                | Scopes being added; open until decided       |
+| `coverage/<contract>/<n>/<digest>`       | `CoverageRecord`; its time is the expiry     |
 | `plan/<digest>`                          | Empty: the member derived this plan itself   |
 | `origin/<origin id>`                     | Contract id                                  |
 | `slot/<contract>/<n>`                    | `SlotRecord`                                 |
@@ -19,7 +20,7 @@ id, if any, as their subject.
 | `permit_set/<attempt>`                   | `PermitSet` that the releases were given     |
 | `release/<attempt>/<stream>` *           | `ReleaseRecord`                              |
 | `closed/release/<attempt>/<stream>`      | `ReleaseClosure`                             |
-| `target_size/<attempt>/<id>` *           | `ReleaseRecord` of a bit beside the permit   |
+| `target_size/<attempt>/<id>` *           | `ReleaseRecord`; only release 0.4.0 wrote it |
 | `purged/<snapshot>`                      | Empty: bars executions that pinned it        |
 | `fence/<attempt>`                        | Empty                                        |
 | `failure/<contract>/<run>`               | `ErrorInfo` of a failed computation          |
@@ -29,6 +30,7 @@ id, if any, as their subject.
 | `scope/<kind>/<name>/<n>/0` *            | `ScopeRecord`: generation n was reinstated   |
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
 | `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
+| `migrated/<revocation key>`              | Empty: copied to the lower-case purpose      |
 | `revocation_request/<digest>[/first]`    | `ScopeGeneration` that the request revokes   |
 | `pending_deletion/<revocation key>`      | `ScopeGeneration`; open until repeated       |
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
@@ -140,6 +142,7 @@ class EndorsementRecord(Struct, frozen=True):
 
     user: str
     conditions: Conditions
+    scopes: tuple[ScopeGeneration, ...] = ()  # Omits those of generation 0
 
 
 class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -177,6 +180,9 @@ class PermitRecord(Struct, frozen=True):
     attempt: Attempt
     scopes: tuple[ScopeGeneration, ...]  # Of the contract and of each granted origin
 
+    def list_contract_ids(self) -> list[str]:
+        return [item.scope.name for item in self.scopes if item.scope.kind == "contract"]
+
     def list_index_terms(self) -> list[str]:
         if self.attempt.recipient is None:
             return []
@@ -202,7 +208,9 @@ class RetentionNote(Struct, frozen=True):
 class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """From an owner: rows, or a fact about their size. From an escrow: keys, a bit or a result."""
 
-    kind: Literal["release", "estimate", "target_size", "join_keys", "key_check", "delivery"]
+    kind: Literal[
+        "release", "estimate", "precondition", "target_size", "join_keys", "key_check", "delivery"
+    ]
     contract_id: str
     run_id: str
     attempt_id: str

@@ -28,6 +28,7 @@ from consentry.model.records import (
     EventRecord,
     RosterVersion,
     get_sequence_key,
+    get_sequence_number,
 )
 from consentry.model.validation import MEMBER, NAME_COUNT_MAX, check_count
 from consentry.node.config import ROSTER_FILE_NAME
@@ -81,7 +82,11 @@ class RosterStore:
 
     def load_local(self) -> None:
         """Apply the local replica's latest version, which is current just after recovery."""
-        self._apply_record(self._ledger.get_last_local(ROSTER_PREFIX))
+        if (record := self._ledger.get_last_local(ROSTER_PREFIX)) is not None:
+            # The previous version has the entries of the members that the latest one removed.
+            previous_key = get_sequence_key(ROSTER_PREFIX, get_sequence_number(record.key) - 1)
+            self._apply_record(self._ledger.get_local(previous_key))
+            self._apply_record(record)
 
     def get_provisioned_address(self) -> NodeAddress:
         """Return this node's address as of the creation of its directory."""
@@ -190,6 +195,7 @@ class RosterStore:
 
     def _update_roster(self) -> None:
         addresses = dict(enumerate(self._get_own_addresses(self._current))) | self._overrides
+        self._environment.roster.version = self._current.version
         self._environment.roster.replace_members(
             replace(member, nodes=tuple(addresses.values()))
             if member.name == self._environment.member

@@ -19,8 +19,10 @@ from consentry.consent.open_permits import OpenPermitIndex
 from consentry.consent.permits import Permits
 from consentry.consent.policies import Policies
 from consentry.consent.policy_preview import PolicyPreviews
+from consentry.consent.preconditions import Preconditions
 from consentry.consent.purges import Purges
 from consentry.consent.releases import ReleaseLog
+from consentry.consent.removals import Removals
 from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
 from consentry.consent.reviews import Reviews
@@ -86,6 +88,7 @@ class Services:
         older_attempts = OlderAttempts(resources, attempts, releases, self.witnesses)
         purges = Purges(resources, contracts, open_permits, older_attempts)
         self.erasures = Erasures(resources, terms, purges)
+        self.removals = Removals(resources, contracts, open_permits)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
             resources,
@@ -107,6 +110,7 @@ class Services:
             drafter.start,
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
+            Preconditions(resources, contracts, releases).start,
             FragmentSender(resources, contracts, releases, terms).start,
             partial(
                 start_escrow,

@@ -7,7 +7,13 @@ from msgspec.structs import replace
 from consentry.model.consent import Scope
 from consentry.model.contract import Contract
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.records import VOID_PREFIX, DecisionRecord, ScopeGeneration, get_sequence_key
+from consentry.model.records import (
+    VOID_PREFIX,
+    DecisionRecord,
+    EndorsementRecord,
+    ScopeGeneration,
+    get_sequence_key,
+)
 
 
 def create_revoked_error(member: str, scope: Scope | None) -> RefusedError:
@@ -45,9 +51,27 @@ def check_approved(member: str, decision: DecisionRecord) -> None:
         )
 
 
+def expand_scopes(scopes: Iterable[ScopeGeneration]) -> list[ScopeGeneration]:
+    """P2: add the lower-case scope of a purpose that a release up to 0.4.0 stored as written."""
+    expanded = []
+    for item in scopes:
+        expanded.append(item)
+        if (folded := item.scope.fold_case()) != item.scope:
+            expanded.append(ScopeGeneration(folded, 0))
+    return expanded
+
+
+def is_endorsement_current(
+    endorsement: EndorsementRecord, scopes: Iterable[ScopeGeneration]
+) -> bool:
+    """P2: return whether `endorsement` was given in the generations that `scopes` names."""
+    generations = {item.scope: item.generation for item in endorsement.scopes}
+    return all(generations.get(item.scope, 0) == item.generation for item in scopes)
+
+
 def check_unrevoked(member: str, decision: DecisionRecord, stored_keys: Sequence[str]) -> None:
     """P2: raise `RefusedError` if `stored_keys` includes a guard key of `decision`."""
-    for item in decision.scopes:
+    for item in expand_scopes(decision.scopes):
         if item.revocation_key in stored_keys:
             raise create_revoked_error(member, item.scope)
     if get_sequence_key(VOID_PREFIX, decision.void_number) in stored_keys:
@@ -62,7 +86,7 @@ def renew_approval(
     P2, P4: what one decision of the sequence refuses, every later one refuses. So a refusal is a
     decision too, which the member records before it reports it, and which has no successor.
     """
-    earlier_scopes = {item.scope for item in approval.scopes}
+    earlier_scopes = {item.scope for item in expand_scopes(approval.scopes)}
     if revoked_scope in earlier_scopes:  # The revocation's own record is already final.
         raise create_revoked_error(member, revoked_scope)
     escrows = tuple(
@@ -93,7 +117,7 @@ def renew_approval(
 
 def get_guard_keys(decision: DecisionRecord) -> list[str]:
     """P2, P3: return the keys of the records that would withdraw the approval."""
-    keys = [scope.revocation_key for scope in decision.scopes]
+    keys = [scope.revocation_key for scope in expand_scopes(decision.scopes)]
     keys.append(get_sequence_key(VOID_PREFIX, decision.void_number))
     return keys
 
@@ -102,7 +126,8 @@ def is_covered(scopes: Iterable[ScopeGeneration], revoked: ScopeGeneration) -> b
     """P2: return whether the revocation of `revoked` covers a permit or approval with `scopes`."""
     # Earlier generations count, because their own revocation may still be unacknowledged.
     return any(
-        item.scope == revoked.scope and item.generation <= revoked.generation for item in scopes
+        item.scope == revoked.scope and item.generation <= revoked.generation
+        for item in expand_scopes(scopes)
     )
 
 

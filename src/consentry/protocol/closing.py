@@ -3,14 +3,16 @@
 Every item of evidence is a fact that stays true. Elapsed time and a peer's silence are none (P5).
 """
 
+from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
 
-from consentry.model.consent import Attempt, FenceReceipt
+from consentry.model.consent import Attempt, DeliveryEnd, FenceReceipt
 from consentry.model.contract import Contract
 from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import NodeId
 from consentry.model.records import ClosureRoute
+from consentry.model.signing import Signed, Signer
 from consentry.protocol.issuing import check_holder
 
 
@@ -32,6 +34,8 @@ class Evidence(StrEnum):
     # An administrator of the issuer has removed that member from the roster.
     ESCROW_REMOVED = auto()
     GATEWAY_REMOVED = auto()
+    # Like `OWNERS_STOPPED`, except for the owners that were removed from the roster.
+    REMAINING_OWNERS_STOPPED = auto()
 
 
 _E = Evidence
@@ -43,7 +47,9 @@ CLOSING_RULES: dict[str, tuple[tuple[ClosureRoute, set[Evidence]], ...]] = {
         # No sender is left.
         ("fence", {_E.OWNERS_STOPPED, _E.ESCROW_ONLY_RECEIVES}),
         ("fence", {_E.OWNERS_STOPPED, _E.ESCROW_STOPPED}),
-        ("removal", {_E.OWNERS_STOPPED, _E.ESCROW_REMOVED}),
+        ("removal", {_E.REMAINING_OWNERS_STOPPED, _E.ESCROW_ONLY_RECEIVES}),
+        ("removal", {_E.REMAINING_OWNERS_STOPPED, _E.ESCROW_STOPPED}),
+        ("removal", {_E.REMAINING_OWNERS_STOPPED, _E.ESCROW_REMOVED}),
     ),
     "delivery": (
         # A gateway is not trusted to stop asking, so each row needs the escrow. For a sender that
@@ -52,7 +58,7 @@ CLOSING_RULES: dict[str, tuple[tuple[ClosureRoute, set[Evidence]], ...]] = {
         # The gateway has no byte of the result, or has no client to relay it to.
         ("fence", {_E.ESCROW_STOPPED, _E.NOTHING_RELEASED}),
         ("receipt", {_E.ESCROW_STOPPED, _E.CLIENT_CONFIRMED}),
-        # A removed member is assumed to be gone. The other end must still confirm.
+        # A removed member that does not answer is assumed to be gone. The other end must confirm.
         ("removal", {_E.ESCROW_STOPPED, _E.GATEWAY_REMOVED}),
         ("removal", {_E.ESCROW_REMOVED, _E.HOLDER_STOPPED}),
         ("removal", {_E.ESCROW_REMOVED, _E.CLIENT_CONFIRMED}),
@@ -69,14 +75,20 @@ def find_route(kind: str, evidence: set[Evidence]) -> ClosureRoute | None:
     return None
 
 
-def get_return_evidence(caller: NodeId, attempt: Attempt) -> set[Evidence]:
-    """Return what it proves that `caller` returns a permit. Only the escrow is trusted to."""
+def get_return_evidence(
+    signer: Signer, caller: NodeId, attempt: Attempt, delivery_end: Signed | None
+) -> set[Evidence]:
+    """Return what it proves that `caller` returns a permit. Each member speaks only for itself."""
     if attempt.kind == "execution":
         check_holder(caller, attempt)
         return {Evidence.HOLDER_STOPPED}
     if caller.member != attempt.escrow:
         raise PermissionDeniedError(f"only {attempt.escrow} returns this delivery permit")
-    return {Evidence.HOLDER_STOPPED, Evidence.ESCROW_FENCED}
+    if delivery_end is not None and delivery_end.member == attempt.holder.member:
+        with suppress(PermissionDeniedError):  # Forged, or its signer has left the roster
+            if signer.verify(delivery_end, DeliveryEnd).attempt_id == attempt.attempt_id:
+                return {Evidence.HOLDER_STOPPED, Evidence.ESCROW_FENCED}
+    return {Evidence.ESCROW_FENCED}
 
 
 @dataclass(slots=True, eq=False)
@@ -87,14 +99,14 @@ class Closing:
     evidence: set[Evidence] = field(default_factory=set)
     # The owners that `OWNERS_STOPPED` still needs. None until the contract is known.
     unstopped_owners: set[str] | None = None
+    removed_owners: set[str] = field(default_factory=set)
 
     def set_contract(self, contract: Contract) -> list[str]:
         """Return the members that may send under the execution attempt."""
         escrow = self.attempt.escrow
         owners = [owner for owner in contract.owners if owner != escrow]
         self.unstopped_owners = set(owners)
-        if not owners:
-            self.evidence.add(Evidence.OWNERS_STOPPED)
+        self._add_owner_evidence(self.unstopped_owners)
         if escrow in contract.owners or contract.plan.key_flows:
             return [*owners, escrow]
         self.evidence.add(Evidence.ESCROW_ONLY_RECEIVES)
@@ -110,11 +122,25 @@ class Closing:
                 self.evidence.add(Evidence.NOTHING_RELEASED)
         elif is_stopped and self.unstopped_owners is not None:
             self.unstopped_owners.discard(member)
-            if not self.unstopped_owners:
-                self.evidence.add(Evidence.OWNERS_STOPPED)
+            self._add_owner_evidence(self.unstopped_owners)
+
+    def add_removal(self, member: str) -> None:
+        """`member` is the escrow, or an owner that `set_contract` has returned."""
+        if member == self.attempt.escrow:
+            self.evidence.add(Evidence.ESCROW_REMOVED)
+        elif self.unstopped_owners is not None:
+            self.removed_owners.add(member)
+            self._add_owner_evidence(self.unstopped_owners)
 
     def has_stopped(self, member: str) -> bool:
         """Return whether a further fence receipt of `member` would add nothing."""
         if member == self.attempt.escrow:
             return not self.evidence.isdisjoint({Evidence.ESCROW_STOPPED, Evidence.ESCROW_REMOVED})
-        return self.unstopped_owners is not None and member not in self.unstopped_owners
+        owners = self.unstopped_owners
+        return member in self.removed_owners or (owners is not None and member not in owners)
+
+    def _add_owner_evidence(self, unstopped_owners: set[str]) -> None:
+        if not unstopped_owners:
+            self.evidence.add(Evidence.OWNERS_STOPPED)
+        if unstopped_owners <= self.removed_owners:
+            self.evidence.add(Evidence.REMAINING_OWNERS_STOPPED)

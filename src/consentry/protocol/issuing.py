@@ -16,9 +16,10 @@ from consentry.model.errors import (
     RefusedError,
     UnavailableError,
 )
-from consentry.model.identity import NodeId
+from consentry.model.identity import NodeId, Roster
 from consentry.model.records import (
     POLICY_PREFIX,
+    ROSTER_PREFIX,
     DecisionRecord,
     PermitRecord,
     SlotRecord,
@@ -62,7 +63,9 @@ class IssuerState:
     pin: SlotRecord | None  # Of the attempt's slot
     plan_id: str  # Execution only: the issuer's own plan, which `containment` has accepted
     has_column_limits: bool = False  # Its policy limits the columns of a table that the plan reads
+    has_fragments: bool = False  # The plan reads a table of the issuer
     outcome: Outcome | None  # Of the run. Only the requester's member has it.
+    roster: Roster
     policy_version: int
     decision: DecisionRecord  # As evaluated under `policy_version` or a later policy
     epoch: int  # Of the issuer's latest hold, which has ended and is older than the contract
@@ -82,8 +85,7 @@ class GuardedPermit:
 def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, GuardedPermit]:
     """Return the permit and its record, or raise the refusal.
 
-    The issuer signs the permit only once an execution's preconditions hold and the guarded append
-    has succeeded.
+    The issuer signs the permit only once the guarded append has succeeded.
     """
     issuer, attempt, contract = request.issuer, request.attempt, request.contract
     # 1. P1: the caller is the holder, and is a listed escrow or a recipient's gateway.
@@ -101,6 +103,8 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     # 5. P1, P2: the issuer approves it under its current policy, for this escrow, unrevoked.
     _check_decision(issuer, attempt, state.decision, state.stored_keys)
     conditions = contract.conditions.merge(state.decision.conditions)
+    #    Its own preconditions come first, so the requester's reveal nothing about refused rows.
+    conditions = replace(conditions, pre=state.decision.conditions.merge(conditions).pre)
     # 6. P1, P2: the same holds for each origin. An execution permit omits any other origin, and
     #    the escrow recomputes. A delivery is refused, because the result derives from the origin.
     #    A delivery permit includes the origins' conditions, so the escrow checks the result
@@ -116,10 +120,12 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     }
     if attempt.kind == "delivery" and len(origins) < len(state.origins):
         raise create_revoked_error(issuer, None)
-    # 7. P2, P5: the append fails if any of these decisions has been withdrawn or superseded.
+    # 7. P2: the issuer can ask each end of the attempt's streams to stop.
+    check_members(issuer, state.roster, list_participants(attempt, contract))
+    # 8. P2, P5: the append fails if a decision or the roster has been withdrawn or superseded.
     decisions = [state.decision, *origins.values()]
     guarded = guard_permit(
-        attempt, decisions, state.policy_version, snapshot_ids, state.stored_keys
+        attempt, decisions, state.policy_version, state.roster, snapshot_ids, state.stored_keys
     )
     snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
     permit = Permit(
@@ -132,6 +138,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         state.plan_id,
         state.has_column_limits,
         retention=list_permit_terms(attempt, state.decision, state.stored_keys),
+        is_provisional=bool(conditions.pre) and state.has_fragments,
     )
     return permit, guarded
 
@@ -140,18 +147,35 @@ def guard_permit(
     attempt: Attempt,
     decisions: Sequence[DecisionRecord],
     policy_version: int,
+    roster: Roster,
     snapshot_ids: Iterable[str],
     stored_keys: Sequence[str] = (),
 ) -> GuardedPermit:
-    """Step 7. Either the append sees a revocation, or that revocation sees the record's scopes."""
+    """Step 8. Either the append sees a revocation, or that revocation sees the record's scopes."""
     retained = list(map(get_term_scope, list_permit_terms(attempt, decisions[0], stored_keys)))
     approved = [scope for item in decisions for scope in item.scopes]
     scopes = tuple(dict.fromkeys(approved + retained))
     guard = [name for item in decisions for name in get_guard_keys(item)]
     guard += [scope.revocation_key for scope in retained]
     guard += map(get_purge_key, snapshot_ids)
-    guard.append(get_sequence_key(POLICY_PREFIX, policy_version + 1))
+    guard += [get_sequence_key(POLICY_PREFIX, policy_version + 1), get_next_roster_key(roster)]
     return GuardedPermit(PermitRecord(attempt, scopes), compute_digest(scopes)[:16], tuple(guard))
+
+
+def get_next_roster_key(roster: Roster) -> str:
+    return get_sequence_key(ROSTER_PREFIX, roster.version + 1)
+
+
+def list_participants(attempt: Attempt, contract: Contract) -> list[str]:
+    """Return the members that may send or receive under `attempt`."""
+    owners = contract.owners if attempt.kind == "execution" else ()
+    return list(dict.fromkeys([attempt.holder.member, attempt.escrow, *owners]))
+
+
+def check_members(member: str, roster: Roster, names: Iterable[str]) -> None:
+    """The error is retryable, since a removal withdraws no approval and can be undone."""
+    if missing := [name for name in names if name not in roster]:
+        raise UnavailableError(f"{', '.join(missing)} is not in the roster of {member}")
 
 
 def get_purge_key(snapshot_id: str) -> str:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from consentry.model.consent import Attempt, Permit
 from consentry.model.contract import Conditions, Contract
 from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
-from consentry.model.identity import NodeId
+from consentry.model.identity import NodeId, Roster
 from consentry.model.plan import ContainedPlan, KeyFlow, LocalJoin
 from consentry.model.records import PermitSet, ScopeGeneration
 from consentry.model.signing import Signer
@@ -22,9 +22,10 @@ from consentry.protocol.approving import (
     check_unexpired,
     create_expired_error,
     create_revoked_error,
+    expand_scopes,
 )
 from consentry.protocol.containment import find_key_flow
-from consentry.protocol.issuing import check_holder
+from consentry.protocol.issuing import check_holder, check_members, get_next_roster_key
 from consentry.protocol.key_checks import list_checked_joins
 
 
@@ -59,6 +60,11 @@ class FragmentContent(_ContractContent):
 
 
 @dataclass(frozen=True, slots=True)
+class PreconditionContent(_ContractContent):
+    """Owner to holder: whether the preconditions of the owner's permit hold."""
+
+
+@dataclass(frozen=True, slots=True)
 class JoinKeyContent(_ContractContent):
     """Holder to owner."""
 
@@ -88,7 +94,9 @@ class ResultContent:
 
 
 # What would leave, as the sender's own ledger describes it
-ReleaseContent = FragmentContent | JoinKeyContent | KeyCheckContent | ResultContent
+ReleaseContent = (
+    FragmentContent | PreconditionContent | JoinKeyContent | KeyCheckContent | ResultContent
+)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -98,7 +106,9 @@ class Release:
     receiver: NodeId  # As authenticated by TLS
     attempt: Attempt
     permits: Mapping[str, Permit]  # By issuer, from `authenticate_permits`
-    own_scopes: Sequence[ScopeGeneration]  # Of the permit of the sender's member, if it has one
+    # Of the permit of the sender's member, if it has one, and of the renewals since
+    own_scopes: Sequence[ScopeGeneration]
+    roster: Roster
     now: float
 
 
@@ -122,14 +132,21 @@ def verify_release(release: Release) -> list[str]:
     for issuer, permit in permits.items():
         if permit.attempt_id != attempt_id:
             raise PermissionDeniedError(f"the permit of {issuer} names another attempt")
+        if permit.is_provisional and not isinstance(content, PreconditionContent):
+            raise PermissionDeniedError(f"{issuer} has not confirmed its preconditions")
     # 3. P1: the contract has this flow, between these two nodes, for this kind of attempt.
     _check_flow(release)
     # 4. P1: the contract is in force.
     check_unexpired(release.sender.member, release.now, content.expires_at)
     # 5. P1, P2: the content meets what the permits demand today.
     _check_content(release)
-    # 6. P1, P2: either the append sees a fence or the sender's revocation, or they see the release.
-    return [get_fence_key(attempt_id), *(item.revocation_key for item in release.own_scopes)]
+    # 6. P5: the receiver is a member, by a roster that the guard shows to be current.
+    check_members(release.sender.member, release.roster, [release.receiver.member])
+    # 7. P1, P2: either the append sees a fence or the sender's revocation, or they see the release.
+    revocation_keys = dict.fromkeys(
+        item.revocation_key for item in expand_scopes(release.own_scopes)
+    )
+    return [get_fence_key(attempt_id), get_next_roster_key(release.roster), *revocation_keys]
 
 
 def authenticate_permits(
@@ -165,7 +182,7 @@ def are_origins_permitted(origins: Iterable[Origin], permits: Mapping[str, Permi
 def _check_flow(release: Release) -> None:
     content, attempt, member = release.content, release.attempt, release.sender.member
     match content:
-        case FragmentContent():
+        case FragmentContent() | PreconditionContent():
             holder, kind = release.receiver, "execution"
             is_declared = member in content.contract.owners
         case JoinKeyContent(contract=contract, flow=flow):
@@ -196,7 +213,7 @@ def _check_flow(release: Release) -> None:
 def _check_content(release: Release) -> None:
     content = release.content
     match content:
-        case FragmentContent() | KeyCheckContent():
+        case FragmentContent() | PreconditionContent() | KeyCheckContent():
             # Conditions limit the result, not the fragment.
             check_plan_ids(release.sender.member, content.plan, release.permits)
         case JoinKeyContent():

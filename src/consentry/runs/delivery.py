@@ -12,6 +12,7 @@ from consentry.consent.messages import CheckMajority, CheckReceipts, EndDelivery
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
 from consentry.ledger.interface import Record
+from consentry.model.consent import DeliveryEnd
 from consentry.model.contract import is_recipient
 from consentry.model.errors import (
     ConflictError,
@@ -270,7 +271,8 @@ class Fetch:
     async def _return_permits(self, delivery: _Delivery) -> None:
         """Return them through the escrow, without whose fence no issuer closes a permit."""
         sender = delivery.sender or NodeId(self._result.escrow, self._result.node_index)
-        request = EndDelivery(delivery.held.attempt, delivery.held.list_variants())
+        end = self._resources.signer.sign(DeliveryEnd(delivery.held.attempt_id))
+        request = EndDelivery(delivery.held.attempt, delivery.held.list_variants(), end.signature)
         await call_from_node(self._resources.transport, sender, request)
 
 

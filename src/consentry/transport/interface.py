@@ -7,7 +7,7 @@ from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
 from msgspec import Struct
 
-from consentry.model.identity import NodeId
+from consentry.model.identity import MemberInfo, NodeId
 
 ResponseT = TypeVar("ResponseT")
 RequestT = TypeVar("RequestT", bound="Request[Any]")
@@ -62,6 +62,11 @@ class Transport(Protocol):
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> Awaitable[ResponseT]:
         """Call `node`, which may be the local node. A timeout raises `UnavailableError`."""
+
+    async def call_former_member(
+        self, member: MemberInfo, index: int, request: Request[ResponseT], timeout_seconds: float
+    ) -> ResponseT:
+        """Call node `index` of a removed `member`, on a connection that serves only this call."""
 
     def preconnect(self, node: NodeId, lane: Lane) -> None:
         """Start opening the connection that a later call on `lane` needs, unless it is open."""

@@ -83,6 +83,20 @@ class TlsTransport:
             self._loop.call_soon(complete_future, future, error)
         return future
 
+    async def call_former_member(
+        self, member: MemberInfo, index: int, request: Request[ResponseT], timeout_seconds: float
+    ) -> ResponseT:
+        # A separate identity, so that the server keeps refusing `member`.
+        identity = self._identity.copy_with_members([self._members[self._node.member], member])
+        node, address = member.node_ids[index], member.nodes[index].peer_address
+        link = Link(node, address, identity, LoadEstimate(), self._handshakes)
+        future: asyncio.Future[ResponseT] = self._loop.create_future()
+        try:
+            link.send_request(request, future, timeout_seconds)
+            return await future
+        finally:
+            link.abort("the member was removed from the roster")
+
     def preconnect(self, node: NodeId, lane: Lane) -> None:
         if node != self._node:
             with suppress(UnavailableError):  # The next call reports the cause

@@ -101,6 +101,9 @@ class TlsIdentity:
             _format_server_name(self._fingerprints[member.name]): member for member in members
         }
 
+    def copy_with_members(self, members: Iterable[MemberInfo]) -> "TlsIdentity":
+        return TlsIdentity(self._member, self._certificate_path, self._key_path, members)
+
     def reload_certificate(self) -> None:
         """Use the current content of the certificate and key files for new connections."""
         self._contexts.clear()

@@ -118,8 +118,8 @@ def test_owners_omit_unreferenced_rows_unless_the_check_fails(alliance, form):
 
 
 @pytest.mark.parametrize("table", ["accounts_integer", "few_accounts"])
-def test_check_on_keys_of_different_names_needs_a_large_target(alliance, table):
-    if is_small := table == "few_accounts":
+def test_check_on_keys_of_different_names_discloses_no_table_size(alliance, table):
+    if table == "few_accounts":
         accounts = pyarrow.table({"account": [get_payee(1)], "name": [get_name(get_payee(1))]})
         for owner in OWNERS:
             alliance.connect(owner, "admin").load_table(table, accounts)
@@ -131,10 +131,9 @@ def test_check_on_keys_of_different_names_needs_a_large_target(alliance, table):
 
     assert rows == [(get_name(get_payee(1)),)]
     has_proof = any(item.table == table and "name" not in item.columns for item in releases)
-    assert has_proof != is_small
+    assert has_proof
     for owner in OWNERS:
-        for terms in ({}, {"kind": "target_size"}, {"destination": ESCROW}):
-            assert list_flows(alliance, owner, run, "target_size", **terms) == {(table, ESCROW)}
+        assert list_flows(alliance, owner, run, "target_size") == set()
     assert list_flows(alliance, ESCROW, run, "key_check") == {(table, owner) for owner in OWNERS}
 
 

@@ -13,6 +13,7 @@ from nacl.exceptions import BadSignatureError
 from consentry.consent.messages import FenceAttempts
 from consentry.escrow.admission import EscrowLimits
 from consentry.model import signing
+from consentry.node.roster_store import RosterStore
 from consentry.node.services import Services
 from tests.simulation.alliance.cell_checker import CellChecker
 from tests.simulation.alliance.cells import FakeCellStore
@@ -84,14 +85,17 @@ class AllianceMachine(ClockMachine):
             super().boot()
 
     def start_services(self):
-        world, ledger, revoke = self.world, self.ledger, self.ledger.revoke
+        world, ledger, revoke = self.world, self.ledger, self.ledger.revoke_all
 
-        async def revoke_observed(record, group):
-            records = await revoke(record, group)
-            world.checker.observe_revoke(self.node.member, record)
-            return records
+        async def revoke_observed(records, groups):
+            open_records = await revoke(records, groups)
+            for record in records:
+                world.checker.observe_revoke(self.node.member, record)
+            return open_records
 
-        ledger.revoke = revoke_observed
+        ledger.revoke_all = revoke_observed
+        self.roster_store = RosterStore(self.environment, self.transport, ledger)
+        self.roster_store.load_local()
         self.signer = _ObservedSigner(self)
         storage = FakeStorage(self)
         self.services = Services(

@@ -2,7 +2,12 @@
 
 from collections import Counter, defaultdict
 
-from consentry.consent.messages import PermitGrant, ReleaseRequest, RequestApproval, RequestPermit
+from consentry.consent.messages import (
+    PreconditionOutcome,
+    ReleaseRequest,
+    RequestApproval,
+    RequestPermit,
+)
 from consentry.escrow.messages import ExecuteRun, ResultChunk
 from consentry.model.consent import Approval, Permit
 from consentry.model.contract import Contract
@@ -31,7 +36,6 @@ class Checker:
         self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
         self._issuers = defaultdict(set)  # By attempt id
         self.has_foreign_reference = False  # Some transaction names another owner's account
-        self.has_speculative_check = False
         self.has_column_limits = False  # Some owner's policy has had them from the start
         self._aggregate_attempt_ids = set()  # Those with a minimum group size
         self._unconfirmed_senders = defaultdict(set)  # By attempt id, from fence receipts
@@ -42,7 +46,8 @@ class Checker:
         self._result_ids = {}  # (contract id, run id, escrow) -> the result that it released
         world.network.request_observers.append(self._observe_request)
         world.network.response_observers.append(self._observe_chunk_response)
-        world.network.response_observers.append(self._observe_grant)
+        world.network.response_observers.append(self._observe_outcome)
+        world.network.departure_observers.append(self._observe_outcome_departure)
         world.network.departure_observers.append(self._observe_chunk_departure)
 
     def observe_signature(self, signed, document):
@@ -144,19 +149,24 @@ class Checker:
             self.has_column_limits or stream.attempt.attempt_id in self._aggregate_attempt_ids
         )
         self._require(is_allowed, "P1", f"{stream.peer} checks keys despite an approver's limit")
-        # The request for a proof depends on rows only if the check is speculative.
+        # The request for a proof depends on no row.
         inputs = decode(stream.request, ReleaseRequest).inputs
-        if self.has_speculative_check or any(item.is_matched for item in inputs):
+        if any(item.is_matched for item in inputs):
             prefix, flow = f"release/{stream.attempt.attempt_id}/", f"a key check of {stream.peer}"
             logged_count = self._count_logged(stream.peer.member, prefix)
             self._require(logged_count > 0, "P1", f"{flow} is not durably logged")
 
-    def _observe_grant(self, caller, callee, request, response):
-        if isinstance(response, PermitGrant) and response.has_large_target:
-            self._world.counts["sizes of targets"] += 1
-            prefix = f"target_size/{request.attempt.attempt_id}/"
-            is_logged = self._count_logged(callee.member, prefix) > 0
-            self._require(is_logged, "P1", f"the size bit of {callee} is not durably logged")
+    def _observe_outcome(self, caller, callee, request, response):
+        if isinstance(response, PreconditionOutcome):
+            attempt, flow = request.permit_set.attempt, f"a precondition's outcome of {callee}"
+            start_step = self._check_permits(attempt, caller, flow)
+            self._check_approved(attempt.contract_id, caller.member, start_step, flow)
+            self._check_logged(callee.member, attempt.attempt_id, flow)
+
+    def _observe_outcome_departure(self, caller, callee, request, response):
+        if isinstance(response, PreconditionOutcome):
+            attempt, flow = request.permit_set.attempt, f"a precondition's outcome of {callee}"
+            self._check_unrevoked(attempt.contract_id, caller.member, flow, {})
 
     def observe_own_keys(self, slices):
         is_complete = is_exact_cover(slices, slices[0].snapshot_id)

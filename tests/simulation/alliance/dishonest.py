@@ -22,7 +22,7 @@ from consentry.consent.messages import (
 from consentry.consent.open_permits import get_permit_key
 from consentry.escrow.messages import ExecuteRun, ExecutionReply, OpenDelivery, ReadDelivery
 from consentry.ledger.interface import Record
-from consentry.model.consent import Permit
+from consentry.model.consent import DeliveryEnd, Permit
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConsentryError
@@ -37,6 +37,11 @@ def _sign_permit(signer, attempt, contract):
     plan_id = compute_digest(create_plan(contract.computation))
     permit = Permit(attempt.attempt_id, "", origin_ids=attempt.origin_ids, plan_id=plan_id)
     return signer.sign(permit)
+
+
+def create_end_request(signer, attempt, permits):
+    signature = signer.sign(DeliveryEnd(attempt.attempt_id)).signature
+    return EndDelivery(attempt, tuple(permits), signature)
 
 
 class DishonestRequester:
@@ -192,10 +197,13 @@ class DishonestRequester:
             for signed in permit_set.permits
         ]
         if self._random.random() < 0.5:
-            await call_member(transport, attempt.escrow, EndDelivery(attempt, tuple(permits)))
+            await call_member(
+                transport, attempt.escrow, create_end_request(machine.signer, attempt, permits)
+            )
             return
         for issuer, variant in permits:
-            finished = FinishedAttempt(attempt.attempt_id, variant)
+            end = machine.signer.sign(DeliveryEnd(attempt.attempt_id))
+            finished = FinishedAttempt(attempt.attempt_id, variant, end)
             with contextlib.suppress(ConsentryError):
                 await call_member(transport, issuer.member, ReturnPermits((finished,)))
 

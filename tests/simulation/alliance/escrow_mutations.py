@@ -16,7 +16,7 @@ _MERGE = "protocol.merging:verify_inputs"
 _CHECKS = "escrow.reductions:_stage_with_checks"
 _CHECK_RULES = "protocol.key_checks:list_checked_joins"
 _KEYS = "escrow.join_keys:KeySender._release_keys"
-_UNGUARDED_RELEASE = Edit(_VERIFY, "in release.own_scopes", "in ()")
+_UNGUARDED_RELEASE = Edit(_VERIFY, "release.own_scopes", "()")
 _KEY_WITHOUT_SHARES = Edit("consent.step_keys:derive_step_key", "in names]", "in ()]")
 _UNVERIFIED_COVER = Edit(_MERGE, "buckets != sorted(expected_buckets)", "False")
 
@@ -175,7 +175,7 @@ MUTATIONS = {
         second_result_delivered=[
             Edit(f"{_RESULTS}._prepare_chunk", "decode(chosen.value, str) != result_id", "False")
         ],
-        later_chunks_ignore_fence=[Edit(f"{_RESULTS}._handle_read", "if fences:", "if False:")],
+        later_chunks_ignore_fence=[Edit(f"{_RESULTS}._handle_read", "if records or", "if")],
     ),
     **group_mutations(
         flow_scenarios.lose_node_during_stages,
@@ -255,18 +255,7 @@ MUTATIONS = {
         ],
         key_check_under_min_group_size=[Edit(_CHECK_RULES, "item.allows_single_values", "True")],
         key_check_under_column_limits=[Edit(_CHECK_RULES, "permit.has_column_limits", "False")],
-        key_check_not_logged=[
-            Edit(_CHECKS, "log_key_checks(unlogged_joins)", "log_key_checks([])")
-        ],
-    ),
-    **group_mutations(
-        flow_scenarios.check_keys_speculatively,
-        target_size_not_logged=[
-            Edit("consent.target_sizes:create_size_records", "in tables:", "in ():")
-        ],
-        proof_requested_before_log=[
-            Edit("escrow.reductions:stage_plan", "certain_joins != joins", "False")
-        ],
+        key_check_not_logged=[Edit(_CHECKS, "log_key_checks(joins)", "log_key_checks([])")],
     ),
     **group_mutations(
         flow_scenarios.share_keys,

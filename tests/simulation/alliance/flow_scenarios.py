@@ -7,7 +7,7 @@ from consentry.model.errors import ConsentryError
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance.consents import RULE_NAME
 from tests.simulation.alliance.data import TABLES
-from tests.simulation.alliance.planner import LOCAL_JOIN_ROW_COUNT, SPECULATIVE_JOIN_ROW_COUNT
+from tests.simulation.alliance.planner import LOCAL_JOIN_ROW_COUNT
 from tests.simulation.alliance.scenarios import (
     SCOPE,
     delay_requests,
@@ -181,21 +181,7 @@ async def join_within_owners(seed):
         assert case != 0 or world.counts["computations on matching rows"] > 0
 
 
-async def check_keys_speculatively(seed):
-    """Owners tell the escrow that the target is large, with a delegated permit or a plain one."""
-    async with start_workload(seed, [*OWNERS, ESCROW]) as workload:
-        world, workload.may_reject = workload.world, False
-        world.checker.has_speculative_check = True
-        workload.row_limits = (None,)
-        purpose = ("fraud", "research")[seed % 2]  # Officers decide the second.
-        draft = workload.create_draft(TABLES, SPECULATIVE_JOIN_ROW_COUNT, purpose=purpose)
-        await workload.run_analysis(draft)
-        assert world.counts["sizes of targets"] >= len(OWNERS)
-        assert world.counts["requests of key checks"]
-
-
 FLOW_SCENARIOS = (
-    check_keys_speculatively,
     join_within_owners,
     revoke_keys_without_holder,
     share_keys,

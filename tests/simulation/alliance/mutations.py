@@ -24,6 +24,8 @@ _RENEW = "protocol.approving:renew_approval"
 _CLOSING = "protocol.closing:Closing"
 _END_DELIVERY = "escrow.results:ResultSender._handle_end"
 _CLOSER = "consent.closing:PermitCloser"
+_RETURN = "protocol.closing:get_return_evidence"
+_ANY_SIGNER = Edit(_RETURN, "delivery_end.member == attempt.holder.member", "True")
 
 
 def _omit_evidence(name):
@@ -42,8 +44,8 @@ MUTATIONS = {
         acknowledged_without_closing=[
             Edit(
                 "consent.revocations:Revocations._acknowledge",
-                "select_covered(permits, value.target)",
-                "[]",
+                "select_covered(resources, permits,",
+                "select_covered(resources, [],",
             )
         ],
         holder_answers_without_stopping=[
@@ -76,7 +78,7 @@ MUTATIONS = {
         permit_closed_by_timeout=[
             Edit(
                 f"{_CLOSER}._stop_holder",
-                "await self._resources.transport.call(holder, request, _CALL_TIMEOUT_SECONDS)",
+                "await self._call_node(holder, request)",
                 "await asyncio.sleep(0.1)",
             )
         ],
@@ -226,7 +228,7 @@ MUTATIONS = {
         permit_guarded_by_unchosen_decision=[
             Edit(
                 "consent.permits:Permits.grant_permit",
-                "(write.guarded, write.sized_tables) != (guarded, sized_tables)",
+                "write.guarded != guarded",
                 "len(stored_keys)",
             )
         ],
@@ -266,9 +268,7 @@ MUTATIONS = {
             _omit_evidence("ESCROW_FENCED"),
             Edit(f"{_CLOSER}._fence_deliveries", 'self._list_open("delivery")', "[]"),
         ],
-        permit_returned_without_fence=[
-            Edit("protocol.closing:get_return_evidence", "caller.member != attempt.escrow", "False")
-        ],
+        permit_returned_without_fence=[Edit(_RETURN, "caller.member != attempt.escrow", "False")],
     ),
     **group_mutations(
         returns.read_after_ending_delivery,
@@ -279,7 +279,16 @@ MUTATIONS = {
     **group_mutations(
         returns.end_delivery_of_another_gateway,
         delivery_ended_by_another_node=[
-            Edit(_END_DELIVERY, "check_holder(peer.node, attempt)", "pass")
+            Edit(_END_DELIVERY, "check_holder(peer.node, attempt)", "pass"),
+            _ANY_SIGNER,
         ],
+    ),
+    **group_mutations(
+        returns.return_delivery_without_gateway,
+        escrow_trusted_for_gateway=[
+            Edit(_RETURN, "return {Evidence.ESCROW_FENCED}", "return set(Evidence)")
+        ],
+        delivery_end_signed_by_escrow=[_ANY_SIGNER],
+        delivery_end_replayed=[Edit(_RETURN, "== attempt.attempt_id", "")],
     ),
 }

@@ -48,13 +48,7 @@ _LOCAL_JOIN = LocalJoin(
     KeyCheck(_PROOF, "", True),
 )
 LOCAL_JOIN_ROW_COUNT = 11  # A query of both tables with this limit has a local join
-SPECULATIVE_JOIN_ROW_COUNT = 12  # With this limit, the join's check is speculative
-_LOCAL_JOINS = {
-    str(LOCAL_JOIN_ROW_COUNT): (_LOCAL_JOIN,),
-    str(SPECULATIVE_JOIN_ROW_COUNT): (
-        replace(_LOCAL_JOIN, check=KeyCheck(_PROOF, "", True, True)),
-    ),
-}
+_LOCAL_JOINS = {str(LOCAL_JOIN_ROW_COUNT): (_LOCAL_JOIN,)}
 UNSTAGED_REUSE_ROW_COUNT = 2  # With this limit, one job reads all pieces of a step
 
 

@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 
-from consentry.consent.messages import DeleteDerivedData, EndDelivery
+from msgspec.structs import replace
+
+from consentry.consent.messages import DeleteDerivedData, FinishedAttempt, ReturnPermits
 from consentry.escrow.messages import OpenDelivery
-from consentry.model.consent import Permit
+from consentry.model.consent import DeliveryEnd, Permit
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from tests.simulation.alliance.clients import ClientConnection
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
+from tests.simulation.alliance.dishonest import create_end_request
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.simulation.alliance.users import ANALYST
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
@@ -39,7 +42,12 @@ async def _end_and_revoke(workload, permit_set):
         (NodeId(signed.member, 0), decode(signed.payload, Permit).variant)
         for signed in permit_set.permits
     )
-    await call_escrow(workload.world, EndDelivery(permit_set.attempt, permits))
+    await call_escrow(
+        workload.world,
+        create_end_request(
+            workload.world.list_machines(REQUESTER)[0].signer, permit_set.attempt, permits
+        ),
+    )
     await asyncio.sleep(1.5)
     await workload.officers[OWNERS[0]].revoke(SCOPE)
 
@@ -72,4 +80,38 @@ async def end_delivery_of_another_gateway(seed):
         await connection.fetch_result(world.list_machines(recipient)[0])
 
 
-RETURN_SCENARIOS = (read_after_ending_delivery, end_delivery_of_another_gateway)
+async def return_delivery_without_gateway(seed):
+    """The escrow returns a permit while the gateway still relays to a slow client."""
+    async with start_workload(seed) as workload:
+        world = workload.world
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        requests = record_open_requests(world)
+        [escrow], [gateway] = world.list_machines(ESCROW), world.list_machines(REQUESTER)
+
+        async def return_permit():
+            [signed] = [
+                item for item in requests[-1].permit_set.permits if item.member == OWNERS[0]
+            ]
+            permit = decode(signed.payload, Permit)
+            own = escrow.signer.sign(DeliveryEnd(permit.attempt_id))
+            replayed = gateway.signer.sign(DeliveryEnd("0" * 64))
+            end = [None, own, replace(own, member=REQUESTER), replayed][seed % 4]
+            request = ReturnPermits((FinishedAttempt(permit.attempt_id, permit.variant, end),))
+            await escrow.transport.call(NodeId(OWNERS[0], 0), request)
+
+        async def return_and_revoke():
+            await escrow.process.create_task(return_permit())
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+
+        workload.add_trigger(
+            "write", RESULT_CHUNK_COUNT, lambda _: workload.start(return_and_revoke())
+        )
+        connection = ClientConnection(world, ANALYST, REQUESTER, analyst.status.run_id, 3.0)
+        await connection.fetch_result(gateway)
+
+
+RETURN_SCENARIOS = (
+    read_after_ending_delivery,
+    end_delivery_of_another_gateway,
+    return_delivery_without_gateway,
+)

@@ -3,10 +3,12 @@
 from itertools import combinations
 
 import pytest
+from nacl.signing import SigningKey
 
-from consentry.model.consent import Attempt, FenceReceipt
+from consentry.model.consent import Attempt, DeliveryEnd, FenceReceipt
 from consentry.model.errors import PermissionDeniedError
-from consentry.model.identity import NodeId
+from consentry.model.identity import MemberInfo, NodeId, Roster
+from consentry.model.signing import Signer
 from consentry.protocol.closing import Closing, Evidence, find_route, get_return_evidence
 
 ESCROW_NODE, GATEWAY = NodeId("escrow", 0), NodeId("requester", 0)
@@ -40,8 +42,9 @@ def test_execution_closes_only_once_its_holder_or_every_sender_has_stopped():
         Evidence.ESCROW_STOPPED,
         Evidence.ESCROW_REMOVED,
     }
+    silent_owners = {Evidence.OWNERS_STOPPED, Evidence.REMAINING_OWNERS_STOPPED}
     for evidence in list_closing_sets("execution"):
-        has_no_sender = Evidence.OWNERS_STOPPED in evidence and evidence & silent_escrow
+        has_no_sender = evidence & silent_owners and evidence & silent_escrow
         assert Evidence.HOLDER_STOPPED in evidence or has_no_sender
 
 
@@ -78,6 +81,10 @@ def test_fence_receipt_of_a_delivery(released, open_senders, other_evidence, exp
     ("kind", "caller"), [("execution", NodeId("escrow", 1)), ("delivery", GATEWAY)]
 )
 def test_return_by_an_untrusted_node_is_refused(kind, caller):
+    key = SigningKey(bytes(32))
+    roster = Roster([MemberInfo(GATEWAY.member, "", bytes(key.verify_key), ())])
+    signer, attempt = Signer(GATEWAY.member, bytes(key), roster), create_attempt(kind)
+    end = signer.sign(DeliveryEnd(attempt.attempt_id))
     with pytest.raises(PermissionDeniedError):
-        get_return_evidence(caller, create_attempt(kind))
-    assert find_route(kind, get_return_evidence(ESCROW_NODE, create_attempt(kind))) == "holder"
+        get_return_evidence(signer, caller, attempt, end)
+    assert find_route(kind, get_return_evidence(signer, ESCROW_NODE, attempt, end)) == "holder"

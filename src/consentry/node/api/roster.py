@@ -1,5 +1,7 @@
 """Routes for the roster and for the end of a recovery wait."""
 
+from msgspec.structs import replace
+
 from consentry.model.membership import RecoveryOverride, RosterChange, RosterView
 from consentry.node.api.routing import Call, Router
 
@@ -16,9 +18,11 @@ async def get_roster(call: Call) -> RosterView:
 async def change_roster(call: Call, body: RosterChange) -> RosterView:
     """Add, update or remove members. The change is audited and needs no restart."""
     roster = await call.context.roster_store.apply_change(call.user, body)
-    if body.remove:
-        await call.context.services.witnesses.publish()
-    return roster
+    if not body.remove:
+        return roster
+    permits = await call.context.services.removals.close_permits(roster.version, body.remove)
+    await call.context.services.witnesses.publish()
+    return replace(roster, unconfirmed_permits=permits)
 
 
 @router.route("POST", "/v1/recovery", roles=("admin",), needs_ledger=False)

@@ -20,7 +20,16 @@ const TONES = {
     "no_sandbox",
     "storage_error",
   ],
-  info: ["running", "release", "estimate", "target_size", "join_keys", "key_check", "delivery"],
+  info: [
+    "running",
+    "release",
+    "estimate",
+    "precondition",
+    "target_size",
+    "join_keys",
+    "key_check",
+    "delivery",
+  ],
 };
 
 export function createBadge(state, label = formatLabel(state)) {

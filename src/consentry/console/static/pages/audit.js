@@ -19,6 +19,7 @@ const { a, button, code, details, div, input, span, summary } = tags;
 const KINDS = [
   "release",
   "estimate",
+  "precondition",
   "target_size",
   "join_keys",
   "key_check",
@@ -51,6 +52,7 @@ const SECONDS_PER_DAY = 86400;
 function describeRecord({ kind, table, columns = [], destination, user, details = {} }) {
   if (["release", "estimate", "target_size", "join_keys", "key_check"].includes(kind))
     return [`${table} → ${destination}`, createSubtext(code(columns.join(", ")))];
+  if (kind === "precondition") return `${table} → ${destination}`;
   if (kind === "delivery") return `Result → ${details.recipient}`;
   if (kind === "permit" && destination) return `Delivery of the result → ${details.recipient}`;
   if (details.is_reevaluation)
