@@ -173,6 +173,13 @@ class SimulatedTransport:
         self.dispatcher.register(request_type, handler)
 
     def call(self, node, request, timeout_seconds=DEFAULT_TIMEOUT_SECONDS):
+        if node.member in self._roster:
+            return self._send_request(node, request, timeout_seconds)
+        future = self._network.loop.create_future()
+        self._network.loop.call_soon(_fail, future, f"node {node} is not in the roster")
+        return future
+
+    def _send_request(self, node, request, timeout_seconds):
         network, loop = self._network, self._network.loop
         future = loop.create_future()
         timer = loop.call_later(timeout_seconds, _fail, future, f"{node} timed out")
@@ -196,7 +203,7 @@ class SimulatedTransport:
         return future
 
     async def call_former_member(self, member, index, request, timeout_seconds):
-        return await self.call(member.node_ids[index], request, timeout_seconds)
+        return await self._send_request(member.node_ids[index], request, timeout_seconds)
 
     def rank_nodes(self, member, affinity=None):
         nodes = self._roster.get_member(member).node_ids

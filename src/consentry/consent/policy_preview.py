@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
-from consentry.consent.decisions import Decisions
+from consentry.consent.decisions import Decisions, get_decision_prefix
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.validity import Validity, find_local_decision, is_in_force
@@ -69,7 +69,11 @@ class PolicyPreviews:
                 if contract_id in seen_ids:
                     continue
                 seen_ids.add(contract_id)
-                decision = find_local_decision(ledger, contract_id)
+                if (decision := find_local_decision(ledger, contract_id)) is None:
+                    # The node that decided may not have sent its record yet.
+                    await ledger.complete_decisions(prefix := get_decision_prefix(contract_id))
+                    await ledger.read_last([prefix])  # Writes back what the local replica lacks
+                    decision = find_local_decision(ledger, contract_id)
                 if decision is not None and is_in_force(ledger, decision):
                     yield contract_id, decision
                 await asyncio.sleep(0)  # Local reads do not yield to the event loop

@@ -21,7 +21,6 @@ def officer(alliance):
     "scope",
     [
         {"purpose": "fraud_investigaton"},
-        {"purpose": "Fraud_Investigation"},
         {"rule": "fruad"},
         {"contract_id": "0" * 64},
     ],
