@@ -32,6 +32,7 @@ from consentry.model.records import (
     AUDIT_TOPIC,
     ScopeGeneration,
     ScopeRecord,
+    get_scope_kind_prefix,
     get_scope_prefix,
 )
 from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
@@ -91,6 +92,27 @@ class Revocations:
         ledger.add_listener(SCOPE_PREFIX, self._schedule_resumption)
         for record in ledger.list_open_local(REVOCATION_GROUP):
             self._schedule_resumption(record)
+        for record in ledger.list_records_local(AUDIT_TOPIC, get_scope_kind_prefix("purpose")):
+            self._migrate_purpose(record)
+
+    def _migrate_purpose(self, record: Record) -> None:
+        """Copy a revocation that a release up to 0.4.0 stored as written to the lower-case scope.
+
+        Every node does this before it serves, so no majority is needed.
+        """
+        ledger, value = self._resources.ledger, decode(record.value, ScopeRecord)
+        scope, marker_key = value.target.scope.fold_case(), f"migrated/{record.key}"
+        if scope == value.target.scope or ledger.get_local(marker_key) is not None:
+            return
+        stored_state, (target, is_revoked) = (
+            get_generation(item, ledger.get_last_local(get_scope_prefix(item)))
+            for item in (value.target.scope, scope)
+        )
+        if stored_state == (value.target, True):
+            value = replace(value, target=target)
+            copy = self._create_record(target.revocation_key, value, REVOCATION_GROUP)
+            marker = self._resources.create_record(marker_key, None)
+            ledger.publish([marker] if is_revoked else [copy, marker])
 
     async def revoke(
         self,

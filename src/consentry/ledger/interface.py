@@ -145,5 +145,8 @@ class Ledger(Protocol):
 
     def list_open_local(self, group: str) -> list[Record]: ...
 
+    def list_records_local(self, topic: str, key_prefix: str) -> list[Record]:
+        """Return all unarchived local records of `topic` under `key_prefix`, oldest first."""
+
     def add_listener(self, prefix: str, listener: Callable[[Record], None]) -> None:
         """Call `listener` when the local replica first stores a record under `prefix`."""

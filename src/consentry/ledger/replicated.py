@@ -1,6 +1,7 @@
 """The leaderless ledger of one node: a replica, and a coordinator of quorum operations."""
 
 import asyncio
+import sys
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager
 from functools import partial
@@ -242,6 +243,10 @@ class ReplicatedLedger:
             self._store.index.load_record(entry)
             for entry in self._store.index.find_open_entries(group)
         ]
+
+    def list_records_local(self, topic: str, key_prefix: str) -> list[Record]:
+        query = ListTopic({}, topic, None, key_prefix, None, sys.maxsize, False)
+        return list(map(self._store.index.load_record, self._store.index.find_topic_rows(query)))
 
     def add_listener(self, prefix: str, listener: Callable[[Record], None]) -> None:
         self._listeners.append((prefix, listener))

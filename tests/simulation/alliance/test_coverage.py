@@ -43,7 +43,8 @@ async def open_fetch(workload, analyst):
 
 
 async def revoke_scope(machine, scope):
-    return await machine.process.create_task(machine.services.revocations.revoke(OFFICER, scope))
+    call = machine.services.revocations.revoke(OFFICER, scope, is_in_advance=True)
+    return await machine.process.create_task(call)
 
 
 async def remove_members(machine, *names):
@@ -281,5 +282,31 @@ def test_revocation_matches_purpose_in_any_case():
                     await open_fetch(workload, analyst)
             analyst = await run_with_purpose(workload, "aML review")
             assert analyst.status.reason is RefusalReason.REVOKED
+
+    run_simulation(run_scenario())
+
+
+def test_purpose_revocation_stored_as_written_stays_in_force():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.may_reject, workload.row_limits = False, (None,)
+            workload.world.counts["revocations"] += 1
+            owner, officer = get_machine(workload, OWNERS[0]), workload.officers[OWNERS[0]]
+            with store_purposes_as_written():
+                await revoke_scope(owner, Scope("purpose", "AML Review"))
+                await revoke_scope(owner, Scope("purpose", "Research"))
+                await officer.reinstate(Scope("purpose", "Research"), 0)
+            await restart_machine(workload, owner)
+            for purpose in ("AML Review", "aml REVIEW"):
+                analyst = await run_with_purpose(workload, purpose)
+                assert analyst.status.reason is RefusalReason.REVOKED
+            assert (await run_with_purpose(workload, "Research")).status.state == "ready"
+            await asyncio.sleep(2)
+            listing = owner.services.revocations.list_revocations(OFFICER)
+            states = [(s.scope.name, s.state) for s in await owner.process.create_task(listing)]
+            assert states == [("aml review", "acknowledged"), ("Research", "reinstated")]
+            await officer.reinstate(Scope("purpose", "AML Review"), 0)
+            await restart_machine(workload, owner)
+            assert (await run_with_purpose(workload, "AML Review")).status.state == "ready"
 
     run_simulation(run_scenario())
