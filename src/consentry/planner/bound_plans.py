@@ -204,6 +204,7 @@ class _Converter:
             cast("JoinKind", node["join_type"]),
             _convert_join_conditions(node, left, right),
             is_asof=node["type"] == "LOGICAL_ASOF_JOIN",
+            is_correlated=node["type"] == "LOGICAL_DELIM_JOIN",
         )
         if not node["left_projection_map"] and not node["right_projection_map"]:
             return join

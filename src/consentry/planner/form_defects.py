@@ -9,7 +9,7 @@ from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import UnsupportedError
 from consentry.planner.group_checks import list_size_filters, rewrite_sums
 from consentry.planner.relations import Scan
-from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form
+from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form, check_total
 from consentry.planner.total_expressions import can_overflow_sum, list_constants
 
 
@@ -24,11 +24,13 @@ def find_form_defect(request: FormRequest) -> str | None:
         (query,) = analyze_request(request.request)
         # With every owner's tables, since the plan has the checks of a safe form only then.
         form = analyze_form(query.root, {*request.tables, *(guard.tables if guard else ())})
+        for expression in form.projections:  # A saved step or DuckDB may evaluate an unread one
+            check_total(form, expression, "a column of a CTE or subquery")
         _check_constants(form, request)
         _check_interested_rows(form, request)
         _check_distinct_counts(form, request)
         if guard is not None:
-            rewrite_sums(query.root, guard)  # Raises if the plan cannot separate the sums
+            rewrite_sums(query.root, guard)  # Raises if the plan has to run as written
         if list_size_filters(form) or (guard and guard.omits_small_groups):
             _check_overflow(form, request)
     except (UnsupportedError, InvalidContractError) as error:
@@ -44,7 +46,7 @@ def _check_constants(form: SafeForm, request: FormRequest) -> None:
     try:
         evaluate_expression(f"[{operands}]", values)
     except SqlError:
-        raise UnsafeFormError("a constant or parameter in a condition or key fails") from None
+        raise UnsafeFormError("a constant or parameter in a condition, key or CTE fails") from None
 
 
 def _has_interested_rows(scan: Scan, request: FormRequest) -> bool:
@@ -66,29 +68,43 @@ def _check_interested_rows(form: SafeForm, request: FormRequest) -> None:
             )
         merged = components[left.scan] | components[right.scan]
         components.update(dict.fromkeys(merged, merged))
-    weights = [
-        origin
-        for call in form.calls
-        for origin in form.rows.find_origins(call)
-        if origin.scan.table.owner in request.interested_owners
-    ]
     for key in (side for pair in equalities for side in pair):
-        is_limited = (key.scan.table.owner, key.scan.table.table) in request.tables
         is_listed = (key.scan.table.table, key.name.lower()) in request.join_columns
-        if weights and is_limited and not (key.is_subject or is_listed):
-            raise UnsafeFormError(
-                f"it aggregates {weights[0]} of the requester or a recipient, and joins on {key}, "
-                "which is neither that table's subject nor listed with the use join"
-            )
+        if is_listed or not _is_limited(key.scan, request):
+            continue
+        for weight in (origin for call in form.calls for origin in form.rows.find_origins(call)):
+            is_pooled = _is_pooled(form, weight.scan) and _is_pooled(form, key.scan)
+            if _has_interested_rows(weight.scan, request) and not is_pooled:
+                raise UnsafeFormError(
+                    f"it aggregates {weight} of the requester or a recipient, and joins on {key}, "
+                    "which is neither that table's subject nor listed with the use join"
+                )
+
+
+def _is_limited(scan: Scan, request: FormRequest) -> bool:
+    return (scan.table.owner, scan.table.table) in request.tables
+
+
+def _is_pooled(form: SafeForm, scan: Scan) -> bool:
+    """Return whether `scan` reads `alliance.<table>`, and no condition selects some owners."""
+    return scan.table.owner is None and not form.selects_owners
 
 
 def _check_distinct_counts(form: SafeForm, request: FormRequest) -> None:
     """A distinct count shows whether one row's value equals that of another, such as a guess."""
+    for scan in form.scans:
+        table = scan.table
+        subject = (table.table, (table.subject or "").lower())
+        if _is_limited(scan, request) and subject in request.aggregate_only_columns:
+            raise UnsafeFormError(
+                f"its groups are measured by the distinct values of {'.'.join(subject)}, which "
+                "another owner names as the subject, and which allows only the use aggregate"
+            )
     for column in form.list_counted_columns(is_distinct=True):
         table = column.scan.table
         is_secret = (table.table, column.name.lower()) in request.aggregate_only_columns
         has_chosen_rows = len(form.rows.scans) > 1 or _has_interested_rows(column.scan, request)
-        if is_secret and has_chosen_rows and not column.is_subject:
+        if is_secret and has_chosen_rows:
             raise UnsafeFormError(
                 f"it counts distinct values of {column}, which allows only the use aggregate, "
                 "over a join or together with rows of the requester or a recipient"

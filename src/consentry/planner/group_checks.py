@@ -11,11 +11,13 @@ from dataclasses import replace
 
 from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
 from consentry.model.sql import quote_literal
+from consentry.planner.column_origins import is_correlation_key
 from consentry.planner.decomposition import is_distinct_call
 from consentry.planner.expressions import (
     CallClause,
     Expression,
     UnsupportedError,
+    combine_predicates,
     create_generated,
     create_list_clause,
     create_null,
@@ -29,7 +31,6 @@ from consentry.planner.group_sizes import (
     restrict_value,
 )
 from consentry.planner.group_sources import SIZE_TYPE
-from consentry.planner.lineage import is_correlation_key
 from consentry.planner.relation_sql import can_format_relation
 from consentry.planner.relations import (
     OWNER_COLUMN,
@@ -74,25 +75,45 @@ def omit_small_groups(root: Relation, guard: GroupGuard) -> Relation:
     if not any(map(form.is_guarded, form.scans)):
         raise UnsupportedError("it reads no table that has a min_group_size")
     groups = _measure_form(form, guard)
-    visible = Project((groups,), groups.columns[: len(form.aggregate.types)])
+    kept = _drop_groups(groups, len(form.keys), _test_group(groups))
+    visible = Project((kept,), kept.columns[: len(form.aggregate.types)])
     return replace_relations(root, {form.aggregate: visible})
 
 
 def rewrite_sums(root: Relation, guard: GroupGuard) -> Relation:
-    """Return `root` with `separate_sums` applied. Raises `UnsupportedError` if it cannot be."""
+    """Return `root` with `separate_sums`, and with its size filters before all other filters.
+
+    Raises `UnsupportedError` if that has no generated SQL.
+    """
     form = analyze_form(root, guard.tables)
-    calls = separate_sums(form, guard)
-    if calls == form.calls:
-        return root
-    groups = Aggregate((form.rows.relation,), form.keys, calls)
-    rewritten = replace_relations(root, {form.aggregate: groups})
-    has_step = any(isinstance(relation, Saved) for relation in list_relations([root]))
-    if has_step or not can_format_relation(rewritten, len(root.types)):
-        raise UnsupportedError(
-            "it sums floating-point or wide numbers with those of the requester or a recipient, "
-            "and also saves a step or uses a lambda, a row value or COLLATE"
-        )
-    return rewritten
+    groups: Relation = form.aggregate
+    if (calls := separate_sums(form, guard)) != form.calls:
+        groups = Aggregate((form.rows.relation,), form.keys, calls)
+        has_step = any(isinstance(relation, Saved) for relation in list_relations([root]))
+        if has_step or not _can_generate(replace_relations(root, {form.aggregate: groups})):
+            raise UnsupportedError(
+                "it sums floating-point or wide numbers with those of the requester or a "
+                "recipient, and also saves a step or uses a lambda, a row value or COLLATE"
+            )
+    if 0 < len(size_filters := list_size_filters(form)) < form.group_filter_count:
+        groups = _drop_groups(groups, len(form.keys), combine_predicates("AND", size_filters))
+        if not _can_generate(replace_relations(root, {form.aggregate: groups})):
+            raise UnsupportedError(
+                "it filters groups by their size and by another term, and also uses a lambda, a "
+                "row value or COLLATE"
+            )
+    return root if groups is form.aggregate else replace_relations(root, {form.aggregate: groups})
+
+
+def _can_generate(root: Relation) -> bool:
+    steps = (relation for relation in list_relations([root]) if isinstance(relation, Saved))
+    return all(can_format_relation(item, len(item.types)) for item in (root, *steps))
+
+
+def _drop_groups(groups: Relation, key_count: int, is_kept: Expression) -> Relation:
+    """DuckDB may evaluate a later filter first, so the dropped groups' aggregates become NULL."""
+    values = (restrict_value(column, is_kept) for column in groups.columns[key_count:])
+    return Project((Filter((groups,), (is_kept,)),), (*groups.columns[:key_count], *values))
 
 
 def list_size_filters(form: SafeForm) -> list[Expression]:
@@ -160,6 +181,8 @@ def _create_summary(
 
 def _create_form_check(form: SafeForm, guard: GroupGuard) -> Relation:
     groups = _measure_form(form, guard)
+    if guard.omits_small_groups:
+        groups = Filter((groups,), (_test_group(groups),))
     size, strict_size, repetition_count = groups.columns[-3:]
     return _create_summary(
         groups,
@@ -207,11 +230,13 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
         key if key.kind == "column" else create_generated(key.type, "TRY({})", key)
         for key in form.keys
     )
-    groups = Aggregate((source,), keys, separate_sums(form, guard) + measures)
-    if not guard.omits_small_groups:
-        return groups
+    return Aggregate((source,), keys, separate_sums(form, guard) + measures)
+
+
+def _test_group(groups: Relation) -> Expression:
+    """Return whether a row of `_measure_form` passes the check of its size."""
     template = f"({{}} >= {_THRESHOLD} OR {_THRESHOLD} <= 1)"
-    return Filter((groups,), (create_generated("BOOLEAN", template, groups.columns[-2]),))
+    return create_generated("BOOLEAN", template, groups.columns[-2])
 
 
 def _count_scan(
@@ -235,7 +260,8 @@ def _count_scan(
 def _create_general_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
     """Check each outermost aggregate of a query that an officer or a template has to approve."""
     root = rewrite_relations(root, _inline_step)
-    if measure_groups(root, shares_ties=False)[1] is None:
+    rules = SizeRules(limited_tables=guard.tables)
+    if measure_groups(root, shares_ties=False, rules=rules)[1] is None:
         return [FAILING_CHECK]
     outer = [root]
     for relation in outer:
@@ -244,7 +270,9 @@ def _create_general_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
     having = {item.inputs[0]: item.predicates for item in outer if isinstance(item, Filter)}
     consumers = [child for relation in list_relations([root]) for child in relation.inputs]
     return [
-        _check_aggregate(item, having.get(item, ()) if consumers.count(item) == 1 else (), members)
+        _check_aggregate(
+            item, having.get(item, ()) if consumers.count(item) == 1 else (), guard, members
+        )
         for item in outer
         if isinstance(item, Aggregate) and not item.is_constant
         for members in [(), *_list_uncounted_sets(guard)]
@@ -256,7 +284,10 @@ def _inline_step(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
 
 
 def _check_aggregate(
-    aggregate: Aggregate, having: Sequence[Expression], uncounted_members: Sequence[str]
+    aggregate: Aggregate,
+    having: Sequence[Expression],
+    guard: GroupGuard,
+    uncounted_members: Sequence[str],
 ) -> Relation:
     def is_size(index: int) -> bool:
         call = aggregate.aggregates[index - len(aggregate.keys)]
@@ -264,22 +295,20 @@ def _check_aggregate(
             call.name in ("count", "count_star") and not call.children[CallClause.FILTER].children
         )
 
-    def get_identifier(scan: Scan, identifier: Expression) -> Expression:
+    def test_row(scan: Scan) -> Expression | None:
         if not uncounted_members:
-            return identifier
+            return None
         if scan.table.owner is None:
             owner = scan.columns[scan.names.index(OWNER_COLUMN.name)]
         else:
             owner = create_generated("VARCHAR", quote_literal(scan.table.owner))
-        if scan.table.subject:  # The hash of NULL is not NULL, so a row without a subject counts
-            identifier = create_generated("UBIGINT", "hash({})", identifier)
-        return restrict_value(identifier, _test_owner(owner, uncounted_members))
+        return _test_owner(owner, uncounted_members)
 
     outputs = list(aggregate.columns)
     for index, key in enumerate(aggregate.keys):
         if is_correlation_key(aggregate.inputs[0], key):
             outputs[index] = create_null(key.type)
-    rules = SizeRules(get_identifier, counts_per_call=True, ignores_empty=bool(uncounted_members))
+    rules = SizeRules(test_row, counts_per_call=True, limited_tables=guard.tables)
     groups, size = measure_groups(
         Project((aggregate,), tuple(outputs)), shares_ties=False, rules=rules
     )

@@ -4,9 +4,11 @@ A size counts distinct subjects or distinct table rows, never joined rows, so a 
 that repeats a row does not enlarge a group. docs/sql.md states the rules.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
+from consentry.planner.column_origins import is_correlation_key
 from consentry.planner.expressions import (
     CallClause,
     Expression,
@@ -19,6 +21,7 @@ from consentry.planner.expressions import (
     shift_columns,
 )
 from consentry.planner.group_sources import (
+    ALWAYS_PRESENT,
     SIZE_TYPE,
     SOURCE_COUNT_MAX,
     Feeds,
@@ -26,7 +29,7 @@ from consentry.planner.group_sources import (
     Source,
     measure_union,
 )
-from consentry.planner.lineage import SUMMARIZING_AGGREGATES, is_correlation_key
+from consentry.planner.lineage import SUMMARIZING_AGGREGATES
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -50,7 +53,7 @@ from consentry.planner.relations import (
 DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 REPRESENTATIVE_TEMPLATE = "min({})"
 
-# Aggregates that return one input value or one figure, with their greatest number of arguments.
+# Calls that return one input value or one figure, with their greatest number of arguments.
 # With more, as in `min(x, 3)`, they return several values, as any unlisted aggregate may.
 _SINGLE_VALUE_ARITIES = {
     **dict.fromkeys(
@@ -65,6 +68,11 @@ _SINGLE_VALUE_ARITIES = {
     ),
     **dict.fromkeys(("approx_quantile", "quantile", "quantile_cont", "quantile_disc"), 2),
     "reservoir_quantile": 3,
+    **dict.fromkeys(
+        """cume_dist dense_rank fill first_value lag last_value lead nth_value ntile percent_rank
+        rank rank_dense row_number""".split(),  # noqa: SIM905
+        3,
+    ),
 }
 
 
@@ -72,10 +80,17 @@ _SINGLE_VALUE_ARITIES = {
 class SizeRules:
     """Which rows count. The defaults are those of a condition that no owner's policy sets."""
 
-    # Maps a scan's row id or subject to the value that is counted, or to NULL.
-    get_identifier: Callable[[Scan, Expression], Expression] = lambda scan, identifier: identifier
+    # Returns the condition under which a row of a scan counts, or None if each does. A group
+    # without such a row has no size.
+    test_row: Callable[[Scan], Expression | None] = lambda scan: None
     counts_per_call: bool = False  # Only the rows that an aggregate call does not skip
-    ignores_empty: bool = False  # A source without a counted row has no size
+    limited_tables: Collection[tuple[str | None, str]] = ()  # (owner, table) pairs
+
+    def is_protected(self, source: Source) -> bool:
+        """Return whether `source` is a row of a table with a subject or a limit."""
+        keys = ((table.owner, table.table) for table in source.tables)
+        is_limited = any(key in self.limited_tables for key in keys)
+        return source.is_table_row and (source.has_subject or is_limited)
 
 
 _DEFAULT_RULES = SizeRules()
@@ -104,11 +119,13 @@ def measure_groups(
         result = _measure_relation(relation, inputs, rules)
         if result is None or len(result.sources) > SOURCE_COUNT_MAX:
             result = _skip_relation(relation, inputs)
+        if not isinstance(relation, Aggregate) and any(item.has_single_rows for item in inputs):
+            result = replace(result, has_single_rows=True)
         results[relation] = result
     result = results[root]
     sizes = [result.sources[i].size for i in sorted(result.find_sources(*result.visible_columns))]
     known_sizes = [size for size in sizes if size is not None]
-    is_provable = sizes and len(known_sizes) == len(sizes)
+    is_provable = sizes and len(known_sizes) == len(sizes) and not result.has_single_rows
     return result.relation, _combine_sizes("least", known_sizes) if is_provable else None
 
 
@@ -142,9 +159,10 @@ def _measure_relation(
     match relation, inputs:
         case Scan(table=table), []:
             index = relation.names.index(table.subject) if table.subject else relation.row_id_index
-            source = Source(
-                frozenset([table]), (rules.get_identifier(relation, relation.columns[index]),)
-            )
+            source = Source(frozenset([table]), (relation.columns[index],))
+            if (is_counted := rules.test_row(relation)) is not None:
+                source = replace(source, presence=ALWAYS_PRESENT)
+                source = source.map_expressions(lambda item: restrict_value(item, is_counted))
             return Measured(relation, [source], [frozenset([0])] * len(relation.types))
         case Domain(), _:
             return None
@@ -156,7 +174,7 @@ def _measure_relation(
         case Extend(), [child]:
             return _measure_extension(relation, child)
         case Join(), [left, right]:
-            return _measure_join(relation, left, right)
+            return _measure_join(relation, left, right, rules)
         case Aggregate(), [child]:
             return _measure_aggregate(relation, child, rules)
         case SetOperation(keyword="UNION ALL"), _:
@@ -189,9 +207,7 @@ def _project(
         outputs.append(expression)
         return create_column(len(outputs) - 1, expression.type)
 
-    sources = [
-        Source(s.tables, tuple(map(append, s.ids)), s.size and append(s.size)) for s in sources
-    ]
+    sources = [source.map_expressions(append) for source in sources]
     return Measured(Project((relation,), tuple(outputs)), sources, feeds)
 
 
@@ -233,25 +249,32 @@ def _share_sizes(child: Measured, keys: Sequence[Expression]) -> Measured:
     return Measured(Window((child.relation,), tuple(outputs.expressions)), sources, child.feeds)
 
 
-def _measure_extension(relation: Extend, child: Measured) -> Measured:
+def _measure_extension(relation: Extend, child: Measured) -> Measured | None:
     outputs = _Outputs(len(child.relation.types), relation.expressions)
     sources, feeds = list(child.sources), list(child.feeds)
     for call in relation.expressions:
         indexes = set(child.find_sources(call))
         if not isinstance(relation, Unnest):  # A window call can return another row's aggregate
+            if call.kind != "window":
+                return None
             partition = call.children[CallClause.PARTITION].children
             for index in sorted(child.find_sources(call.children[CallClause.ARGUMENTS])):
                 if size := sources[index].size:
                     indexes.add(len(sources))
                     minimum = outputs.append(_find_partition_minimum(size, partition))
                     sources.append(replace(sources[index], size=minimum))
+            if collection := _find_collection(call, child):
+                indexes.add(len(sources))
+                sources.append(collection)
         feeds.append(frozenset(indexes))
     extended = replace(relation, inputs=(child.relation,), expressions=tuple(outputs.expressions))
     added = extended.columns[outputs.offset :][: len(relation.expressions)]
-    return _project(extended, child.visible_columns + added, sources, feeds)
+    result = _project(extended, child.visible_columns + added, sources, feeds)
+    has_rows = any(source.is_table_row for source in sources)
+    return replace(result, has_single_rows=has_rows)
 
 
-def _measure_join(join: Join, left: Measured, right: Measured) -> Measured:
+def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules) -> Measured:
     width, offset = len(left.feeds), len(left.relation.types)
     conditions = tuple(
         renumber_columns(item, lambda index: index if index < width else index - width + offset)
@@ -259,27 +282,27 @@ def _measure_join(join: Join, left: Measured, right: Measured) -> Measured:
     )
     joined = replace(join, inputs=(left.relation, right.relation), conditions=conditions)
     visible = left.visible_columns + joined.columns[offset:][: len(join.types) - width]
+    has_left_rows, has_right_rows = (any(s.is_table_row for s in x.sources) for x in (left, right))
     if not join.outputs_right:
-        mark_feeds: Feeds = []
-        if join.kind == "MARK":
-            indexes = (i for i in get_column_indexes(*join.conditions) if i < width)
-            mark_feeds = [frozenset().union(*(left.feeds[i] for i in indexes))]
-        return _project(joined, visible, left.sources, left.feeds + mark_feeds)
-    sources = [
-        Source(
-            s.tables,
-            tuple(shift_columns(i, offset) for i in s.ids),
-            s.size and shift_columns(s.size, offset),
-        )
-        for s in right.sources
-    ]
+        tested = [left.feeds[i] for i in get_column_indexes(*join.conditions) if i < width]
+        mark_feeds = [frozenset[int]().union(*tested)] if join.kind == "MARK" else []
+        result = _project(joined, visible, left.sources, left.feeds + mark_feeds)
+        selects_constants = has_right_rows and not all(tested)
+        if has_left_rows or not (selects_constants or any(map(rules.is_protected, right.sources))):
+            return result
+        tables = frozenset(table for source in right.sources for table in source.tables)
+        return replace(result, sources=[*result.sources, Source(tables)], has_single_rows=True)
+    sources = [s.map_expressions(lambda item: shift_columns(item, offset)) for s in right.sources]
     feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
-    return _project(joined, visible, left.sources + sources, left.feeds + feeds)
+    result = _project(joined, visible, left.sources + sources, left.feeds + feeds)
+    if join.kind == "SINGLE" or join.is_correlated:  # A lookup table may name the groups
+        has_left_rows = any(map(rules.is_protected, left.sources))
+    return replace(result, has_single_rows=has_left_rows or has_right_rows)
 
 
 def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -> Measured:
     outputs = _Outputs(len(relation.keys), relation.aggregates)
-    sources = [_aggregate_source(source, outputs, rules) for source in child.sources]
+    sources = [_aggregate_source(source, outputs) for source in child.sources]
 
     def add_source(source: Source) -> frozenset[int]:
         if source not in sources:
@@ -291,7 +314,11 @@ def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -
         tables = frozenset(table for i in group_sources for table in sources[i].tables)
         sizes = [size for i in sorted(group_sources) if (size := sources[i].size)]
         ids = tuple(item for i in sorted(group_sources) for item in sources[i].ids)
-        group_sources = add_source(Source(tables, ids, _combine_sizes("greatest", sizes)))
+        marks = [mark for i in sorted(group_sources) if (mark := sources[i].presence)]
+        presence = _combine_sizes("coalesce", marks) if len(marks) == len(group_sources) else None
+        group_sources = add_source(Source(tables, ids, _combine_sizes("greatest", sizes), presence))
+    key_sources = child.find_sources(*relation.keys)
+    group_sources |= {index for index in key_sources if sources[index].is_collection}
     feeds = [
         add_source(Source(frozenset()))
         if is_correlation_key(relation.inputs[0], key)
@@ -306,16 +333,13 @@ def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -
                 if source.size:  # Returns a value of one inner group, which may be the smallest
                     size = outputs.append(create_generated(SIZE_TYPE, "min({})", source.size))
                     indexes |= add_source(replace(sources[index], size=size))
-                elif _collects_values(call):
-                    indexes |= add_source(Source(source.tables))
+            if collection := _find_collection(call, child):
+                indexes |= add_source(collection)
         if rules.counts_per_call and (condition := _find_call_condition(call)):
             counted = child.find_sources(*call.children) or range(len(child.sources))
             for source in (child.sources[index] for index in sorted(counted)):
-                ids = tuple(restrict_value(item, condition) for item in source.ids)
-                passing = Source(
-                    source.tables, ids, source.size and restrict_value(source.size, condition)
-                )
-                indexes |= add_source(_aggregate_source(passing, outputs, rules))
+                passing = source.map_expressions(partial(restrict_value, condition=condition))
+                indexes |= add_source(_aggregate_source(passing, outputs))
         feeds.append(indexes | group_sources)
     grouped = replace(relation, inputs=(child.relation,), aggregates=tuple(outputs.expressions))
     return _drop_unused_sources(
@@ -346,7 +370,7 @@ def _find_call_condition(call: Expression) -> Expression | None:
     return combine_predicates("AND", terms) if terms else None
 
 
-def _aggregate_source(source: Source, outputs: _Outputs, rules: SizeRules) -> Source:
+def _aggregate_source(source: Source, outputs: _Outputs) -> Source:
     """Return a lower bound on the distinct rows of `source` in a group, and one of their ids."""
     bounds = [create_generated(SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in source.ids]
     if source.size:
@@ -354,9 +378,13 @@ def _aggregate_source(source: Source, outputs: _Outputs, rules: SizeRules) -> So
     bounds = bounds or [create_generated(SIZE_TYPE, "least(count(*), 1)")]
     ids = (create_generated(item.type, REPRESENTATIVE_TEMPLATE, item) for item in source.ids)
     size = _combine_sizes("greatest", list(map(outputs.append, bounds)))
-    if rules.ignores_empty:
-        size = create_generated(SIZE_TYPE, "nullif({}, 0)", size)
-    return Source(source.tables, tuple(map(outputs.append, ids)), size)
+    presence = source.presence
+    if presence is not None:
+        presence = outputs.append(
+            create_generated(presence.type, REPRESENTATIVE_TEMPLATE, presence)
+        )
+        size = restrict_value(size, create_generated("BOOLEAN", "{} IS NOT NULL", presence))
+    return replace(source, ids=tuple(map(outputs.append, ids)), size=size, presence=presence)
 
 
 def _find_group_sources(relation: Aggregate, child: Measured) -> frozenset[int]:
@@ -366,7 +394,7 @@ def _find_group_sources(relation: Aggregate, child: Measured) -> frozenset[int]:
     if subjects := frozenset(
         index
         for index, source in enumerate(child.sources)
-        if source.has_subject and (source.size is None or index in read_sources)
+        if source.has_subject and (source.is_table_row or index in read_sources)
     ):
         return subjects
     # A second read of the table that supplies a key must not enlarge the group.
@@ -378,10 +406,24 @@ def _find_group_sources(relation: Aggregate, child: Measured) -> frozenset[int]:
     } or frozenset(range(len(child.sources)))
 
 
+def _find_collection(call: Expression, child: Measured) -> Source | None:
+    """Return a source of size 1 if `call` collects values that stand for single table rows."""
+    if call.name in SUMMARIZING_AGGREGATES or not _collects_values(call):
+        return None
+    sources = [child.sources[index] for index in child.find_sources(*call.children[:1])]
+    if child.has_single_rows and get_column_indexes(call):
+        sources = child.sources
+    elif all(source.size for source in sources):
+        return None
+    return Source(frozenset(table for item in sources for table in item.tables), is_collection=True)
+
+
 def _collects_values(call: Expression) -> bool:
-    """Return whether an aggregate's value can hold the values of many rows, like `list`."""
+    """Return whether the value of `call` can hold the values of many rows, like `list`."""
+    if call.kind not in ("aggregate", "window"):
+        return True
     arguments = call.children[CallClause.ARGUMENTS].children
-    if call.kind != "aggregate" or len(arguments) > _SINGLE_VALUE_ARITIES.get(call.name, 0):
+    if len(arguments) > _SINGLE_VALUE_ARITIES.get(call.name.partition(" ")[0], 0):
         return True
     # A list of quantiles is one argument, so only the result's type shows it.
     return call.type.endswith("]") and call.type != arguments[0].type

@@ -1,8 +1,9 @@
 """The table rows or subjects behind a relation's values, and how a union combines them."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from itertools import combinations
+from itertools import combinations, product, zip_longest
+from math import prod
 
 from consentry.model.plan import TableSchema
 from consentry.planner.expressions import (
@@ -22,6 +23,10 @@ from consentry.planner.relations import (
 SIZE_TYPE = "BIGINT"
 SOURCE_COUNT_MAX = 32  # A chain of self-joins doubles the count at each level
 
+_PAIRING_COUNT_MAX = 16
+
+ALWAYS_PRESENT = create_integer(1, "INTEGER")
+
 Feeds = list[frozenset[int]]
 
 
@@ -33,6 +38,21 @@ class Source:
     # Each identifies one of them. Values of different expressions may denote the same one.
     ids: tuple[Expression, ...] = ()
     size: Expression | None = None  # None until the rows are aggregated
+    # If set, a group in which this is NULL for every row has no size, since it has no such rows.
+    presence: Expression | None = None
+    is_collection: bool = False  # One value holds those of many rows, like that of `list`
+
+    @property
+    def is_table_row(self) -> bool:
+        return bool(self.tables) and self.size is None and not self.is_collection
+
+    def map_expressions(self, function: Callable[[Expression], Expression]) -> "Source":
+        return replace(
+            self,
+            ids=tuple(map(function, self.ids)),
+            size=self.size and function(self.size),
+            presence=self.presence and function(self.presence),
+        )
 
     @property
     def has_subject(self) -> bool:
@@ -44,6 +64,9 @@ class Measured:
     relation: Relation  # The original columns, then hidden ones
     sources: list[Source]
     feeds: Feeds  # Per original column: the indexes of the sources behind it
+    # A row can stand for one table row, and show its values by the constants or aggregates that it
+    # matches. Only a grouping gives such rows a size.
+    has_single_rows: bool = False
 
     @property
     def visible_columns(self) -> tuple[Expression, ...]:
@@ -53,8 +76,13 @@ class Measured:
         return frozenset().union(*(self.feeds[i] for i in get_column_indexes(*expressions)))
 
 
+_Pairing = tuple[
+    Source | None, ...
+]  # Per branch of a union: the source that is counted with the others
+
+
 def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
-    """Merge the branches' sources by position."""
+    """Merge the sources behind each column, and those behind the rows themselves."""
     outputs = [list(branch.visible_columns) for branch in branches]
 
     def append(values: Sequence[Expression | None]) -> Expression:
@@ -63,24 +91,65 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
             branch_outputs.append(value or create_null(type_name))
         return create_column(len(outputs[0]) - 1, type_name)
 
+    row_pairings = _list_pairings([branch.sources for branch in branches])
+    positions = {parts: position for position, parts in enumerate(dict.fromkeys(row_pairings))}
+    feeds = []
+    for index in range(len(relation.types)):
+        pairings = _list_pairings(
+            [[b.sources[i] for i in sorted(b.feeds[index])] for b in branches]
+        )
+        feeds.append(frozenset(positions.setdefault(parts, len(positions)) for parts in pairings))
     sources = []
-    for position in range(max(len(branch.sources) for branch in branches)):
-        parts = [b.sources[position] if position < len(b.sources) else None for b in branches]
-        size = None
-        if any(part and part.size for part in parts):
+    for parts in positions:
+        present = [part for part in parts if part]
+        size = presence = None
+        if any(part.size for part in present):
             size = append(
                 [(part.size or create_integer(1, SIZE_TYPE)) if part else None for part in parts]
             )
-        tables = frozenset(table for part in parts if part for table in part.tables)
-        sources.append(Source(tables, tuple(map(append, _merge_ids(parts))), size))
+        # A column that is a constant in one branch needs no size in a group of that branch's rows.
+        if any(part.presence for part in present) or (None in parts and parts not in row_pairings):
+            presence = append(
+                [(part.presence or ALWAYS_PRESENT) if part else None for part in parts]
+            )
+        tables = frozenset(table for part in present for table in part.tables)
+        ids = tuple(map(append, _merge_ids(parts)))
+        is_collection = any(part.is_collection for part in present)
+        sources.append(Source(tables, ids, size, presence, is_collection))
     children = (
         Project((b.relation,), tuple(items)) for b, items in zip(branches, outputs, strict=True)
     )
-    feeds = [frozenset().union(*items) for items in zip(*(b.feeds for b in branches), strict=True)]
-    return Measured(replace(relation, inputs=tuple(children)), sources, feeds)
+    has_single_rows = any(source.size is None for b in branches for source in b.sources)
+    return Measured(replace(relation, inputs=tuple(children)), sources, feeds, has_single_rows)
 
 
-def _merge_ids(parts: list[Source | None]) -> list[list[Expression | None]]:
+def _list_pairings(branches: Sequence[Sequence[Source]]) -> list[_Pairing]:
+    """Pair the sources that read tables of the same name, and then the others.
+
+    If a branch has several candidates, as in a self-join, each pairing has to be large enough.
+    """
+
+    def get_names(source: Source) -> frozenset[str]:
+        return frozenset(table.table for table in source.tables)
+
+    names = [set(map(get_names, sources)) for sources in branches if sources]
+    candidates: dict[frozenset[str] | None, list[list[Source | None]]] = {}
+    for position, sources in enumerate(branches):
+        for source in sources:
+            key = get_names(source) if all(get_names(source) in item for item in names) else None
+            candidates.setdefault(key, [[] for _ in branches])[position].append(source)
+    pairings: list[_Pairing] = []
+    for choices in candidates.values():
+        if prod(len(items) or 1 for items in choices) <= _PAIRING_COUNT_MAX:
+            pairings += product(*(items or [None] for items in choices))
+        else:  # Without ids, the rows of the branches do not add up
+            pairings += zip_longest(
+                *([s and replace(s, ids=()) for s in items] for items in choices)
+            )
+    return pairings
+
+
+def _merge_ids(parts: _Pairing) -> list[list[Expression | None]]:
     """Return the id columns of a union, each as its value in every branch."""
     present = [part for part in parts if part]
     if all(len(part.ids) == 1 for part in present):

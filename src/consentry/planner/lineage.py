@@ -1,21 +1,28 @@
 """Traces which columns each relation must produce, and what the statement uses them for."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any
 
 from consentry.model.plan import ColumnUse
+from consentry.planner.column_origins import (
+    RowSources,
+    find_join_sides,
+    is_correlation_condition,
+    is_correlation_key,
+    list_computed_operands,
+)
 from consentry.planner.expressions import (
     NOT_DISTINCT,
     CallClause,
     Expression,
     get_column_indexes,
-    is_comparison,
 )
-from consentry.planner.predicates import strip_casts
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
     Domain,
+    Extend,
     Filter,
     Join,
     Limit,
@@ -31,7 +38,10 @@ from consentry.planner.relations import (
     WorkingTable,
     list_relations,
 )
+from consentry.planner.total_expressions import can_reveal_by_failure
 
+# The two additional marks accompany `group` and `aggregate` where the result shows the key or the
+# statistic. Unlike a count, a sum over one row is that row's value.
 Uses = frozenset[ColumnUse]
 # The required output columns of a relation, by index. A required column may have no use.
 Demand = dict[int, Uses]
@@ -42,6 +52,11 @@ _JOIN: Uses = frozenset(["join"])
 _FILTER: Uses = frozenset(["filter"])
 _GROUP: Uses = frozenset(["group"])
 _AGGREGATE: Uses = frozenset(["aggregate"])
+_RETURNED_KEY: frozenset[Any] = frozenset(["group", "returned_key"])
+_RETURNED_STATISTIC: frozenset[Any] = frozenset(["aggregate", "returned_statistic"])
+
+_COUNTS = ("approx_count_distinct", "count", "count_star")
+_EQUALITIES = ("=", "!=", "IS DISTINCT FROM", NOT_DISTINCT, "IN", "NOT IN")
 
 # Aggregates that combine their inputs. Any other one may return a cell, like `min` or `list`.
 SUMMARIZING_AGGREGATES = frozenset(
@@ -54,18 +69,37 @@ SUMMARIZING_AGGREGATES = frozenset(
 
 def trace_columns(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
     """Return the demand on each relation under `roots`."""
-    tracer = _Tracer(roots)
     relations = list_relations(roots)
-    # Only a recursion, or an output use that crosses an equality, flows towards the roots.
-    repeats = any(isinstance(relation, Recursion) for relation in relations) or any(
-        uses for demand in roots.values() for uses in demand.values()
-    )
+    has_uses = any(uses for demand in roots.values() for uses in demand.values())
+    tracer = _Tracer(roots, RowSources(relations) if has_uses else None)
+    # Only a recursion, or a returned use that crosses a comparison, flows towards the roots.
+    repeats = has_uses or any(isinstance(relation, Recursion) for relation in relations)
     while tracer.has_changed:
         tracer.has_changed = False
+        for relation in relations if has_uses else ():
+            tracer.collect_returned_uses(relation)
         for relation in reversed(relations):
             tracer.visit(relation)
         tracer.has_changed &= repeats
     return tracer.demands
+
+
+def trace_failures(root: Relation) -> dict[Relation, Demand]:
+    """Return the demands if every expression under `root` that may fail were returned.
+
+    A saved step evaluates its unread columns, and DuckDB evaluates some others.
+    """
+    demands = {root: demand_columns(range(len(root.types)), OUTPUT)}
+    for relation in list_relations([root]):
+        expressions: Sequence[Expression] = ()
+        if isinstance(relation, Project | Extend):
+            expressions = relation.expressions
+        elif isinstance(relation, Aggregate):
+            expressions = relation.aggregates
+        computed = enumerate(expressions, len(relation.types) - len(expressions))
+        indexes = (index for index, item in computed if can_reveal_by_failure(item))
+        demands.setdefault(relation, demand_columns(indexes, OUTPUT))
+    return trace_columns(demands)
 
 
 def demand_columns(indexes: Iterable[int], uses: Uses = NO_USES) -> Demand:
@@ -73,14 +107,63 @@ def demand_columns(indexes: Iterable[int], uses: Uses = NO_USES) -> Demand:
 
 
 class _Tracer:
-    def __init__(self, roots: Mapping[Relation, Demand]) -> None:
+    def __init__(self, roots: Mapping[Relation, Demand], row_sources: RowSources | None) -> None:
+        """Without `row_sources`, the required columns are complete, but their uses are not."""
         self.demands: dict[Relation, Demand] = defaultdict(dict)
         self.demands.update({root: dict(demand) for root, demand in roots.items()})
         self.has_changed = True
         self._recursions: dict[int, Relation] = {}
+        self._row_sources = row_sources
+        # Per column: how the result shows it, or a column that it is computed from.
+        self._returned_uses: dict[Relation, list[Uses]] = {}
+
+    def collect_returned_uses(self, relation: Relation) -> None:
+        """Call this for the inputs of `relation` first."""
+        inputs = [self._returned_uses[child] for child in relation.inputs]
+        joined, width = [uses for items in inputs for uses in items], len(relation.types)
+        columns = [
+            NO_USES.union(*(joined[index] for index in indexes))
+            for indexes in list_computed_operands(relation)
+        ]
+        if isinstance(relation, SetOperation | Recursion):
+            columns = [NO_USES.union(*items) for items in zip(*inputs, strict=True)]
+        elif isinstance(relation, WorkingTable) and relation.cte_index in self._recursions:
+            columns = list(self._returned_uses[self._recursions[relation.cte_index]])
+        elif isinstance(relation, Opaque) or not inputs:
+            columns = [NO_USES.union(*joined)] * width
+        elif not isinstance(relation, Project | Aggregate):
+            is_mark = isinstance(relation, Join) and relation.kind == "MARK"
+            columns = [*inputs[0], NO_USES] if is_mark else (joined + columns)[:width]
+        demand = self.demands[relation]
+        for index, uses in demand.items():
+            columns[index] |= _select_returned_uses(uses)
+        if relation.is_constant:  # Any column of a constant row can stand for the others
+            is_grouped = any(uses >= _GROUP for uses in demand.values())
+            columns = [NO_USES.union(*columns, _RETURNED_KEY if is_grouped else ())] * width
+        self._returned_uses[relation] = columns
 
     def _require(self, relation: Relation, expressions: Iterable[Expression], uses: Uses) -> None:
-        self._require_indexes(relation, get_column_indexes(*expressions), uses)
+        self._require_joined([relation], expressions, uses)
+
+    def _require_joined(
+        self, inputs: Sequence[Relation], expressions: Iterable[Expression], uses: Uses
+    ) -> None:
+        """`expressions` read the columns of one relation, or of the two inputs of a join."""
+        width = len(inputs[0].types)
+        for term in (term for item in expressions for term in _iter_tests(item)):
+            indexes = get_column_indexes(term)
+            columns = [(inputs[0], i) if i < width else (inputs[1], i - width) for i in indexes]
+            shared = NO_USES
+            # The returned values that pass or fail a test show the other values in that test.
+            if (
+                self._row_sources is not None
+                and len(indexes) > 1
+                and uses & (_JOIN | _FILTER)
+                and (term.name in _EQUALITIES or self._row_sources.combines_rows(inputs, indexes))
+            ):
+                shared = shared.union(*(self._returned_uses[item][i] for item, i in columns))
+            for relation, index in columns:
+                self._require_indexes(relation, [index], uses | shared)
 
     def _require_indexes(self, relation: Relation, indexes: Iterable[int], uses: Uses) -> None:
         demand = self.demands[relation]
@@ -125,12 +208,9 @@ class _Tracer:
         match relation:
             case Filter():
                 for predicate in relation.predicates:
-                    if predicate in relation.derived_predicates:
-                        self._require(child, [predicate], NO_USES)
-                    else:
-                        self._visit_predicate(
-                            child, predicate, lambda e, u: self._require(child, e, u)
-                        )
+                    is_derived = predicate in relation.derived_predicates
+                    uses = _JOIN if is_derived else _classify_predicate(child, predicate)
+                    self._require(child, [predicate], uses)
             case Saved():
                 self._require_indexes(child, range(len(relation.names)), NO_USES)
             case Unnest():
@@ -165,7 +245,8 @@ class _Tracer:
         for index, key in enumerate(relation.keys):
             uses = demand.get(index, NO_USES)
             if not is_correlation_key(child, key):
-                uses = (uses or _GROUP) if relation.is_distinct else (uses - OUTPUT) | _GROUP
+                grouped = (uses - OUTPUT) | (_RETURNED_KEY if uses >= OUTPUT else _GROUP)
+                uses = (uses or _GROUP) if relation.is_distinct else grouped
             self._require(child, [key], uses)
         for index, call in enumerate(relation.aggregates, len(relation.keys)):
             if index not in demand:
@@ -173,7 +254,10 @@ class _Tracer:
             if call.kind != "aggregate":
                 self._require(child, [call], demand[index])
                 continue
-            uses = _AGGREGATE if call.name in SUMMARIZING_AGGREGATES else demand[index]
+            uses = demand[index]
+            if call.name in SUMMARIZING_AGGREGATES:
+                is_returned = call.name not in _COUNTS and _select_returned_uses(uses)
+                uses = _RETURNED_STATISTIC if is_returned else _AGGREGATE
             self._require(child, call.children[: CallClause.FILTER], uses)
             self._require(child, [call.children[CallClause.FILTER]], _FILTER)
 
@@ -190,83 +274,39 @@ class _Tracer:
                 self._require(child, child.columns, _JOIN)
             else:
                 self._forward(demand, child)
+            if not is_union:  # It compares each column with that of the other input
+                self._forward(dict(enumerate(self._returned_uses.get(relation, ()))), child)
 
     def _visit_join(self, join: Join, demand: Demand) -> None:
         left, right = join.inputs
         width = len(left.types)
-        pairs = Join(join.inputs, "INNER")
-
-        def require(expressions: Iterable[Expression], uses: Uses) -> None:
-            indexes = get_column_indexes(*expressions)
-            self._require_indexes(left, [i for i in indexes if i < width], uses)
-            self._require_indexes(right, [i - width for i in indexes if i >= width], uses)
-
         for index, uses in demand.items():
-            if index < width or join.outputs_right:
-                require([pairs.columns[index]], uses)
+            if index < width:
+                self._require_indexes(left, [index], uses)
+            elif join.outputs_right:
+                self._require_indexes(right, [index - width], uses)
+        pairs = Join(join.inputs, "INNER")
         for condition in join.conditions:
-            if is_comparison(condition, [NOT_DISTINCT]) and is_correlation_key(
-                pairs, condition.children[1]
-            ):
-                require([condition], NO_USES)
-            else:
-                self._visit_predicate(pairs, condition, require, join.kind != "ANTI")
-
-    def _visit_predicate(
-        self,
-        source: Relation,
-        predicate: Expression,
-        require: Callable[[Iterable[Expression], Uses], None],
-        keeps_matches: bool = True,
-    ) -> None:
-        paths = {_find_join_sides(source, index) for index in get_column_indexes(predicate)}
-        require([predicate], _JOIN if len(paths) > 1 else _FILTER)
-        # A table that is joined to constants determines which of them are returned or grouped.
-        for index in get_column_indexes(predicate):
-            for item, _ in _trace_origin(source, index):
-                if item.is_constant:
-                    require(
-                        [predicate], NO_USES.union(*self.demands[item].values()) & (OUTPUT | _GROUP)
-                    )
-        if not keeps_matches or not is_comparison(predicate, ("=", NOT_DISTINCT)):
-            return
-        # Returning one side of an equality returns the values of the other side.
-        for operand, other in (predicate.children, predicate.children[::-1]):
-            if (index := strip_casts(operand).index) >= 0 and self._is_output(source, index):
-                require([other], OUTPUT)
-
-    def _is_output(self, source: Relation, index: int) -> bool:
-        steps = _trace_origin(source, index)
-        return any("output" in self.demands.get(item, {}).get(i, NO_USES) for item, i in steps)
+            is_correlation = is_correlation_condition(join, condition)
+            uses = NO_USES if is_correlation else _classify_predicate(pairs, condition)
+            self._require_joined(join.inputs, [condition], uses)
 
 
-def _trace_origin(relation: Relation, index: int) -> Iterator[tuple[Relation, int]]:
-    """Yield each relation that forwards a column, down to the one that computes it."""
-    yield relation, index
-    while relation.inputs and not isinstance(relation, Domain):
-        child = relation.inputs[0]
-        if isinstance(relation, Project | Aggregate):
-            outputs = relation.keys if isinstance(relation, Aggregate) else relation.expressions
-            if index >= len(outputs) or outputs[index].kind != "column":
-                return
-            index = outputs[index].index
-        elif isinstance(relation, Opaque | SetOperation | Recursion):
-            return
-        elif index >= len(child.types):
-            if not (isinstance(relation, Join) and relation.outputs_right):
-                return
-            child, index = relation.inputs[1], index - len(child.types)
-        relation = child
-        yield relation, index
+def _classify_predicate(source: Relation, predicate: Expression) -> Uses:
+    paths = {find_join_sides(source, index) for index in get_column_indexes(predicate)}
+    return _JOIN if len(paths) > 1 else _FILTER
 
 
-def _find_join_sides(relation: Relation, index: int) -> tuple[bool, ...]:
-    """Return, for each join that forwards a column, whether it comes from the right input."""
-    steps = _trace_origin(relation, index)
-    return tuple(i >= len(item.inputs[0].types) for item, i in steps if isinstance(item, Join))
+def _select_returned_uses(uses: Uses) -> Uses:
+    kinds = (OUTPUT, _RETURNED_KEY, _RETURNED_STATISTIC)
+    return NO_USES.union(*(kind for kind in kinds if kind <= uses))
 
 
-def is_correlation_key(relation: Relation, key: Expression) -> bool:
-    """Return whether `key` carries an outer row's value through a decorrelated subquery."""
-    steps = _trace_origin(relation, key.index) if key.kind == "column" else ()
-    return any(isinstance(item, Domain) for item, _ in steps)
+def _iter_tests(expression: Expression) -> Iterator[Expression]:
+    """Yield the operands of AND, OR and NOT, and the arguments and keys of a call."""
+    is_connective = expression.kind == "operator" and expression.name in ("AND", "OR", "NOT")
+    if is_connective or expression.kind == "clause":
+        for child in expression.children:
+            yield from _iter_tests(child)
+    else:
+        yield expression

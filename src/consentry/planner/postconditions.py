@@ -1,6 +1,7 @@
 """Checks the statements that an escrow evaluates over a result."""
 
 from consentry.model.plan import Column
+from consentry.model.sql import deduplicate_names
 from consentry.planner.binding import report_sql_errors
 from consentry.planner.constants import check_table_query
 from consentry.planner.database import SqlError, bind_query, declare_tables, describe_query
@@ -44,10 +45,11 @@ def _check_syntax(sql: str) -> None:
 
 def _check_binding(name: str, sql: str, result_columns: tuple[Column, ...]) -> None:
     # A result can repeat a column name, which then refers to the first of those columns.
-    columns = {column.name.lower(): column for column in reversed(result_columns)}
-    with declare_tables({("main", RESULT_TABLE): reversed(columns.values())}):
+    names = deduplicate_names([column.name for column in result_columns])
+    columns = list(map(Column, names, (column.type for column in result_columns)))
+    with declare_tables({("main", RESULT_TABLE): columns}):
         check_bound_plan(bind_query(sql))
         types = [column.type for column in describe_query(sql)]
     if types != ["BOOLEAN"]:
         raise SqlError(f"expected one BOOLEAN column, found {', '.join(types)}")
-    check_table_query(name, sql, RESULT_TABLE, reversed(columns.values()))
+    check_table_query(name, sql, RESULT_TABLE, columns)

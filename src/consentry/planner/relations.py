@@ -5,13 +5,13 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
 
-from consentry.model.plan import Column, TableSchema
+from consentry.model.plan import STAGED_ROW_ID, Column, TableSchema
 from consentry.model.tables import OWNER_COLUMN_NAME
 from consentry.planner.expressions import Expression, create_columns
 
 OWNER_COLUMN = Column(OWNER_COLUMN_NAME, "VARCHAR")
 # Numbers the rows of a scan in the escrow. It measures group sizes and never leaves an owner.
-ROW_ID_COLUMN = Column("_row_id", "BIGINT")
+ROW_ID_COLUMN = Column(STAGED_ROW_ID, "BIGINT")
 
 JoinKind = Literal["INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI", "MARK", "SINGLE", "POSITIONAL"]
 
@@ -148,6 +148,7 @@ class Join(Relation):
     kind: JoinKind
     conditions: tuple[Expression, ...] = ()
     is_asof: bool = False
+    is_correlated: bool = False  # The right input is a subquery with a `Domain` of the left one
 
     @property
     def outputs_right(self) -> bool:

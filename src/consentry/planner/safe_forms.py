@@ -14,12 +14,12 @@ from consentry.planner.expressions import (
     Expression,
     UnsupportedError,
     create_column,
-    create_columns,
     get_column_indexes,
     is_comparison,
     shift_columns,
     split_terms,
     substitute_columns,
+    transform_expression,
 )
 from consentry.planner.predicates import strip_casts
 from consentry.planner.relations import (
@@ -103,9 +103,13 @@ class SafeForm:
     keys: tuple[Expression, ...] = ()  # Over `rows.relation`, like `calls`
     calls: tuple[Expression, ...] = ()
     having: tuple[Expression, ...] = ()  # Over `aggregate`
+    group_filter_count: int = 0  # The terms of HAVING and of all later filters
+    returned_indexes: set[int] = field(default_factory=set)  # The columns of `aggregate` in outputs
+    projections: list[Expression] = field(default_factory=list)  # Before the grouping, read or not
     scans: list[Scan] = field(default_factory=list)  # Including those of IN subqueries
     equalities: list[tuple[ScanColumn, ScanColumn]] = field(default_factory=list)
     expressions: list[Expression] = field(default_factory=list)  # All that must not fail
+    selects_owners: bool = False  # A condition tests one `_owner` column
     # Columns that select or group rows by something other than a range of their values
     selectors: set[ScanColumn] = field(default_factory=set)
 
@@ -134,7 +138,7 @@ def get_argument(call: Expression) -> Expression:
 def analyze_form(root: Relation, guarded_tables: Collection[TableKey]) -> SafeForm:
     """`root` has its filters pushed down. Raises `UnsupportedError` unless the form is safe."""
     form = SafeForm(guarded_tables)
-    _visit_output(form, root)
+    form.returned_indexes = get_column_indexes(*_visit_output(form, root))
     aggregate = form.aggregate
     if aggregate.grouping_sets:
         raise UnsafeFormError("it has ROLLUP, CUBE or GROUPING SETS")
@@ -176,13 +180,20 @@ def _visit_output(form: SafeForm, relation: Relation) -> tuple[Expression, ...]:
     if isinstance(relation, Project):
         return tuple(substitute_columns(item, columns) for item in relation.expressions)
     if isinstance(relation, Window):
-        return columns + create_columns(relation.types[len(columns) :])
+        return columns + tuple(substitute_columns(item, columns) for item in relation.expressions)
     if isinstance(relation, Filter):
+        form.group_filter_count += len(relation.predicates)
         for predicate in relation.predicates:
-            _check_total(form, substitute_columns(predicate, columns), "HAVING", SUM_DIGIT_COUNT)
+            term = transform_expression(substitute_columns(predicate, columns), _hide_window_call)
+            check_total(form, term, "HAVING", SUM_DIGIT_COUNT)
         if relation.inputs[0] is form.aggregate:
             form.having = relation.predicates
     return columns
+
+
+def _hide_window_call(expression: Expression) -> Expression | None:
+    """No filter on a window's value is evaluated before that window."""
+    return create_column(0, expression.type) if expression.kind == "window" else None
 
 
 def _visit_rows(form: SafeForm, relation: Relation) -> JoinedRows:
@@ -206,6 +217,7 @@ def _visit_rows(form: SafeForm, relation: Relation) -> JoinedRows:
     rows = _visit_rows(form, relation.inputs[0])
     if isinstance(relation, Project):
         outputs = tuple(substitute_columns(item, rows.outputs) for item in relation.expressions)
+        form.projections += outputs
         return replace(rows, outputs=outputs)
     if isinstance(relation, Filter):
         predicates = tuple(substitute_columns(item, rows.outputs) for item in relation.predicates)
@@ -255,6 +267,7 @@ def _check_predicates(form: SafeForm, rows: JoinedRows, predicates: Sequence[Exp
                 form.selectors.update(origins)
                 continue
         _check_scalar(form, rows, predicate, "a condition other than a join's equality")
+        form.selects_owners |= any(origin.is_owner for origin in origins)
         is_range = is_comparison(predicate, _RANGE_COMPARISONS) or predicate.name == "IS NOT NULL"
         if not is_range or all(strip_casts(item).kind != "column" for item in predicate.children):
             form.selectors.update(origins)
@@ -269,11 +282,11 @@ def _check_scalar(
     origins = rows.find_origins(expression)
     if len(origins) > 1:
         raise UnsafeFormError(f"{role} combines the columns {origins[0]} and {origins[1]}")
-    _check_total(form, expression, role)
+    check_total(form, expression, role)
     return origins
 
 
-def _check_total(form: SafeForm, expression: Expression, role: str, digit_count: int = 39) -> None:
+def check_total(form: SafeForm, expression: Expression, role: str, digit_count: int = 39) -> None:
     if part := find_partial_operation(expression, digit_count):
         name = f"a cast to {part.type}" if part.kind == "cast" else part.name or "an expression"
         raise UnsafeFormError(f"{role} uses {name}, which is not listed as unable to fail")

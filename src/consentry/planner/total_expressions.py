@@ -5,10 +5,14 @@ An error would tell the requester something about the one row that raised it.
 
 import re
 
+from msgspec.structs import replace
+
 from consentry.planner.expressions import (
     COMPARISONS,
     INTEGER_TYPES,
+    NULL_TYPE,
     Expression,
+    create_null,
     get_column_indexes,
 )
 from consentry.planner.predicates import strip_casts
@@ -78,11 +82,34 @@ def has_partial_operation(expression: Expression) -> bool:
     return not is_total or any(map(has_partial_operation, children))
 
 
+def can_reveal_by_failure(expression: Expression) -> bool:
+    """Like `find_partial_operation`, for a caller that evaluates no constant."""
+    return bool(find_partial_operation(expression) or list_constants(expression))
+
+
 def list_constants(expression: Expression) -> list[Expression]:
-    """Return the largest parts that read no column, other than plain literals."""
-    if get_column_indexes(expression):
-        return [item for child in expression.children for item in list_constants(child)]
-    return [] if expression.kind == "constant" else [expression]
+    """Return the constant values that `expression` or a part can take, except plain literals."""
+    values = [item for item in _list_constant_values(expression) if item.kind != "constant"]
+    parts = expression.children if get_column_indexes(expression) else ()
+    return values + [item for part in parts for item in list_constants(part)]
+
+
+def _list_constant_values(expression: Expression) -> list[Expression]:
+    """A cast or a date function is total only within a range, which a branch of CASE can exceed."""
+    if not get_column_indexes(expression):
+        return [] if strip_casts(expression) == create_null(NULL_TYPE) else [expression]
+    children = expression.children
+    if expression.kind == "operator" and expression.name in ("CASE", "COALESCE"):
+        branches = (*children[1::2], children[-1]) if expression.name == "CASE" else children
+        return [value for branch in branches for value in _list_constant_values(branch)]
+    indexes = [index for index, child in enumerate(children) if get_column_indexes(child)]
+    if len(indexes) != 1:
+        return []
+    (index,) = indexes
+    return [
+        replace(expression, children=(*children[:index], value, *children[index + 1 :]))
+        for value in _list_constant_values(children[index])
+    ]
 
 
 def count_integer_digits(type_name: str) -> int | None:

@@ -1,6 +1,7 @@
 """Evaluates a contract under a member's policy. The result depends on nothing else."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec import Struct
@@ -15,8 +16,10 @@ from consentry.model.views import DecisionAction
 from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
 from consentry.policy.guards import create_form_request, find_guard_violations
+from consentry.policy.parameter_readings import iter_readings
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 
+_PARAMETERS = "contract.parameters"
 _UNCHECKED_FORM = "its form has not been checked"
 _ACTION_PHRASES = {
     "approve": "approves the contract",
@@ -76,25 +79,30 @@ def evaluate_contract(
     """
     limits = evaluate_limits(contract, member, policy)
     evaluation = _match_entries(contract, member, policy.entries, limits)
-    if evaluation.action != "approve" or evaluation.rule not in [r.name for r in policy.rules]:
+    if evaluation.action != "approve":
         return evaluation
     has_size = not evaluation.conditions.allows_single_values
     request = create_form_request(contract, member, policy, has_min_group_size=has_size)
     if request is None:
         return evaluation
-    if contract.conditions.pre:
-        form_defect = "its own preconditions count the rows of any group, however small"
-    if form_defect is None:
+    review = replace(evaluation, action="review", rule=None)
+    if contract.conditions.pre:  # A template's hash does not cover them either
         return replace(
-            evaluation, conditions=replace(evaluation.conditions, strict_groups=has_size)
+            review,
+            message=f"{member} has a min_group_size or aggregate limit, so an officer must review "
+            "the contract: its own preconditions count the rows of any group, however small",
         )
-    templated = _match_entries(contract, member, policy.templates, limits)
+    if evaluation.rule not in [rule.name for rule in policy.rules]:
+        return evaluation
+    if form_defect is None:
+        conditions = evaluation.conditions.merge(Conditions(strict_groups=has_size))
+        return replace(evaluation, conditions=conditions)
+    # The rule's conditions bind a template, as they bind an officer.
+    templated = _match_entries(contract, member, policy.templates, review)
     if templated.action != "review":
         return templated
     return replace(
-        evaluation,
-        action="review",
-        rule=None,
+        review,
         message=f"rule {evaluation.rule!r} of {member} approves only queries in a safe form under "
         f"its min_group_size or aggregate limit, so an officer must review this one: {form_defect}",
         form_request=request if form_defect is _UNCHECKED_FORM else None,
@@ -198,11 +206,26 @@ class _Matcher:
         if (expression := entry.when) is None:
             return True
 
-        def get_variable(name: str) -> Any:
-            value = self._get_variable(name)
-            return respell_parameters(value, expression) if name == "contract.parameters" else value
+        def evaluate_with(parameters: dict[str, Any]) -> bool:
+            return RULE_DIALECT.evaluate_expression(
+                expression,
+                lambda name: parameters if name == _PARAMETERS else self._get_variable(name),
+            )
 
-        return RULE_DIALECT.evaluate_expression(expression, get_variable)
+        if "parameters" not in expression:
+            return evaluate_with({})
+        written = respell_parameters(self._get_variable(_PARAMETERS), expression)
+        is_match = evaluate_with(written)
+        for reading in iter_readings(written, expression):
+            with suppress(EvaluationError):
+                if evaluate_with(reading) == is_match:
+                    continue
+            names = (f"${name}" for name in written if reading[name] is not written[name])
+            raise EvaluationError(
+                f"its outcome depends on how the SQL converts {', '.join(names)}; pass a date, "
+                "timestamp, number or text in the form that the rule has"
+            )
+        return is_match
 
     def _get_variable(self, name: str) -> Any:
         if name not in self._variables:

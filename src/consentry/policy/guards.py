@@ -39,14 +39,10 @@ def create_form_request(
     if not keys:
         return None
     join_columns = tuple(
-        name
-        for name in get_column_uses(contract, member)
-        if "join" in (policy.get_allowed_uses(*name) or ())
+        name for name in get_column_uses(contract, member) if is_join_column(policy, *name)
     )
     aggregate_only_columns = tuple(
-        name
-        for name in get_column_uses(contract, member)
-        if set(policy.get_allowed_uses(*name) or ()) == {"aggregate"}
+        name for name in get_column_uses(contract, member) if is_aggregate_only(policy, *name)
     )
     return FormRequest(
         contract.computation,
@@ -56,6 +52,18 @@ def create_form_request(
         join_columns,
         aggregate_only_columns,
     )
+
+
+def is_join_column(policy: Policy, table: str, column: str) -> bool:
+    """Return whether a safe form may join the requester's values on `column`."""
+    uses = policy.get_allowed_uses(table, column) or ()
+    return "join" in uses or column == policy.get_subject(table)
+
+
+def is_aggregate_only(policy: Policy, table: str, column: str) -> bool:
+    """The member's own subject is exempt. A contract may name that of another owner."""
+    uses = policy.get_allowed_uses(table, column) or ()
+    return set(uses) == {"aggregate"} and column != policy.get_subject(table)
 
 
 def _list_table_keys(

@@ -8,13 +8,16 @@ from consentry.model.contract import Conditions
 from consentry.model.plan import ColumnUse
 from consentry.policy.document import WILDCARD, Policy, Rule, Template, matches_member
 from consentry.policy.expressions import STRING_LITERAL_PATTERN
+from consentry.policy.guards import is_aggregate_only, is_join_column
 
 Entry = Rule | Template
 
 _ACTIONS = ("approve", "review", "reject")  # From the loosest
-# What can make a `when` expression fail, which sends a contract to review
-_FAILING_OPERATION = re.compile(
-    r"parameters|[\w)\]]\[|[-+*/%]|\b(?:int|uint|double|timestamp|duration|matches)\("
+# A `when` expression of only these tokens cannot fail. Its string literals are replaced by `S`.
+_TOTAL_EXPRESSION = re.compile(
+    r"""(?:contract\.(?!parameters|column_uses)\w+ | \.(?:startsWith|endsWith|contains|size)\(
+    | (?:^|\bin|[=!(,&|])\s*\[ | \b(?:in|size|true|false|S|\d+)\b | [=!<>(),&|\]\s])*+""",
+    re.VERBOSE,
 )
 
 
@@ -35,7 +38,29 @@ def list_loosenings(old: Policy, new: Policy) -> list[str]:
         for entry in new.retained_inputs
         if not any(map(entry.is_within, old.retained_inputs))
     ]
-    return [*changes, *_compare_entries(old.entries, new.entries)]
+    if _measures_all_tables(old) > _measures_all_tables(new) and any(
+        map(new.has_min_group_size, new.tables)
+    ):
+        changes.append("the groups of the tables without a min_group_size are not measured")
+    has_limits = any(_needs_safe_form(old, table) for table in (*old.tables, WILDCARD))
+    return [*changes, *_compare_entries(old.entries, new.entries, has_limits=has_limits)]
+
+
+def _measures_all_tables(policy: Policy) -> bool:
+    return not all(entry.conditions.allows_single_values for entry in policy.entries)
+
+
+def _needs_safe_form(policy: Policy, table: str) -> bool:
+    uses = (_list_uses(policy, table, column) for column in _list_columns(policy, table))
+    return policy.has_min_group_size(table) or any(
+        "aggregate" in item and "output" not in item for item in uses
+    )
+
+
+def _list_columns(policy: Policy, table: str) -> list[str]:
+    limits = [policy.tables[name] for name in (table, WILDCARD) if name in policy.tables]
+    subjects = (item.subject for item in limits if item.subject)
+    return [*(name for item in limits for name in item.columns or ()), *subjects, WILDCARD]
 
 
 def _compare_table(old: Policy, new: Policy, table: str) -> Iterator[str]:
@@ -45,13 +70,18 @@ def _compare_table(old: Policy, new: Policy, table: str) -> Iterator[str]:
     # A subject column leaves the member, whatever its allowed uses.
     if subject != old_subject and (old_subject or not _list_uses(old, table, subject or "")):
         yield f"the subject of table {table} becomes {subject or 'none'}"
-    limits = (p.tables[name] for p in (old, new) for name in (table, WILDCARD) if name in p.tables)
-    for column in dict.fromkeys(
-        [*(name for item in limits for name in item.columns or ()), WILDCARD]
-    ):
+    for column in dict.fromkeys(_list_columns(old, table) + _list_columns(new, table)):
         old_uses = _list_uses(old, table, column)
         if added := [use for use in _list_uses(new, table, column) if use not in old_uses]:
             yield f"column {table}.{column} gains the use {', '.join(added)}"
+        elif (
+            is_join_column(new, table, column) > is_join_column(old, table, column)
+            and "join" in _list_uses(new, table, column)
+            and _needs_safe_form(old, table)
+        ):
+            yield f"a rule may approve joins of the requester's values on {table}.{column}"
+        elif column == subject and is_aggregate_only(old, table, column):
+            yield f"a rule may approve more distinct counts of {table}.{column}"
 
 
 def _list_uses(policy: Policy, table: str, column: str) -> Sequence[str]:
@@ -59,8 +89,13 @@ def _list_uses(policy: Policy, table: str, column: str) -> Sequence[str]:
     return get_args(ColumnUse) if uses is None or "output" in uses else uses
 
 
-def _compare_entries(old: Sequence[Entry], new: Sequence[Entry]) -> Iterator[str]:
-    """The first match wins, so a changed entry also changes what the later ones decide."""
+def _compare_entries(
+    old: Sequence[Entry], new: Sequence[Entry], *, has_limits: bool
+) -> Iterator[str]:
+    """The first match wins, so a changed entry also changes what the later ones decide.
+
+    With `has_limits`, an approving entry can send a contract to review, under its conditions.
+    """
     old_by_name = {entry.name: entry for entry in old}
     kept = {e.name: e for e in new if e.name in old_by_name and _is_same(old_by_name[e.name], e)}
     if list(kept) != [name for name in old_by_name if name in kept]:
@@ -74,6 +109,8 @@ def _compare_entries(old: Sequence[Entry], new: Sequence[Entry]) -> Iterator[str
         elif successor is not None and _allows_more(entry, successor):
             yield f"{_name_entry(entry)} allows more"
         elif successor is None or _matches_less(entry, successor):
+            if has_limits and entry.conditions != Conditions():
+                yield f"the conditions of {_name_entry(entry)} bind officers for fewer contracts"
             yield from (
                 f"{_name_entry(other)} may approve what {_name_entry(entry)} has restricted"
                 for other in later
@@ -81,16 +118,23 @@ def _compare_entries(old: Sequence[Entry], new: Sequence[Entry]) -> Iterator[str
                 and (_can_fail(entry) or not _implies(other.conditions, entry.conditions))
             )
     for index, entry in enumerate(new):
-        if entry.name in kept or _get_action(entry) == "reject":
-            continue
-        if _get_action(entry) == "approve":
+        action, conditions = _get_action(entry), entry.conditions
+        if entry.name in kept:
+            # Unlike an `approve` rule, a `review` rule matches any function and shared join keys.
+            if (_get_action(old_by_name[entry.name]), action) != ("approve", "review"):
+                continue
+        elif action == "approve":
             yield f"{_name_entry(entry)} is new, or its condition changes"
+            continue
+        elif _can_fail(entry):  # That means review, without any entry's conditions
+            conditions = Conditions()
+        elif action == "reject":
             continue
         yield from (
             f"{_name_entry(entry)} may send to review what {_name_entry(other)} has restricted"
             for other in new[index + 1 :]
             if other.name in kept
-            and (_get_action(other) == "reject" or not _implies(entry.conditions, other.conditions))
+            and (_get_action(other) == "reject" or not _implies(conditions, other.conditions))
         )
 
 
@@ -127,7 +171,7 @@ def _implies(stricter: Conditions, other: Conditions) -> bool:
 
 
 def _can_fail(entry: Entry) -> bool:
-    return bool(_FAILING_OPERATION.search(re.sub(STRING_LITERAL_PATTERN, "''", entry.when or "")))
+    return not _TOTAL_EXPRESSION.fullmatch(re.sub(STRING_LITERAL_PATTERN, "S", entry.when or ""))
 
 
 def _get_action(entry: Entry) -> str:

@@ -27,7 +27,8 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
 
     def allows_value(self, value: Any) -> bool:
         items = value if isinstance(value, list) else [value]
-        if self.max_items is not None and len(items) > self.max_items:
+        # Text can hold any number of items, since `name IN $text` tests for a substring.
+        if self.max_items is not None and (isinstance(value, str) or len(items) > self.max_items):
             return False
         return all(map(self._allows_item, items))
 

@@ -43,9 +43,7 @@ def _list_join_keys(contract: Contract, member: str) -> list[str]:
 
 
 def _get_parameters(contract: Contract, _member: str) -> dict[str, Any]:
-    return {
-        item.name.lower(): _to_cel_value(get_python_value(item)) for item in contract.parameters
-    }
+    return {item.name.lower(): to_cel_value(get_python_value(item)) for item in contract.parameters}
 
 
 def respell_parameters(parameters: dict[str, Any], expression: str) -> dict[str, Any]:
@@ -60,10 +58,10 @@ def respell_parameters(parameters: dict[str, Any], expression: str) -> dict[str,
     }
 
 
-def _to_cel_value(value: Any) -> Any:
+def to_cel_value(value: Any) -> Any:
     match value:
         case list():
-            return [_to_cel_value(item) for item in value]
+            return [to_cel_value(item) for item in value]
         case Decimal():
             return float(value)
         case datetime.datetime():  # The library accepts no datetime unless protobuf is installed

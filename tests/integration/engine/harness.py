@@ -138,6 +138,7 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
         (TableSchema(None, "t", columns),),
         tuple((item.name, item.type) for item in parameters if f"${item.name}" in str(sql)),
         saved_steps,
+        group_guard=options.pop("group_guard", None),
     )
     is_large = options.pop("is_large", False)
     plan = await escrow.engine.create_plan(request)

@@ -7,7 +7,9 @@ EXPECTED_USAGE = {
     "SELECT id FROM alliance.payments WHERE amount > 5": "id:output amount:filter",
     "SELECT count(*) FROM alliance.payments": "",
     f"SELECT a.account, sum(amount) {JOINED} WHERE amount > 5 GROUP BY 1 "
-    "HAVING count(DISTINCT p._owner) > 1": "src:join amount:filter,aggregate account:join,group",
+    "HAVING count(DISTINCT p._owner) > 1": (
+        "src:join,group amount:filter,aggregate account:join,group"
+    ),
     "SELECT name FROM alliance.payments, alliance.accounts WHERE src = account AND src > dst": (
         "src:join,filter dst:filter account:join name:output"
     ),
@@ -47,7 +49,7 @@ EXPECTED_USAGE = {
         "kind:output memo:output ssn:output"
     ),
     "SELECT src FROM alliance.payments EXCEPT SELECT account FROM alliance.accounts": (
-        "src:output account:join"
+        "src:output account:join,output"
     ),
     "SELECT name, (SELECT sum(amount) FROM alliance.payments WHERE src = account) "
     "FROM alliance.accounts": "account:join name:output src:join amount:aggregate",

@@ -42,7 +42,6 @@ EXPECTED_SIZES = {
         2,
     ),
     f"{TOTALS} UNION ALL SELECT 'one', sum(cost) FROM alliance.visits WHERE cost = 10": (1, 1),
-    f"{TOTALS} UNION ALL SELECT region, cost FROM alliance.visits": (1, 1),
     # Nested aggregation and windows
     f"SELECT avg(total) FROM ({PER_PERSON})": (5, 5),
     f"SELECT max(total) FROM ({PER_PERSON})": (1, 1),
@@ -84,6 +83,7 @@ def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
         "SELECT cost FROM alliance.visits",
         "SELECT sum(cost) OVER () FROM alliance.visits",
         "SELECT list(cost) FROM alliance.visits",
+        f"{TOTALS} UNION ALL SELECT region, cost FROM alliance.visits",
         "SELECT string_agg(region) FROM alliance.visits",
         f"SELECT total, cost FROM ({TOTALS}) JOIN alliance.visits USING (region)",
         "SELECT (SELECT count(*) + v.cost FROM alliance.visits w WHERE w.cost > v.cost) "

@@ -13,7 +13,13 @@ from consentry.engine import database
 from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys
 from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary, StepSummaries
 from consentry.engine.worker import sandbox
-from consentry.engine.worker.conditions import check_group_size, check_postconditions, write_result
+from consentry.engine.worker.conditions import (
+    check_group_size,
+    check_postconditions,
+    run_group_checks,
+    write_result,
+)
+from consentry.engine.worker.field_metadata import remove_metadata
 from consentry.engine.worker.key_lists import create_join_keys, format_key_list_sql
 from consentry.engine.worker.relations import create_table_source
 from consentry.engine.worker.saved_steps import open_saved_step, write_saved_step
@@ -32,7 +38,7 @@ from consentry.model.plan import (
     ReusedStep,
     Step,
 )
-from consentry.model.sql import quote_identifier
+from consentry.model.sql import deduplicate_names, quote_identifier
 from consentry.model.stages import RECURSION_PREFIX
 
 _SINGLE_THREAD_ROW_COUNT_MAX = 200_000
@@ -63,9 +69,11 @@ def compute_result(
     with _open_job(request) as (session, steps):
         sql = check_group_size(session, query, request.conditions)
         if request.conditions.post:
-            session.create_table("result", sql)
+            names = deduplicate_names([column.name for column in query.columns])
+            session.create_table("result", sql, names)
             session.drop_relations_except("result")
-            check_postconditions(session, request.conditions)
+            (row_count,) = session.fetch_row("SELECT count(*) FROM result")
+            check_postconditions(session, request.conditions, row_count)
             sql = "FROM result"
         with session.export_query(sql, query.columns) as (schema, batches):
             fields = zip(schema, query.columns, strict=True)
@@ -112,14 +120,14 @@ def store_function_output(
         raise RefusedError(
             RefusalReason.EXECUTION_FAILED, None, "the function's output is not valid Arrow"
         ) from None
-    # Metadata would carry text that no condition can see.
-    schema = pyarrow.schema([field.remove_metadata() for field in reader.schema])
+    schema = pyarrow.schema(map(remove_metadata, reader.schema))
     with open_session({}, 1, memory_bytes) as session:
         if conditions.post:
             table = pyarrow.Table.from_batches(batches, reader.schema)
             table = pyarrow.Table.from_arrays(table.columns, schema=schema)
+            table = table.rename_columns(deduplicate_names(schema.names))
             session.add_source("result", create_table_source(table))
-            check_postconditions(session, conditions)
+            check_postconditions(session, conditions, table.num_rows)
         return write_result(schema, batches, conditions, target)
 
 
@@ -147,7 +155,7 @@ def open_job_session(
 
 @contextlib.contextmanager
 def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
-    """Yield a session with the plan's fragments, reused steps and steps."""
+    """Yield a session with the plan's fragments, reused steps and steps, if its groups pass."""
     # DuckDB hashes the table that a recursion joins, and cannot spill that. So the retry after an
     # out-of-memory error hashes the working table instead, and scans the other in each iteration.
     has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
@@ -160,6 +168,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
         for reused_step in request.plan.reused_steps:
             add_reused_step(session, request, reused_step)
         add_staged_sources(session, request)
+        run_group_checks(session, request.plan.queries, request.conditions)
         yield session, save_steps(session, request, request.plan.steps, request.steps)
 
 

@@ -1,23 +1,33 @@
 """Output conditions. A condition refuses the whole result; it never changes it."""
 
+from collections.abc import Iterable
+
+import duckdb
 import pyarrow
 
 from consentry.engine.messages import ObjectFile, ObjectSummary
 from consentry.engine.worker.objects import ResultSink
-from consentry.engine.worker.session import Batches, Session
+from consentry.engine.worker.session import Batches, Session, translate_error
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import GROUP_SIZE, Query
 from consentry.model.sql import quote_identifier
 
+_QUOTED_LENGTH_MAX = 5000
 
-def check_group_size(session: Session, query: Query, conditions: Conditions) -> str:
-    """Return the SQL that reads the checked output of `query`."""
+
+def run_group_checks(session: Session, queries: Iterable[Query], conditions: Conditions) -> None:
+    """Enforce the owners' `min_group_size`. This must precede all other SQL of the contract."""
     if conditions.min_group_size is None or conditions.allows_single_values:
-        return query.sql
-    if query.group_checks:
+        return
+    for query in queries:
         for sql in query.group_checks:
             _run_group_check(session, sql, conditions.min_group_size, conditions.strict_groups)
+
+
+def check_group_size(session: Session, query: Query, conditions: Conditions) -> str:
+    """Return the SQL that reads the checked output of `query`, after `run_group_checks`."""
+    if conditions.min_group_size is None or conditions.allows_single_values or query.group_checks:
         return query.sql
     output_sql = query.sql
     # Without a measurement, every output row is a group of 1.
@@ -54,16 +64,38 @@ def _run_group_check(session: Session, sql: str, size_min: int, is_strict: bool)
         )
 
 
-def check_postconditions(session: Session, conditions: Conditions) -> None:
-    """Each statement must return at least one row, and only true."""
-    for statement in conditions.post:
-        row_count = true_count = 0
+def check_postconditions(session: Session, conditions: Conditions, row_count: int) -> None:
+    """Check the relation `result`, which has `row_count` rows.
+
+    One party's statement must disclose nothing about a result that another party refuses. So the
+    row limit comes first, and the refusal is the same for each statement that is false or fails.
+    """
+    _check_row_count(conditions, row_count)
+    if not all(_evaluate_postcondition(session, statement) for statement in conditions.post):
+        statements = " or ".join(map(repr, conditions.post))[:_QUOTED_LENGTH_MAX]
+        raise _create_refusal(f"the postcondition {statements} does not hold")
+
+
+def _evaluate_postcondition(session: Session, statement: str) -> bool:
+    """Return whether `statement` returns at least one row, and only true."""
+    row_count = true_count = 0
+    try:
         for batch in session.open_reader(statement):
             row_count += batch.num_rows
             if batch.schema.types == [pyarrow.bool_()]:
                 true_count += batch.column(0).true_count
-        if not 0 < row_count == true_count:
-            raise _create_refusal(f"the postcondition {statement!r} does not hold")
+    except (duckdb.Error, pyarrow.ArrowException, OSError) as error:
+        if isinstance(translate_error(error, session.sources), RefusedError):
+            return False
+        raise
+    return 0 < row_count == true_count
+
+
+def _check_row_count(conditions: Conditions, row_count: int) -> None:
+    if conditions.max_result_rows is not None and row_count > conditions.max_result_rows:
+        raise _create_refusal(
+            f"the result has more than max_result_rows={conditions.max_result_rows} rows"
+        )
 
 
 def write_result(
@@ -75,10 +107,7 @@ def write_result(
     with pyarrow.ipc.new_stream(sink, schema) as writer:
         for batch in batches:
             row_count += batch.num_rows
-            if conditions.max_result_rows is not None and row_count > conditions.max_result_rows:
-                raise _create_refusal(
-                    f"the result has more than max_result_rows={conditions.max_result_rows} rows"
-                )
+            _check_row_count(conditions, row_count)
             writer.write_batch(pyarrow.RecordBatch.from_arrays(batch.columns, schema=schema))
     return sink.finish(row_count)
 

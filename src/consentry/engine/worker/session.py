@@ -66,8 +66,9 @@ class Session:
             self._cursor.execute(f"DROP TABLE {quote_identifier(name)}").fetchall()
         self._table_names &= {table_name}
 
-    def create_table(self, name: str, sql: str) -> None:
-        statement = f"CREATE TEMP TABLE {quote_identifier(name)} AS\n{sql}"
+    def create_table(self, name: str, sql: str, column_names: Sequence[str] = ()) -> None:
+        aliases = f"({', '.join(map(quote_identifier, column_names))})" if column_names else ""
+        statement = f"CREATE TEMP TABLE {quote_identifier(name)}{aliases} AS\n{sql}"
         values = database.select_parameters(sql, self._parameters)
         with database.preserve_limits(sql):
             database.submit_query(
@@ -127,13 +128,13 @@ def open_session(
         try:
             yield session
         except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
-            raise _translate_error(error, session.sources) from None
+            raise translate_error(error, session.sources) from None
         finally:
             for source in session.sources:
                 source.close()
 
 
-def _translate_error(error: BaseException, sources: list[BatchSource]) -> Exception:
+def translate_error(error: BaseException, sources: list[BatchSource]) -> Exception:
     for source in sources:
         if source.error is not None:
             return source.error

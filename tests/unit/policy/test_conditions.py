@@ -1,0 +1,78 @@
+"""A contract can neither drop nor evade the conditions of a rule or a template."""
+
+import pytest
+
+from consentry.model.contract import Conditions
+from consentry.model.hashes import get_template_hash
+from consentry.model.plan import GroupGuard
+from consentry.policy.document import parse_policy
+from consentry.policy.evaluation import evaluate_contract
+from tests.unit.policy.factories import create_contract
+
+GUARD = GroupGuard(((None, "transactions"),))
+TEMPLATE = {"name": "reviewed", "hash": get_template_hash(create_contract())}
+RULE = {"name": "all", "when": "true", "action": "approve"}
+
+
+def evaluate_policy(contract, *form_defect, **fields):
+    policy = parse_policy({"trusted_escrows": ["*"], **fields})
+    return evaluate_contract(contract, "bank_02", policy, *form_defect)
+
+
+def test_template_keeps_the_conditions_of_the_first_matching_rule():
+    evaluation = evaluate_policy(
+        create_contract(group_guard=GUARD),
+        "it uses max",
+        rules=[RULE | {"conditions": {"max_result_rows": 10, "min_group_size": 5}}],
+        templates=[TEMPLATE | {"conditions": {"post": ["SELECT true"]}}],
+    )
+    assert (evaluation.action, evaluation.rule) == ("approve", "reviewed")
+    assert evaluation.conditions == Conditions(10, 5, post=("SELECT true",))
+
+
+@pytest.mark.parametrize(("size", "expected_action"), [(None, "approve"), (5, "review")])
+def test_template_under_a_group_size_admits_no_precondition_of_the_requester(size, expected_action):
+    contract = create_contract(group_guard=GUARD, conditions=Conditions(pre=("true",)))
+    tables = {"transactions": {"min_group_size": size}}
+    assert evaluate_policy(contract, tables=tables, templates=[TEMPLATE]).action == expected_action
+
+
+@pytest.mark.parametrize("own_subject", [None, "amount"])
+def test_only_the_owners_own_subject_is_exempt_from_its_limits(own_subject):
+    contract = create_contract(uses={"amount": ("aggregate",)}, subject="amount")
+    tables = {"transactions": {"subject": own_subject, "columns": {"amount": ["aggregate"]}}}
+    request = evaluate_policy(contract, tables=tables, rules=[RULE]).form_request
+    assert bool(request.join_columns) == (not request.aggregate_only_columns) == bool(own_subject)
+
+
+@pytest.mark.parametrize(
+    ("value", "expected_action"), [(["a", "b"], "approve"), (7, "approve"), ("a, b, c", "review")]
+)
+def test_text_does_not_meet_max_items(value, expected_action):
+    template = TEMPLATE | {"parameters": {"names": {"max_items": 2}}}
+    contract = create_contract(values={"names": value})
+    assert evaluate_policy(contract, templates=[template]).action == expected_action
+
+
+@pytest.mark.parametrize(
+    ("test", "approved_values", "reviewed_values"),
+    [
+        (
+            '>= "2026-12-01"',
+            ["2026-12-01", "2027-2-1", "2026-12-01 10:00", "2026-12-01T10:00:00+01:00"],
+            ["2026-2-1", "2026/01/01", "epoch", "2026-12-01 (BC)", "2026-12-01T00:00:00+14:00"],
+        ),
+        ('<= "2026-12-01T08:00:00Z"', ["2026-12-01 07:00:00"], ["2026-12-01 09:00", " 2027-01-01"]),
+        ("!= 42", [41, "41", "x"], ["42", "042", "4.2e1", "0x2A"]),
+        ('!= "0123"', ["0124", "x"], [123, "123"]),
+        ('in ["0123", "NO"]', ["0123", "NO"], ["123"]),
+        ('.startsWith("01")', ["0123"], []),
+        ("!= true", [False], ["true", "T", 1]),
+    ],
+)
+def test_rule_holds_for_each_value_that_the_sql_may_read(test, approved_values, reviewed_values):
+    rules = [RULE | {"when": f"contract.parameters.value {test}"}]
+    for values, expected_action in ((approved_values, "approve"), (reviewed_values, "review")):
+        for value in values:
+            evaluation = evaluate_policy(create_contract(values={"value": value}), rules=rules)
+            assert evaluation.action == expected_action, value
