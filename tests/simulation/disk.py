@@ -62,6 +62,12 @@ class SimulatedDisk:
         self.image = image or create_image(self._node_count, False)
         self.cached_writes.clear()
 
+    def replace_ledger(self, initial_rows):
+        with closing(create_image(self._node_count, False).connect()) as connection:
+            apply_changes(connection, initial_rows, frame_id=1)
+            database = connection.serialize()
+        self.replace_image(DiskImage(database, archive_files=self.image.archive_files))
+
     def read_log_files(self):
         return reduce(_apply_write, self.cached_writes, self.image).log_files
 

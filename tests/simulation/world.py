@@ -8,7 +8,7 @@ from consentry.ledger.replicated import ReplicatedLedger
 from consentry.model.environment import Environment
 from consentry.model.identity import MemberInfo, NodeAddress, Roster
 from tests.simulation.disk import SimulatedDatabase, SimulatedDisk
-from tests.simulation.loop import Process, Violation
+from tests.simulation.loop import NO_PROCESS, Process, Violation
 from tests.simulation.network import Network, SimulatedTransport
 
 EPOCH_SECONDS = 1_800_000_000.0
@@ -33,6 +33,8 @@ class Machine:
         self.clock_error = 0.0  # Of one node per member at most. No check allows for it.
         self.clock = None
         self.has_lost_data = False  # From a rollback until the next completed recovery
+        self.replacement_count = 0  # Of ledgers that another history has superseded
+        self._has_finished_boot = asyncio.Event()
         self.process = self.environment = self.transport = self.ledger = None
 
     @property
@@ -62,6 +64,7 @@ class Machine:
         self.ledger = self.process.run(ReplicatedLedger, self.environment, self.transport, database)
         self.process.run(self.ledger.start, self.clock)
         self.process.create_task(self._finish_boot())
+        self.process.create_task(self._replace_superseded_ledger())
 
     def crash(self, is_power_loss=False):
         """Lose or tear the unsynced writes. After a power loss, peers get no connection reset."""
@@ -104,11 +107,32 @@ class Machine:
     def handle_crash(self):
         """Called after the process was killed."""
 
+    async def wait_until_active(self):
+        """Unlike the ledger's method, this continues across boots."""
+        while not (self.is_up and self.ledger.is_active):
+            self._has_finished_boot.clear()
+            await self._has_finished_boot.wait()
+
+    async def _replace_superseded_ledger(self):
+        process = self.process
+        initial_rows = await self.ledger.wait_until_superseded()
+
+        def restart():
+            if process.is_alive:
+                self.crash()
+                self.world.loop.trace("replace ledger", self.node)
+                self.disk.replace_ledger(initial_rows)
+                self.replacement_count += 1
+                self.boot()
+
+        self.world.loop.call_soon(restart, context=NO_PROCESS)
+
     async def _finish_boot(self):
         await self.ledger.wait_until_active()
         self.world.loop.trace("active", self.node)
         self.has_lost_data = False
         self.start_services()
+        self._has_finished_boot.set()
 
 
 class ClockMachine(Machine):
@@ -164,4 +188,4 @@ class World:
         for machine in self.machines.values():
             machine.boot()
         for machine in self.machines.values():
-            await self.wait_for(machine.ledger.wait_until_active(), 60, f"{machine.node} recovery")
+            await self.wait_for(machine.wait_until_active(), 60, f"{machine.node} recovery")

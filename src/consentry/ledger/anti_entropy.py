@@ -37,15 +37,14 @@ class AntiEntropy:
         self._store.listeners.append(self._handle_record)
         self._start_notifiers()
         for node in self._clients:  # Recovery may have finished without some of them.
-            self._start_pull(node)
+            self.start_pull(node)
 
     def get_tasks(self) -> list["asyncio.Task[None]"]:
         return [*self._notifiers.values(), *self._pulls.values()]
 
-    def compare_boot_hash(self, node: NodeId, boot_hash: int) -> None:
-        """Merge the boot ids of `node` into the local set, if the sets differ."""
-        if boot_hash != self._store.boot_hash:
-            self._start_pull(node)
+    def start_pull(self, node: NodeId) -> None:
+        if node not in self._pulls and self._replica.is_active:
+            self._pulls[node] = asyncio.create_task(self._pull(node))
 
     async def handle_notify(self, peer: Peer, request: LedgerNotify) -> None:
         self._replica.verify_active()
@@ -61,10 +60,6 @@ class AntiEntropy:
         for node in self._clients:
             if node not in self._notifiers and self._replica.is_active:
                 self._notifiers[node] = asyncio.create_task(self._notify(node))
-
-    def _start_pull(self, node: NodeId) -> None:
-        if node not in self._pulls and self._replica.is_active:
-            self._pulls[node] = asyncio.create_task(self._pull(node))
 
     async def _pull(self, node: NodeId) -> None:
         try:

@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from consentry.ledger.history import History
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
@@ -36,12 +37,15 @@ class Channel:
         node: NodeId,
         transport: Transport,
         store: Store,
-        on_boot_hash: Callable[[NodeId, int], None],
+        history: History,
+        on_mismatch: Callable[[NodeId], None],
     ) -> None:
+        """`on_mismatch` is called if the peer's boot ids or history differ from the local ones."""
         self._node = node
         self._transport = transport
         self._store = store
-        self._on_boot_hash = on_boot_hash
+        self._history = history
+        self._on_mismatch = on_mismatch
         self.rounds: list[Round] = []
         self._copies: list[Record] = []
         self._copy_bytes = 0
@@ -101,7 +105,9 @@ class Channel:
             round_count += 1
         rounds, self.rounds = self.rounds[:round_count], self.rounds[round_count:]
         operations = [round_.operation for round_ in rounds]
-        batch = LedgerBatch(self._store.boot_hash, operations, self._copies, is_expedited)
+        batch = LedgerBatch(
+            self._history.key, self._store.boot_hash, operations, self._copies, is_expedited
+        )
         self._copies, self._copy_bytes = [], 0
         now = asyncio.get_running_loop().time()
         self._send_times.append(now)
@@ -116,14 +122,19 @@ class Channel:
             self._is_usable = False
             for round_ in rounds:
                 round_.add_failure()
+        elif (reply := call.result()).outcomes is None:
+            self._is_usable = False
+            self._on_mismatch(self._node)
+            for round_ in rounds:
+                round_.count_reply()
         else:
-            reply = call.result()
             if rounds:  # Copies are answered without a sync.
                 self.reply_time = asyncio.get_running_loop().time()
                 reply_seconds = self.reply_time - send_time
                 self.mean_reply_seconds += (reply_seconds - self.mean_reply_seconds) / 4
             self._is_usable = reply.boot_hash == self._store.boot_hash
-            self._on_boot_hash(self._node, reply.boot_hash)
+            if not self._is_usable:
+                self._on_mismatch(self._node)
             for round_, outcome in zip(rounds, reply.outcomes, strict=True):
                 round_.add_reply(reply.boot_hash, outcome)
         if self.rounds or self._copy_bytes >= _COPY_BATCH_BYTES:

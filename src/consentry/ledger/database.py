@@ -15,7 +15,7 @@ from typing import Protocol
 
 from consentry.ledger.archive.files import DIRECTORY_NAME, ArchiveDirectory, ArchiveFiles
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
-from consentry.ledger.schema import apply_changes, prepare_schema
+from consentry.ledger.schema import ChangedRows, apply_changes, prepare_schema
 from consentry.model.errors import ConflictError, UnavailableError
 from consentry.model.files import sync_paths
 from consentry.runtime.cpu import CpuMeter
@@ -159,6 +159,11 @@ class FileDatabase:
         """Move the whole redo log into SQLite. No ledger may be running on this database."""
         log = self.read_log()
         apply_changes(self._writer, log.pending_rows, log.frame_id)
+
+    def write_rows(self, rows: ChangedRows) -> None:
+        """Commit `rows`. No ledger may be running on this database."""
+        self.apply_log()
+        apply_changes(self._writer, rows, self.read_log().frame_id)
 
     def set_initialized(self, is_initialized: bool) -> None:
         """Declare whether the replica can have lost nothing. No ledger may be running on it."""

@@ -28,6 +28,6 @@ def create_hold_record(
     return Record(f"{get_hold_key(epoch)}/{nonce}", encode(value), now)
 
 
-def create_cold_start_record(boot_hash: int) -> Record:
+def create_cold_start_record(history_key: str) -> Record:
     """Nodes that start together write the same record. No older disk can hold its closure."""
-    return Record(f"{COLD_START_GROUP}/{boot_hash}", b"", 0.0, COLD_START_GROUP)
+    return Record(f"{COLD_START_GROUP}/{history_key}", b"", 0.0, COLD_START_GROUP)

@@ -53,6 +53,11 @@ def compute_checksum(record: Record) -> int:
     return zlib.crc32(record.value, zlib.crc32(_pack_time(record.time)))
 
 
+def create_record_row(sequence: int, record: Record, checksum: int) -> Row:
+    columns = (sequence, record.key, checksum, record.time, record.group)
+    return (*columns, record.topic, record.subject, record.value)
+
+
 @cache
 def _get_lookup_statement(key_count: int) -> str:
     # A join needs no temporary index, unlike `IN`.
@@ -108,9 +113,9 @@ class RecordIndex:
         """Insert or replace `record`, and return its sequence."""
         key, commits = record.key, self._commits
         commits.last_sequence = sequence = commits.last_sequence + 1
-        columns = (sequence, key, checksum, record.time, record.group)
-        commits.write(Table.RECORDS, key, (*columns, record.topic, record.subject, record.value))
-        self.cached_entries[key] = Entry(*columns)
+        row = create_record_row(sequence, record, checksum)
+        commits.write(Table.RECORDS, key, row)
+        self.cached_entries[key] = Entry(*row[:5])
         if len(self._recent_keys) > len(self._pending_rows) + 64:
             self._recent_keys = sorted(self._pending_rows)
         else:

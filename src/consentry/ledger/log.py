@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from consentry.ledger.archive.replication import ArchiveReplication
 from consentry.ledger.fingerprints import compute_fingerprint
+from consentry.ledger.history import History
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
@@ -28,11 +29,16 @@ from consentry.transport.interface import Peer, Transport
 PAGE_SIZE = 1000
 
 
+class _HistoryChangedError(Exception):
+    """The local replica has entered another history during a call, whose reply is outdated."""
+
+
 class LogServer:
     """Serves the local log to peers, also during recovery."""
 
-    def __init__(self, boot_id: str, replica: Replica) -> None:
+    def __init__(self, boot_id: str, replica: Replica, history: History) -> None:
         self._boot_id = boot_id
+        self._history = history
         self._replica = replica
         self._store = replica.store
         self._commits = replica.store.commits
@@ -66,15 +72,18 @@ class LogServer:
             store.store_records((request.boot,))
         entries = store.index.list_log(self._resolve_cursor(request.cursor), PAGE_SIZE)
         checksums = {entry.key: entry.checksum for entry in entries}
+        history = self._history.get_state()
+        is_continuation = self._history.is_continuation(request.history)
+        create_page = partial(LogPage, checksums, history=history, is_continuation=is_continuation)
         if len(entries) == PAGE_SIZE:
-            return LogPage(checksums, Cursor(self._boot_id, entries[-1].sequence), False, None)
+            return create_page(Cursor(self._boot_id, entries[-1].sequence), False, None)
         cursor = Cursor(self._boot_id, self._commits.last_sequence)
         if request.boot is None:
-            return LogPage(checksums, cursor, True, None)
+            return create_page(cursor, True, None)
         state = ReplicaState(
-            store.boot_hash, self._replica.is_active, store.is_initialized, dict(store.registers)
+            store.boot_hash, self._replica.is_active, history.is_initialized, dict(store.registers)
         )
-        return self._commits.resolve_when_synced(LogPage(checksums, cursor, True, state))
+        return self._commits.resolve_when_synced(create_page(cursor, True, state))
 
     def _resolve_cursor(self, cursor: Cursor) -> int:
         """Return the sequence up to which this log equals the one that `cursor` refers to."""
@@ -103,11 +112,13 @@ class LogClient:
         node: NodeId,
         transport: Transport,
         store: Store,
+        history: History,
         archive: ArchiveReplication,
         catch_up_lock: asyncio.Lock,
     ) -> None:
         """All clients of one store share `catch_up_lock`."""
         self._catch_up_lock = catch_up_lock
+        self._history = history
         self._archive = archive
         self.node = node
         self._transport = transport
@@ -145,16 +156,30 @@ class LogClient:
         self._cursor = cursor
 
     async def _pull_page(self, boot: Record | None) -> LogPage:
-        request = LedgerListLog(self._cursor, boot, self._store.boot_hash)
+        while True:
+            with suppress(_HistoryChangedError):
+                return await self._try_pull_page(boot)
+
+    async def _try_pull_page(self, boot: Record | None) -> LogPage:
+        history = self._history
+        history_key = history.key
+        request = LedgerListLog(self._cursor, boot, self._store.boot_hash, history.get_state())
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
+        self._verify_history(history_key)
+        history.join_peer(self.node, page, is_recovering=boot is not None)
+        fetch_records = partial(self._fetch_missing_records, page, history.key)
         # During a long catch-up all peers list the same records, which one of them should send.
         async with nullcontext() if page.is_last else self._catch_up_lock:
-            await self._archive.run_with_repair(partial(self._fetch_missing_records, page))
+            await self._archive.run_with_repair(fetch_records)
         if page.cursor != self._cursor:
             self._store_cursor(page.cursor)
         return page
 
-    async def _fetch_missing_records(self, page: LogPage) -> None:
+    def _verify_history(self, history_key: str) -> None:
+        if self._history.key != history_key:
+            raise _HistoryChangedError
+
+    async def _fetch_missing_records(self, page: LogPage, history_key: str) -> None:
         store = self._store
         checksums, merged = page.checksums, store.fingerprints.merged
         keys = [key for key in checksums if compute_fingerprint(key, checksums[key]) not in merged]
@@ -163,6 +188,7 @@ class LogClient:
         while keys:
             fetch = LedgerFetch(page.cursor.boot_id, keys)
             records = await self._transport.call(self.node, fetch, CALL_TIMEOUT_SECONDS)
+            self._verify_history(history_key)
             store.store_records(records)
             keys = keys[len(records) :]
             if keys or not page.is_last:  # A long pull must not outrun the disk.

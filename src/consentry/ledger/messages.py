@@ -115,12 +115,13 @@ class _LedgerRequest(Request[ResponseT], frozen=True):
 
 class BatchReply(Struct, array_like=True):
     boot_hash: int
-    outcomes: list[Outcome]
+    outcomes: list[Outcome] | None  # None if the replica has another history, and did nothing
 
 
 class LedgerBatch(_LedgerRequest[BatchReply], frozen=True):
     """Execute `operations` in order. `copies` are stored too, but the reply does not cover them."""
 
+    history_key: str
     boot_hash: int
     operations: list[Operation]
     copies: list[Record]
@@ -132,6 +133,19 @@ class Cursor(Struct, frozen=True, array_like=True):
 
     boot_id: str = ""
     sequence: int = 0
+
+
+class HistoryState(Struct, frozen=True):
+    """The history to which a replica belongs. See `consentry.ledger.history`."""
+
+    record: Record | None  # None for a blank replica
+    boot_ids: tuple[str, ...]  # A disk that one of these boots has written may still join
+    is_complete: bool  # The replica has the records that precede `record`
+    is_initialized: bool  # It is complete, and not marked as a backup
+
+    @property
+    def key(self) -> str:
+        return self.record.key if self.record else ""
 
 
 class ReplicaState(Struct, frozen=True):
@@ -148,6 +162,8 @@ class LogPage(Struct, frozen=True):
     cursor: Cursor
     is_last: bool
     state: ReplicaState | None  # Present on the last page for a recovering caller
+    history: HistoryState
+    is_continuation: bool  # Whether the replica's disk continues the caller's history
 
 
 class LedgerListLog(_LedgerRequest[LogPage], frozen=True):
@@ -156,6 +172,7 @@ class LedgerListLog(_LedgerRequest[LogPage], frozen=True):
     cursor: Cursor
     boot: Record | None
     boot_hash: int
+    history: HistoryState
 
 
 class LedgerFetch(_LedgerRequest[list[Record]], frozen=True):

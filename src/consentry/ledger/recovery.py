@@ -5,8 +5,9 @@ import contextlib
 from dataclasses import dataclass
 
 from consentry.ledger.archive.reader import ArchiveFileError
-from consentry.ledger.holds import HOLD_PREFIX, create_cold_start_record, create_hold_record
-from consentry.ledger.interface import Record, VoidEvent, get_next_void_key
+from consentry.ledger.history import History
+from consentry.ledger.holds import HOLD_PREFIX, create_hold_record
+from consentry.ledger.interface import CLOSED_PREFIX, Record, VoidEvent, get_next_void_key
 from consentry.ledger.log import LogClient, LogServer
 from consentry.ledger.messages import ReplicaState
 from consentry.ledger.paxos import merge_registers
@@ -21,6 +22,7 @@ from consentry.model.records import AUDIT_TOPIC, VOID_PREFIX
 WAIVER_PREFIX = "waiver/"
 _FIRST_RETRY_SECONDS = 0.02
 _RETRY_SECONDS_MAX = 1.0
+_JOIN_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -33,10 +35,16 @@ class _Report:
 
 class Recovery:
     def __init__(
-        self, environment: Environment, store: Store, server: LogServer, clients: list[LogClient]
+        self,
+        environment: Environment,
+        store: Store,
+        history: History,
+        server: LogServer,
+        clients: list[LogClient],
     ) -> None:
         self._environment = environment
         self._store = store
+        self._history = history
         self._server = server
         self._clients = clients
         self._majority = (len(clients) + 1) // 2 + 1
@@ -87,17 +95,34 @@ class Recovery:
             now,
             topic=AUDIT_TOPIC,
         )
-        boot_ids = [environment.boot_id, *(report.boot_id for report in self._reports.values())]
+        boot_ids = self._list_boot_ids()
         waivers = [Record(WAIVER_PREFIX + boot_id, b"", now) for boot_id in boot_ids]
         description = f"{user} ended a recovery wait ({reason})"
         last_hold = self._store.get_last_record(HOLD_PREFIX)
         hold = create_hold_record(
             last_hold, now, environment.create_id(), "forced_recovery", description, missing_nodes
         )
+        history = self._history.create_records(boot_ids)
         # In this order, so that a peer that has pulled its waiver holds the others too.
-        self._store.store_records([hold, void, *waivers])
+        self._store.store_records([hold, void, *history, *waivers])
         await self._store.commits.resolve_when_synced()
         return void
+
+    async def create_history_closure(self) -> Record:
+        """Wait briefly for the waived peers, and return the record that bars any later one.
+
+        A late peer may meanwhile have copied records from the missing nodes.
+        """
+        key = self._history.key
+        with contextlib.suppress(ConsentryError, TimeoutError):
+            async with asyncio.timeout(_JOIN_TIMEOUT_SECONDS):
+                for client in self._clients:
+                    while client.node in self._reports and (await client.pull()).history.key != key:
+                        await asyncio.sleep(_FIRST_RETRY_SECONDS)
+        return Record(CLOSED_PREFIX + key, b"", self._environment.get_time())
+
+    def _list_boot_ids(self) -> list[str]:
+        return [self._environment.boot_id, *(report.boot_id for report in self._reports.values())]
 
     def _handle_record(self, record: Record, is_new_key: bool) -> None:
         if record.key.startswith((BOOT_PREFIX, WAIVER_PREFIX)):
@@ -138,13 +163,23 @@ class Recovery:
                 if merged != store.registers.get(key) and not self._is_known_decided(key):
                     store.store_register(key, merged)
             if sum(state.is_active for state in states) < self._majority:
-                store.store_records([create_cold_start_record(store.boot_hash)])
+                self._start_history()
+            self._history.mark_complete()
             store.mark_initialized()
             await store.commits.resolve_when_synced()
             return True
         await asyncio.sleep(_RETRY_SECONDS_MAX)
         self._has_news.set()
         return False
+
+    def _start_history(self) -> None:
+        """Start a history, unless an operator or another node of this cold start has done so."""
+        history, boot_ids = self._history, set(self._list_boot_ids())
+        if not self._has_waiver() and not boot_ids.issubset(history.get_state().boot_ids):
+            self._store.store_records(history.create_records(boot_ids))
+
+    def _has_waiver(self) -> bool:
+        return bool(self._store.index.find_entries((WAIVER_PREFIX + self._environment.boot_id,)))
 
     def _is_known_decided(self, key: str) -> bool:
         """Keeping a vote is safe. `Archiver.prepare_replica` restores the file and checks again."""
@@ -164,8 +199,9 @@ class Recovery:
     def _is_sufficient(self, states: list[ReplicaState]) -> bool:
         if sum(state.is_active for state in states) >= self._majority:
             return True
-        if self._store.index.find_entries((WAIVER_PREFIX + self._environment.boot_id,)):
+        if self._has_waiver():
             return len(states) + 1 >= self._majority
         # A majority of blank disks may have lost every copy of a record, or be a mistaken restore.
-        initialized_count = self._store.is_initialized + sum(s.is_initialized for s in states)
+        is_initialized = self._history.get_state().is_initialized
+        initialized_count = is_initialized + sum(state.is_initialized for state in states)
         return len(states) == len(self._clients) and initialized_count >= self._majority

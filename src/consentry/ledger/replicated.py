@@ -16,6 +16,7 @@ from consentry.ledger.channel import Channel
 from consentry.ledger.clock import MemberClock
 from consentry.ledger.database import Database
 from consentry.ledger.generations import GENERATION_PREFIX, claim_generation
+from consentry.ledger.history import History
 from consentry.ledger.interface import (
     CLOSED_PREFIX,
     GuardError,
@@ -55,6 +56,7 @@ from consentry.ledger.rounds import (
     create_backoff,
     create_unavailable_error,
 )
+from consentry.ledger.schema import ChangedRows
 from consentry.ledger.store import Store
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
@@ -75,12 +77,15 @@ class ReplicatedLedger:
         catch_up_lock = asyncio.Lock()
         self.archive = archive = ArchiveReplication(transport, peers, store.archive)
         self.archiver = Archiver(environment, store, archive, self.append)
-        clients = [LogClient(node, transport, store, archive, catch_up_lock) for node in peers]
-        self._log_server = LogServer(environment.boot_id, replica)
-        self._recovery = Recovery(environment, store, self._log_server, clients)
+        self._history = history = History(store, environment.boot_id, len(nodes))
+        clients = [
+            LogClient(node, transport, store, history, archive, catch_up_lock) for node in peers
+        ]
+        self._log_server = LogServer(environment.boot_id, replica, history)
+        self._recovery = Recovery(environment, store, history, self._log_server, clients)
         self._anti_entropy = AntiEntropy(environment.boot_id, transport, replica, clients)
-        compare_boot_hash = self._anti_entropy.compare_boot_hash
-        channels = [Channel(node, transport, store, compare_boot_hash) for node in peers]
+        start_pull = self._anti_entropy.start_pull
+        channels = [Channel(node, transport, store, history, start_pull) for node in peers]
         self._quorum = Quorum(replica, channels)
         self._proposer = Proposer(environment, self._quorum, store, self.append)
         self._activated = asyncio.Event()
@@ -117,6 +122,14 @@ class ReplicatedLedger:
     async def wait_until_active(self) -> None:
         await self._activated.wait()
 
+    async def wait_until_superseded(self) -> ChangedRows:
+        """Return once this replica must be replaced, with the initial rows of the new one.
+
+        The new replica counts as initialized only when it has copied its history from a peer.
+        """
+        history = await self._history.wait_for_successor()
+        return self._store.create_initial_rows(history)
+
     def get_status(self) -> LedgerStatus:
         waiting_for = () if self.is_active else self._recovery.get_unreached_nodes()
         return LedgerStatus(self.is_active, waiting_for, self._store.commits.error)
@@ -130,6 +143,7 @@ class ReplicatedLedger:
         while True:  # The peers become active once they have pulled their waivers.
             try:
                 await self.append([void])
+                await self.append([await self._recovery.create_history_closure()])
                 return void
             except UnavailableError:
                 if asyncio.get_running_loop().time() > deadline:
@@ -276,13 +290,18 @@ class ReplicatedLedger:
 
     def _list_log(self, peer: Peer, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
         page = self._log_server.list_log(request)
-        if request.boot is not None:  # It may be the only node that knows some other boot id.
-            self._anti_entropy.compare_boot_hash(peer.node, request.boot_hash)
+        # A recovering caller may be the only node that knows some other boot id.
+        if request.boot is not None and request.boot_hash != self._store.boot_hash:
+            self._anti_entropy.start_pull(peer.node)
         return page
 
     def _execute_batch(self, peer: Peer, batch: LedgerBatch) -> BatchReply | Awaitable[BatchReply]:
         self._replica.verify_active()
-        self._anti_entropy.compare_boot_hash(peer.node, batch.boot_hash)
+        if batch.history_key != self._history.key:
+            self._anti_entropy.start_pull(peer.node)
+            return BatchReply(self._store.boot_hash, None)
+        if batch.boot_hash != self._store.boot_hash:
+            self._anti_entropy.start_pull(peer.node)
         if batch.copies:
             self._store.store_records(batch.copies)
         results = [self._replica.execute(operation) for operation in batch.operations]

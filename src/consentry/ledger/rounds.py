@@ -105,10 +105,15 @@ class Round:
         # replied may have lost the write, and any peer that helped it recover has another hash.
         outcomes = self._outcomes_by_hash.setdefault(boot_hash, [])
         outcomes.append(outcome)
-        self._reply_count += 1
         if len(outcomes) == self._quorum_size:
             self.finish(outcomes)
-        elif self._reply_count == self._quorum_size:
+        else:
+            self.count_reply()
+
+    def count_reply(self) -> None:
+        """Count a reply that completes no quorum."""
+        self._reply_count += 1
+        if self._reply_count == self._quorum_size and not self.future.done():
             loop = self.future.get_loop()
             self._grace_timer = loop.call_later(GRACE_SECONDS, self.finish, Failure.INCONCLUSIVE)
             self._on_setback(self)

@@ -9,10 +9,10 @@ from consentry.ledger.archive.reader import ArchiveReader
 from consentry.ledger.database import Database
 from consentry.ledger.fingerprints import RecentFingerprints, compute_fingerprint
 from consentry.ledger.group_commit import GroupCommit
-from consentry.ledger.index import Entry, RecordIndex, compute_checksum
+from consentry.ledger.index import Entry, RecordIndex, compute_checksum, create_record_row
 from consentry.ledger.interface import CLOSED_PREFIX, Record, get_precedence
 from consentry.ledger.messages import Register
-from consentry.ledger.schema import REPLICA_ROW_KEY, Table
+from consentry.ledger.schema import REPLICA_ROW_KEY, ChangedRows, Row, RowKey, Table
 from consentry.model.encoding import decode, encode
 
 # Boot ids are records, so that anti-entropy merges the sets incrementally.
@@ -158,6 +158,14 @@ class Store:
         self.commits.verify_writable()
         self.is_initialized = True
         self._write_replica_row()
+
+    def create_initial_rows(self, record: Record) -> ChangedRows:
+        """Return the rows of a new replica that has only `record`, and this one's backup mark."""
+        rows: list[dict[RowKey, Row]] = [{} for _ in Table]
+        rows[Table.RECORDS][record.key] = create_record_row(1, record, compute_checksum(record))
+        replica_row = (REPLICA_ROW_KEY, self._node_count, self.is_initialized, 0)
+        rows[Table.REPLICA][REPLICA_ROW_KEY] = replica_row
+        return rows
 
     def _write_replica_row(self) -> None:
         row = (REPLICA_ROW_KEY, self._node_count, self.is_initialized, self.boot_hash)

@@ -8,6 +8,7 @@ from consentry.ledger.database import open_database
 from consentry.model.errors import InvalidRequestError
 from consentry.model.files import sync_tree
 from consentry.node.config import (
+    ABANDONED_DIRECTORY_NAME,
     CONFIG_FILE_NAME,
     ENGINE_DIRECTORY_NAME,
     LEDGER_FILE_NAME,
@@ -31,7 +32,9 @@ def copy_node_directory(source: Path, destination: Path) -> None:
     has_run = (source / LOCK_FILE_NAME).exists()
     with lock_directory(source) if has_run else nullcontext():
         create_empty_directory(destination)
-        excluded = shutil.ignore_patterns(CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME)
+        excluded = shutil.ignore_patterns(
+            ABANDONED_DIRECTORY_NAME, CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME
+        )
         shutil.copytree(source, destination, ignore=excluded, dirs_exist_ok=True)
     destination.chmod(0o700)
     with closing(open_database(destination / LEDGER_FILE_NAME, len(config.api_urls))) as database:

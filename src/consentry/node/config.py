@@ -33,6 +33,7 @@ LEDGER_FILE_NAME = "ledger.db"
 LOCK_FILE_NAME = "node.lock"
 BLOB_DIRECTORY_NAME = "blobs"
 ENGINE_DIRECTORY_NAME = "engine"
+ABANDONED_DIRECTORY_NAME = "abandoned"
 
 _FORMAT_VERSION = 1
 

@@ -8,7 +8,7 @@ import resource
 import secrets
 import signal
 import time
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from random import SystemRandom
 
@@ -22,10 +22,12 @@ from consentry.escrow.admission import EscrowLimits
 from consentry.ledger.clock import MemberClock
 from consentry.ledger.database import open_database
 from consentry.ledger.replicated import ReplicatedLedger
+from consentry.ledger.schema import ChangedRows
 from consentry.model.environment import Environment
 from consentry.model.identity import Roster
 from consentry.model.signing import Signer
 from consentry.model.tasks import wait_for_first
+from consentry.node.abandoned import abandon_ledger, move_unknown_blobs
 from consentry.node.addresses import AddressAnnouncer
 from consentry.node.api.server import ApiServer, start_api
 from consentry.node.config import (
@@ -70,10 +72,12 @@ def run_node(directory: Path, template: Template | None = None) -> None:
         gc.set_threshold(_GC_THRESHOLD)
         limit_malloc_arenas()
         shorten_time_slice()
-        uvloop.run(_serve(config, template))
+        while uvloop.run(_serve(config, template)):
+            _logger.info("restarting")
 
 
-async def _serve(config: NodeConfig, template: Template | None) -> None:
+async def _serve(config: NodeConfig, template: Template | None) -> bool:
+    """Run one boot of the node, and return whether another must follow."""
     loop = asyncio.get_running_loop()
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -81,26 +85,49 @@ async def _serve(config: NodeConfig, template: Template | None) -> None:
     loop.add_signal_handler(signal.SIGHUP, lambda: None)  # Start-up reads the certificate anyway
     # The servers stop first: peers fail over at once, and never see a half-stopped node.
     async with AsyncExitStack() as components, AsyncExitStack() as servers:
-        start = _start_node(config, template, components, servers)
-        await wait_for_first([start, stop_event.wait()])
-        await stop_event.wait()
+        roster = Roster(read_bootstrap_roster(config.directory))
+        identity = TlsIdentity(config.member, config.certificate_path, config.key_path, roster)
+        nodes = roster.get_member(config.member).node_ids
+        clock = MemberClock(nodes, config.node, time.time, time.monotonic)
+        context = _create_context(config, roster, identity, clock, template)
+        components.push_async_callback(context.ledger.stop)
+
+        async def serve_forever() -> None:
+            await _start_node(context, identity, clock, components, servers)
+            await loop.create_future()
+
+        async def wait_for_signal() -> None:
+            await stop_event.wait()
+
+        initial_rows: ChangedRows | None = await wait_for_first(
+            [serve_forever(), wait_for_signal(), context.ledger.wait_until_superseded()]
+        )
         _logger.info("stopping")
+    if initial_rows is not None:
+        _replace_ledger(config, initial_rows)
     _logger.info("stopped")
+    return not stop_event.is_set()
+
+
+def _replace_ledger(config: NodeConfig, initial_rows: ChangedRows) -> None:
+    _logger.warning(
+        "the member has started a history without this node's ledger, which was moved to %s",
+        abandon_ledger(config.directory),
+    )
+    path = config.directory / LEDGER_FILE_NAME
+    with closing(open_database(path, len(config.api_urls))) as database:
+        database.write_rows(initial_rows)
 
 
 async def _start_node(
-    config: NodeConfig,
-    template: Template | None,
+    context: NodeContext,
+    identity: TlsIdentity,
+    clock: MemberClock,
     components: AsyncExitStack,
     servers: AsyncExitStack,
 ) -> None:
     """Start the node in dependency order, and push each part's shutdown on its stack."""
-    roster = Roster(read_bootstrap_roster(config.directory))
-    identity = TlsIdentity(config.member, config.certificate_path, config.key_path, roster)
-    nodes = roster.get_member(config.member).node_ids
-    clock = MemberClock(nodes, config.node, time.time, time.monotonic)
-    context = _create_context(config, roster, identity, clock, template)
-    components.push_async_callback(context.ledger.stop)
+    config = context.config
     context.roster_store.load_local()  # Recovery needs the peers' current addresses
 
     # A node answers "closed" for attempts that it does not know, which is true only once the
@@ -126,6 +153,7 @@ async def _start_node(
 
     await context.ledger.wait_until_active()
     context.roster_store.load_local()
+    move_unknown_blobs(config.directory, context.ledger)
     for component in (context.blobs, context.tables, context.services, context.ledger.archiver):
         component.start()
         components.push_async_callback(component.stop)

@@ -330,7 +330,7 @@ MUTATIONS = {
             Edit(_ACKNOWLEDGE, "self._witnesses.publish()", "asyncio.sleep(0)")
         ],
         cold_start_not_checked=[
-            Edit("ledger.recovery:Recovery._try_finish", "< self._majority", "< 0")
+            Edit("ledger.holds:create_cold_start_record", "0.0, COLD_START_GROUP", "0.0")
         ],
         grants_before_witnesses_answer=[
             Edit(f"{_WITNESSES}._wait_for_check", "await asyncio.shield(self._first_check)", "")

@@ -317,6 +317,8 @@ async def force_recovery_without_revocation(seed):
         assert not await analyst.fetch_result(REQUESTER)
         await world.boot_all()
         await asyncio.sleep(20)
+        assert not await analyst.fetch_result(REQUESTER)
+        await workload.officers[OWNERS[0]].revoke(SCOPE)  # The missing node contributes no record.
 
 
 async def approve_contract_that_one_replica_holds(seed):

@@ -84,7 +84,10 @@ _EDITS = {
             "str(self._environment.node), 0",
         )
     ],
-    "no_recovery": [Edit(f"{_RECOVERY}._is_sufficient", ">= self._majority:", ">= 0:")],
+    "no_recovery": [  # The first start must still create the member's history.
+        Edit(f"{_RECOVERY}._is_sufficient", "if sum(", "if self._history.key or sum("),
+        Edit(f"{_RECOVERY}._start_history", "self._has_waiver()", "history.key"),
+    ],
     "recovering_peers_count_as_active": [
         Edit(
             f"{_RECOVERY}._is_sufficient", "sum(state.is_active for state in states)", "len(states)"

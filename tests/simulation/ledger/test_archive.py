@@ -36,6 +36,8 @@ async def start_member(seed, node_count=3):
         for index in range(4):
             await history.add_contract(machines[0].ledger, OLD_TIME, is_open=index == 0)
         await asyncio.sleep(1.5)
+        for machine in machines:
+            await machine.process.run(machine.ledger._store.commits.resolve_when_synced)
         yield world, history, machines
         await world.boot_all()
         await asyncio.sleep(SETTLING_SECONDS)

@@ -125,6 +125,7 @@ def test_undone_replacement_restores_parts_and_renews_their_retention(simulate):
         advance_clocks(machines, 20)
         restored = (await undo_load(machines[1], replacement)).table
         last = await machines[0].load({"id": [2]}, "replace")
+        await asyncio.sleep(2)  # Retention lists the uploads of the local replica.
         advance_clocks(machines, 20)
         await machines[2].tables.apply_retention()
         assert await machines[2].read_values(restored.snapshot_id) == [1]

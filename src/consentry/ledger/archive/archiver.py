@@ -187,14 +187,17 @@ class Archiver:
         store = self._store
         steps = [partial(store.close_if_archived, entry) for entry in store.index.list_open_rows()]
         steps += [partial(store.drop_register_if_archived, key) for key in store.registers]
+
+        async def run_step(step: Callable[[], None]) -> None:
+            step()
+
         for count, step in enumerate(steps, 1):
             try:
                 step()
-            except ArchiveFileError as error:
+            except ArchiveFileError:
                 # Keeping the state is safe, so a lost file must not keep the replica from voting.
                 with contextlib.suppress(UnavailableError):
-                    await self._replication.restore_file(error.digest)
-                    step()
+                    await self._replication.run_with_repair(partial(run_step, step))
             if count % _PAGE_SIZE == 0:
                 await asyncio.sleep(0)
 
