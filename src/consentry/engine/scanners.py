@@ -103,12 +103,13 @@ class Scanners:
         self,
         task: ScanTask,
         priority: Priority,
-        consume: Callable[[SegmentFile], Awaitable[None]],
+        consume: Callable[[SegmentFile, bool], Awaitable[None]],
         *,
         is_bulk: bool,
         is_compressed: bool,
     ) -> None:
-        """Pass the output of `task` to `consume`. Only a very large one keeps its worker waiting.
+        """Pass the output of `task` to `consume`. Only a very large one keeps its worker waiting,
+        which the second argument of `consume` states.
 
         Raises `LimitError`, `ScannerFailedError`, or an error of the scan. Cancellation kills the
         worker.
@@ -119,12 +120,12 @@ class Scanners:
                 if not self.cache.is_available(key, is_bulk):
                     output = await self._start_task(worker, task, key, is_bulk, is_compressed)
                     while not output.is_last:
-                        await consume(output.data)
+                        await consume(output.data, True)
                         output = await worker.call("scanner:continue_scan", (), ScanOutput)
                     data = output.data
                     break
             await self.cache.wait_for_scan(key, is_bulk)
-        await consume(data)
+        await consume(data, False)
 
     @contextlib.contextmanager
     def refuse_failed_scan(self, scan: Scan) -> Iterator[None]:

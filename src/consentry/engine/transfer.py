@@ -27,6 +27,7 @@ _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 _LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep the link idle
 # Bulk scanners get only idle CPU time. After such a wait, a stream queues with the small ones.
 _STARVATION_SECONDS = 60.0
+_STALL_CHECK_SECONDS = 2.0
 _PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes longer than the scans
 
 
@@ -51,6 +52,7 @@ class _RunningTask:
     is_first: asyncio.Event = field(default_factory=asyncio.Event)  # Its output is next in order
     output_bytes: int = 0
     has_written: bool = False
+    is_holding_scanner: bool = False  # Until its output has been written
 
 
 class Transfer:
@@ -86,6 +88,10 @@ class Transfer:
                 self._start_tasks()
                 first, future = self._running[0]
                 first.is_first.set()
+                while not (await asyncio.wait([future], timeout=_STALL_CHECK_SECONDS))[0]:
+                    self._resolve_stall(first)
+                if future.cancelled():
+                    continue
                 with self._scanners.refuse_failed_scan(first.task.scan):
                     try:
                         await future
@@ -102,8 +108,19 @@ class Transfer:
             running = _RunningTask(self._pending.popleft())
             self._running.append((running, asyncio.create_task(self._run_task(running))))
 
-    def _cancel_tasks(self) -> None:
-        while self._running:
+    def _resolve_stall(self, first: _RunningTask) -> None:
+        if first.has_written:
+            return
+        is_overdue = time.monotonic() - self._progress_time > _STARVATION_SECONDS
+        if is_overdue and not self._is_starved and (self._is_bulk or first.task.is_bulk):
+            self._is_starved = True
+            self._cancel_tasks()
+        elif any(running.is_holding_scanner for running, _ in self._running):
+            # `first` may need one of the scanners that the later tasks hold while they wait for it.
+            self._cancel_tasks(kept_count=1)
+
+    def _cancel_tasks(self, kept_count: int = 0) -> None:
+        while len(self._running) > kept_count:
             running, future = self._running.pop()
             if not future.cancel() and not future.cancelled():
                 future.exception()  # Only the first task's error is reported
@@ -137,7 +154,8 @@ class Transfer:
     async def _run_task(self, running: _RunningTask) -> None:
         task = running.task
 
-        async def write_output(data: SegmentFile) -> None:
+        async def write_output(data: SegmentFile, is_holding_scanner: bool) -> None:
+            running.is_holding_scanner = is_holding_scanner
             with data.file:
                 self._record_output(running, data)
                 await running.is_first.wait()

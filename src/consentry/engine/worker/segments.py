@@ -79,10 +79,31 @@ def split_batch(
 ) -> Iterator[pyarrow.RecordBatch]:
     """Yield non-empty slices that are at most `target_bytes`, or that have a single row."""
     if batch.num_rows > 1 and _is_oversized(batch, target_bytes):
-        yield from split_batch(batch.slice(0, batch.num_rows // 2), target_bytes)
-        yield from split_batch(batch.slice(batch.num_rows // 2), target_bytes)
+        for half in (batch.slice(0, batch.num_rows // 2), batch.slice(batch.num_rows // 2)):
+            yield from split_batch(_copy_views(half), target_bytes)
     elif batch.num_rows:
         yield batch
+
+
+def _copy_views(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
+    """A slice of a view type keeps the data of all rows, and the IPC writer would write it."""
+
+    def copy_leaf(array: pyarrow.Array) -> pyarrow.Array:
+        if not array.type.has_variadic_buffers:
+            return array
+        return array.cast(pyarrow.large_binary()).cast(array.type)
+
+    columns = [
+        _map_leaves(pyarrow.concat_arrays([item]), copy_leaf) if _has_view(item.type) else item
+        for item in batch.columns
+    ]
+    return pyarrow.RecordBatch.from_arrays(columns, schema=batch.schema)
+
+
+def _has_view(data_type: pyarrow.DataType) -> bool:
+    data_type = getattr(data_type, "storage_type", data_type)
+    child_types = (data_type.field(index).type for index in range(data_type.num_fields))
+    return data_type.has_variadic_buffers or any(map(_has_view, child_types))
 
 
 def _is_oversized(batch: pyarrow.RecordBatch, target_bytes: int) -> bool:
@@ -108,22 +129,30 @@ def _clear_columns(
     batch: pyarrow.RecordBatch, is_selected: Callable[[pyarrow.DataType], bool]
 ) -> pyarrow.RecordBatch:
     columns = [
-        _clear_null_slots(item) if is_selected(item.type) else item for item in batch.columns
+        _map_leaves(item, _clear_null_slots) if is_selected(item.type) else item
+        for item in batch.columns
     ]
     return pyarrow.RecordBatch.from_arrays(columns, schema=batch.schema)
 
 
-def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
+def _map_leaves(
+    array: pyarrow.Array, convert: Callable[[pyarrow.Array], pyarrow.Array]
+) -> pyarrow.Array:
+    """`array` must not be a slice."""
     if isinstance(array, pyarrow.ExtensionArray):
-        return array.type.wrap_array(_clear_null_slots(array.storage))
+        return array.type.wrap_array(_map_leaves(array.storage, convert))
     if array.type.num_fields:
         if isinstance(array, pyarrow.StructArray | pyarrow.UnionArray):
             children = [array.field(index) for index in range(array.type.num_fields)]
         else:
             children = [array.values]
         buffers = array.buffers()[: array.type.num_buffers]
-        children = [_clear_null_slots(child) for child in children]
+        children = [_map_leaves(child, convert) for child in children]
         return pyarrow.Array.from_buffers(array.type, len(array), buffers, children=children)
+    return convert(array)
+
+
+def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
     # DuckDB exports the NULL of a view type as an empty value, and `take` does not accept views.
     if not array.null_count or array.type.has_variadic_buffers:
         return array
