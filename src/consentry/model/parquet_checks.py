@@ -1,5 +1,6 @@
 """Finds what DuckDB's Parquet reader would misread. The node process must not import it."""
 
+import base64
 import datetime
 import os
 import re
@@ -11,6 +12,7 @@ import pyarrow.compute
 import pyarrow.parquet
 
 from consentry.model.errors import InvalidRequestError
+from consentry.model.parquet_statistics import find_wrong_statistics
 
 GREGORIAN_START = datetime.datetime(1582, 10, 15, tzinfo=datetime.UTC)
 
@@ -67,6 +69,11 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
             ):
                 descriptions[column.path] = "fixed-length values in BYTE_STREAM_SPLIT encoding"
         descriptions |= dict.fromkeys(find_julian_columns(path), "dates of the Julian calendar")
+        descriptions |= dict.fromkeys(find_zoned_int96_types(parquet), "INT96 times with a zone")
+        names = find_wrong_statistics(
+            path, parquet, lambda *indexes: _get_leaf_values(_read_chunk(parquet, *indexes))
+        )
+        descriptions |= dict.fromkeys(names, "values that contradict the file's statistics")
         for name, nanoseconds, microseconds in _iter_int96_chunks(path, parquet):
             # Outside the range of nanoseconds, both sides wrap around alike.
             is_equal = pyarrow.compute.equal(
@@ -102,6 +109,20 @@ def find_julian_columns(path: str | os.PathLike[str]) -> list[str]:
                 if seconds is not None and seconds < start.timestamp():
                     names += chunk.column_names
     return list(dict.fromkeys(names))
+
+
+def find_zoned_int96_types(parquet: pyarrow.parquet.ParquetFile) -> dict[str, pyarrow.DataType]:
+    """Return the type of each column whose time zone only the writer's Arrow schema states."""
+    encoded = (parquet.metadata.metadata or {}).get(b"ARROW:schema")
+    if encoded is None or all(column.physical_type != "INT96" for column in parquet.schema):
+        return {}
+
+    def has_zone(field: pyarrow.Field) -> bool:
+        return any(getattr(leaf_type, "tz", None) for leaf_type in iter_leaf_types(field.type))
+
+    written = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(encoded)))
+    fields = zip(parquet.schema_arrow, written, strict=False)
+    return {read.name: field.type for read, field in fields if has_zone(field) > has_zone(read)}
 
 
 def has_period_type(field: pyarrow.Field) -> bool:

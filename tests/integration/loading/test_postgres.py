@@ -69,7 +69,7 @@ def test_table_keeps_exact_values(uri):
         "booked_at": ("TIMESTAMP WITH TIME ZONE", "2026-01-13 09:00:00+00"),
         "booked_on": ("DATE", "2026-01-13"),
         "channel": ("VARCHAR", "wire"),
-        "address": ("VARCHAR", "192.0.2.1/32"),
+        "address": ("VARCHAR", "192.0.2.1"),
         "reference": ("VARCHAR", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
         "note": ("VARCHAR", ""),
         "sequence": ("INTEGER", "1"),

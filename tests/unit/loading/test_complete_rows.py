@@ -153,3 +153,11 @@ def test_append_does_not_match_similar_headers_by_position():
         convert(content, table_types=table_types)
     rename = {"Fee ($)": "fee", "Fee (%)": "fee_2"}
     assert convert_values(content, table_types=table_types, rename=rename)["fee"] == ["20"]
+
+
+@pytest.mark.parametrize("ending", [b"\r\r\n", b"\n\n"])
+def test_last_row_of_a_double_spaced_file_is_not_skipped_as_a_footer(ending):
+    content = ending.join([b"name,score", b"Ann Lee,7", b"Al Roy,9", b"Maria de la Cruz,", b""])
+    with pytest.raises(InvalidRequestError, match="a row or a footer"):
+        convert(content)
+    assert len(convert_values(content, skip_footer_lines=0)["name"]) == 3

@@ -11,7 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from consentry.client.loading.options import ColumnMapping, CsvOptions
+from consentry.client.loading.parts import iter_parts
 from consentry.model.errors import InvalidRequestError
+from consentry.model.parquet_checks import find_inexact_columns
 from tests.unit.loading.conversion import convert
 
 ZONE_FORMAT = "%Y-%m-%d %H:%M %Z"
@@ -175,3 +178,33 @@ def test_checksum_of_a_dictionary_page_is_verified_alone(tmp_path):
     path.write_bytes(data[:start].replace(b"ACCT1001", b"ACCT1003") + page + data[end:])
     with pytest.raises(InvalidRequestError, match="corrupt"):
         convert(path, columns=["v"])
+
+
+@pytest.mark.parametrize(("suffix", "hour"), [("Z", 22), (" UTC", 22), ("+01:00", 21)])
+def test_literal_zone_in_the_date_format_is_applied(suffix, hour):
+    options = {"date_format": f"%m/%d/%Y %H:%M{suffix}", "time_zone": "America/Juneau"}
+    actual = convert_texts([f"01/13/2026 22:00{suffix}"], None, **options)
+    assert actual == [f"2026-01-13 {hour}:00:00+00"]
+
+
+def test_int96_instant_is_not_read_as_a_local_time(tmp_path):
+    table = pa.table({"v": [datetime.datetime(2026, 1, 13, 22, tzinfo=datetime.UTC)]})
+    pq.write_table(table, path := tmp_path / "spark.parquet", flavor="spark")
+    assert convert(path, time_zone="America/Juneau")["v"][1] == ["2026-01-13 22:00:00+00"]
+
+
+def test_wrong_statistics_do_not_reach_a_part(tmp_path):
+    path = tmp_path / "ratings.parquet"
+    columns = {"risk": ["high", "tiny"], "rate": [1.5, float("nan")], "tags": [["a"], None]}
+    columns |= {
+        "at": [datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC)] * 2,
+        "id": [b"\xff", b""],
+    }
+    pl.DataFrame(columns).write_parquet(path)
+    assert not find_inexact_columns(path)
+    head, _, tail = path.read_bytes().rpartition(b"high")  # The minimum in the footer
+    path.write_bytes(head + b"mild" + tail)
+    (part,) = iter_parts(path, ColumnMapping({}, (), {}), CsvOptions(), None, lambda _: None)
+    assert (
+        pq.read_metadata(pa.BufferReader(part.data)).row_group(0).column(0).statistics.min == "high"
+    )

@@ -17,6 +17,7 @@ from consentry.model.parquet_checks import (
     exceeds_nanosecond_range,
     find_inexact_columns,
     find_julian_columns,
+    find_zoned_int96_types,
     has_period_type,
     is_wide_decimal,
     iter_leaf_types,
@@ -35,7 +36,7 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
     check_page_checksums(path)
     descriptions, range_indexes = find_inexact_columns(path), _read_range_indexes(path)
     if descriptions or range_indexes:
-        has_nanoseconds = any("INT96" in description for description in descriptions.values())
+        has_nanoseconds = any("nanoseconds" in description for description in descriptions.values())
         if has_nanoseconds and exceeds_nanosecond_range(path):
             raise InvalidRequestError(
                 "the file's INT96 timestamps have both nanoseconds and years outside 1677 to "
@@ -46,6 +47,9 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
             batches = file.iter_batches()
             reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
             table = _spool_stream(workspace, reader)
+            for name, data_type in find_zoned_int96_types(file).items():
+                index = table.column_names.index(name)
+                table = table.set_column(index, name, table[index].cast(data_type))
         for name, values in range_indexes.items():
             table = table.append_column(
                 name, pyarrow.arange(values.start, values.stop, values.step)

@@ -3,6 +3,7 @@
 import logging
 import re
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from pathlib import Path
 
 from consentry.client.loading.csv_records import NUMBER_PATTERN, parse_records
@@ -71,6 +72,8 @@ def remove_footer(
         ):
             notice_index -= 1
         is_separated = False
+        # Some files have an empty line below every row.
+        row_spacing = min((b - a for a, b in pairwise(indexes[:notice_index])), default=1)
         samples = [row[0] for row in sample_rows if any(row[1:]) and not has_one_column]
         if has_one_column and line_count is None:
             # Any line fits one column, and an empty line may be a NULL.
@@ -88,9 +91,9 @@ def remove_footer(
                     )
         for position in range(notice_index, len(indexes)) if samples and notice_index else ():
             index, cells = indexes[position], get_cells(indexes[position])
-            is_separated |= indexes[position - 1] + 1 < index
+            is_separated |= indexes[position - 1] + row_spacing < index
             is_prose = _is_prose(cells[0], samples, is_complete=lines[index].endswith(b"\n"))
-            if cells[1:] and is_prose and not is_separated:
+            if cells[1:] and is_prose and not (is_separated and " " in cells[0].strip()):
                 raise InvalidRequestError(
                     f"{describe_offset(get_offset(index))}: {cells[0][:80]!r} may be a row or a "
                     f"footer. {FOOTER_HINT}"

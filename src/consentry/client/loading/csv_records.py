@@ -75,5 +75,5 @@ def normalize_lines(chunks: Iterable[str], delimiter: str) -> Iterator[str]:
 
 def _normalize_unquoted_lines(text: str) -> str:
     if "\r" in text:
-        text = text.replace("\r\n", "\n").replace("\r", "\n")
+        text = text.replace("\r\r\n", "\n").replace("\r\n", "\n").replace("\r", "\n")
     return _BLANK_LINE_PATTERN.sub("\n", f"\n{text}")[1:]

@@ -103,6 +103,8 @@ def _get_expression(column: str, name: str, type_name: str) -> str:
         if type_name != "date":
             is_valid += f" AND {column} < '{_TIMESTAMP_END}'"
         return f"CASE WHEN {is_valid} THEN {column} ELSE {failure} END AS {column}"
+    if type_name == "inet":  # Its cast to text, unlike its output, adds the netmask of a host.
+        return f"abbrev({column}) AS {column}"
     if type_name in _NATIVE_TYPES:
         return column
     return f"{column}{'::numeric' if type_name in _DECIMAL_TYPES else ''}::text AS {column}"

@@ -25,6 +25,7 @@ from consentry.client.loading.text_forms import (
     classify_text,
     clean_text,
     has_time_specifier,
+    has_zone,
     normalize_number,
     parse_date,
 )
@@ -264,7 +265,7 @@ class TextColumn:
 
     def _parse_dates(self, profile: TextProfile) -> Conversion:
         forms = frozenset(profile.form_counts)
-        has_offset_format = "%z" in (self._options.date_format or "").lower()
+        has_offset_format = has_zone(self._options.date_format or "")
         zoned_forms = forms & {Form.ZONED, *([Form.DATE_FORMAT] if has_offset_format else [])}
         has_time = profile.has_time or (
             Form.DATE_FORMAT in forms and has_time_specifier(self._options.date_format or "")

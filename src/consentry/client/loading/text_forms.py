@@ -55,6 +55,9 @@ _OVER_TWELVE = "(1[3-9]|2[0-9]|3[01])"
 _MONTH = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _TIME_FORMATS = ("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%f", " %I:%M %p", " %I:%M:%S %p")
 _TIME_SPECIFIER_PATTERN = re.compile(r"%-?[HIMSTXcfgn]")
+_LITERAL_ZONE_PATTERN = re.compile(
+    r"(?<=%[MSTfgnp])( ?)(?:(?:Z|UTC|GMT)|([-+]\d\d(?::?\d\d)?))(?= |$)"
+)
 _DAY = r"\d{4}(-\d\d?-\d\d?|/\d\d?/\d\d?)"
 _YEAR_FIRST = rf"{_DAY}([T ]{_CLOCK})?"
 _ZONED = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}{OFFSET_PATTERN}"
@@ -155,6 +158,10 @@ def normalize_number(value: str, decimal_separator: str) -> str:
     return f"CASE WHEN TRY_CAST({value} AS DOUBLE) IS NULL THEN {rewritten} ELSE {value} END"
 
 
+def has_zone(date_format: str) -> bool:
+    return "%z" in date_format.lower() or bool(_LITERAL_ZONE_PATTERN.search(date_format))
+
+
 def has_time_specifier(date_format: str) -> bool:
     return bool(_TIME_SPECIFIER_PATTERN.search(date_format))
 
@@ -187,6 +194,8 @@ def _parse_date_format(value: str, date_format: str, sql_type: str) -> str:
         # With `%n`, the result has nanoseconds: it would be rounded, and end in the year 2262.
         return _parse_formats(_trim_fraction(text), [date_format.replace("%n", "%f")])
 
+    if "%z" not in date_format.lower() and (match := _LITERAL_ZONE_PATTERN.search(date_format)):
+        return f"TRY_CAST({parse_text(value)}::VARCHAR || '{match[2] or '+00'}' AS {sql_type})"
     if "%Z" not in date_format:
         return parse_text(value)
     # An abbreviation such as BST has several meanings.

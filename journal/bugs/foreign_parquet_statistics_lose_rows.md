@@ -1,0 +1,12 @@
+# Wrong statistics in a Parquet file made filters miss rows, and deletions remove others
+
+- **Found by:** a model-run test of the clients and connectors.
+- **Symptom:** `WHERE name = 'Anna'` found no row of a file with bounds in signed byte order, or in the order of pandas
+  categories.
+- **Cause:** A small file is stored unchanged, and DuckDB trusts its minimums and maximums.
+- **Fix:** Unless DuckDB or Arrow wrote the file, its bounds and NULL counts are compared with its values. The client
+  writes a file that fails again, and a node refuses it. Parts that are already stored are not checked, and must be
+  loaded again.
+- **Cost:** Such a file is read up to three more times; not measured.
+- **Test:** `tests/unit/loading/test_exact_values.py::test_wrong_statistics_do_not_reach_a_part`
+- **Failed attempts:** None.
