@@ -4,6 +4,7 @@ Text may come from other members, so nothing here interprets markup or passes co
 """
 
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from typing import TYPE_CHECKING, Any
@@ -66,6 +67,19 @@ class Command(click.Command):
                 callback=_store_option,
             ),
         ]
+
+    def parse_args(self, context: click.Context, args: list[str]) -> list[str]:
+        """Refuse a repeated option of which click would silently use only the last value."""
+        _, _, parameters = self.make_parser(context).parse_args(list(args))
+        for option, count in Counter(parameters).items():
+            has_one_value = isinstance(option, click.Option) and not (
+                option.multiple or option.is_flag
+            )
+            if count > 1 and has_one_value:
+                raise click.UsageError(
+                    f"Option {option.opts[0]!r} can be given only once.", context
+                )
+        return super().parse_args(context, args)
 
 
 class Group(Command, click.Group):
