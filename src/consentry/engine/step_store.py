@@ -16,7 +16,7 @@ from consentry.engine.outgoing import Stream
 from consentry.model.saved_steps import StepPiece
 from consentry.runtime.priority import Priority
 
-_FORMAT_VERSION = 2  # Of the stripes, their keys and the ledger record
+_FORMAT_VERSION = 3  # Of the stripes, their keys and the ledger record
 _SEGMENT_BYTES = 4 << 20  # A multiple of a segment's alignment, so the copy has no padding
 
 

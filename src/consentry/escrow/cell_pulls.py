@@ -145,7 +145,12 @@ class CellPuller:
                     and is_unexpired(cells, now)
                     and has_derivation(cells, derivation)
                 ):
-                    columns = {(cells.derivation, n) for n in list_usable_columns(cells, terms)}
+                    names = list_usable_columns(cells, terms)
+                    columns = {
+                        (cells.derivation, column.name)
+                        for column in fragment.columns
+                        if column.name in names and cells.has_column(column)
+                    }
                     if not columns <= complete:
                         yield item
                     if cells.is_complete:

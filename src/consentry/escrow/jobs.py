@@ -82,6 +82,11 @@ class Jobs:
             _logger.warning("cannot reuse a step: %s", error, extra={"run_id": request.run_id})
             if isinstance(error, DamagedStepError):
                 self._resources.tasks.start(self._deletions.delete_steps(reuse.sources))
+        except RefusedError as error:
+            # A plan over saved steps evaluates the query's expressions in another order.
+            if reuse is None or not is_data_failure(error):
+                raise
+            _logger.warning("cannot reuse a step: %s", error, extra={"run_id": request.run_id})
         finally:
             if entry.contract.reuse is not None:  # For the pieces of a failed attempt
                 self._deletions.start_sweep()

@@ -182,7 +182,10 @@ class SavedSteps:
                 *(best.sources if best else ()),
                 *usable[start : start + _CANDIDATE_BATCH_SIZE],
             )
-            candidates = tuple(ReuseCandidate(item.step, item.parameters) for item in items)
+            candidates = tuple(
+                ReuseCandidate(item.step, item.parameters, item.owners == contract.owners)
+                for item in items
+            )
             request = ReuseRequest(contract.computation, contract.parameters, candidates)
             if (plan := await self._resources.engine.create_reuse_plan(request)) is not None:
                 reuse = Reuse(plan, request, items)
@@ -219,7 +222,7 @@ class SavedSteps:
             except InvalidContractError:  # That run is refused
                 continue
             candidates = [
-                ReuseCandidate(step, other.parameters)
+                ReuseCandidate(step, other.parameters, other.owners == contract.owners)
                 for step in plan.steps
                 if _Source(step.tables, other.owners, computation.snapshots, origins).is_usable(
                     contract, snapshots

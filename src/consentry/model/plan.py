@@ -295,6 +295,7 @@ class ReuseCandidate(Struct, frozen=True):
 
     step: Step
     parameters: tuple[Parameter, ...]
+    has_same_owner_order: bool = True  # That order is the row order of `alliance.<table>`
 
 
 class ReuseRequest(Struct, frozen=True):

@@ -5,7 +5,7 @@ import re
 from msgspec import Struct
 
 from consentry.model.encoding import compute_digest
-from consentry.model.plan import Fragment
+from consentry.model.plan import Column, Fragment
 from consentry.model.sql import quote_identifier
 
 ROW_INDEX_COLUMN = "file_row_number"  # DuckDB's name for the index of a row in its Parquet file
@@ -51,6 +51,12 @@ class CellSet(Struct, frozen=True, array_like=True):
     # Empty for the part's own rows. Otherwise the rows are its partial aggregates, and this is the
     # result of `find_derivation`, followed by a digest of the filter on that part.
     derivation: str = ""
+    # The columns with the types in which they were sent. A set without them is never used: it is
+    # from release 0.4.0, whose scans could lose rows.
+    typed_columns: tuple[Column, ...] = ()
+
+    def has_column(self, column: Column) -> bool:
+        return column.name in self.columns and column in self.typed_columns
 
 
 class StoredCellSet(Struct, frozen=True, array_like=True):
@@ -97,15 +103,6 @@ def has_derivation(cells: CellSet, derivation: str) -> bool:
 def has_parameter(sql: str) -> bool:
     """Return True if the value of `sql` may depend on a contract's parameters."""
     return _PARAMETER.search(sql) is not None
-
-
-def format_cell_filter(fragment: Fragment) -> str:
-    """Return a `count_sql` of the rows whose cells an owner selects for `fragment`.
-
-    Inferred NULL tests are left to the escrow. A part's selection is then more often complete.
-    """
-    are_null_tests = all(term.text.endswith(" IS NOT NULL") for term in fragment.inferred_terms)
-    return fragment.count_sql if are_null_tests else fragment.pruning_sql or fragment.count_sql
 
 
 def format_remaining_sql(fragment: Fragment) -> str:

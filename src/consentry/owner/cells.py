@@ -17,7 +17,6 @@ from consentry.model.retention import (
     ROWS_PER_SELECTED_ROW_MAX,
     RetentionTerm,
     find_derivation,
-    format_cell_filter,
     has_derivation,
 )
 from consentry.protocol.retaining import OwnerState, grant_cells, select_column_terms
@@ -76,7 +75,7 @@ def create_cell_release(
     }
     conditions = (j.condition_sql for j in plan.local_joins if j.target_fragment == fragment.name)
     cells = CellScan(
-        filter_sql=fragment.count_sql if derivation else format_cell_filter(fragment),
+        filter_sql=fragment.count_sql if derivation else fragment.pruning_sql or fragment.count_sql,
         condition_sql=next(conditions) if scan.key_filter and not request.keys else None,
         derivation=derivation,
         secret=resources.signer.derive_key(encode(("cells", attempt.escrow, fragment.table))),

@@ -3,7 +3,7 @@
 import re
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import get_args
 
@@ -34,6 +34,7 @@ from consentry.planner.rewrites import (
     omit_interval_normalizations,
 )
 from consentry.planner.statements import Statement, TableKey, create_statement
+from consentry.planner.unsaved_steps import inline_unsafe_steps
 from consentry.planner.validation import parse_select
 
 # In the text of a type without a SQL form. Arrow has neither, so a stored step would lose them.
@@ -70,7 +71,7 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
         queries.append(AnalyzedQuery(name, sql, statement, bound, root, removed_conjuncts))
     _check_steps_exist(request, queries)
     _check_step_types(queries)
-    return queries
+    return [replace(query, root=inline_unsafe_steps(query.root)) for query in queries]
 
 
 def find_column_usage(queries: Sequence[AnalyzedQuery]) -> tuple[ColumnUsage, ...]:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import InvalidRequestError
+from consentry.planner.determinism import find_nondeterministic_relations
 from consentry.planner.expressions import (
     NOT_DISTINCT,
     Expression,
@@ -70,7 +71,7 @@ class Descriptor(msgspec.Struct, frozen=True):
     outputs: tuple[Expression, ...] = ()
 
 
-def encode_descriptor(step: Relation | None) -> bytes:
+def encode_descriptor(step: Saved | None) -> bytes:
     """Describe the output of `step`. None gives a descriptor that matches nothing."""
     try:
         if step is not None:
@@ -78,6 +79,12 @@ def encode_descriptor(step: Relation | None) -> bytes:
             predicates = _normalize_predicates(block)
             _find_parameter_names([predicates, block.outputs])
             leaves = tuple(map(keys.get_key, block.leaves))
+            # Keys do not show whether equal relations are one, as they may be in a later query.
+            evaluations = list(
+                map(keys.get_key, find_nondeterministic_relations({step: len(step.names)}))
+            )
+            if len(set(evaluations)) < len(evaluations):
+                raise UnsupportedError("the step evaluates a nondeterministic relation twice")
             return encode(Descriptor(DESCRIPTOR_FORMAT_VERSION, leaves, predicates, block.outputs))
     except UnsupportedError:
         pass

@@ -121,13 +121,18 @@ def match_steps(
     planner: "Planner", request: ReuseRequest
 ) -> tuple[list[Draft], tuple[ReusedStep, ...]]:
     """Return the drafts, rewritten where a candidate serves them, and the steps that they read."""
-    matcher = StepMatcher(request.candidates, request.parameters, planner.demands, planner.merges)
+    outputs = {draft.root: len(draft.query.bound.columns) for draft in planner.drafts}
+    matcher = StepMatcher(
+        request.candidates, request.parameters, outputs, planner.demands, planner.merges
+    )
     drafts = []
     for draft, aggregated_draft in zip(planner.drafts, planner.aggregated_drafts, strict=True):
         reusing = replace(draft, root=matcher.rewrite(draft.root), is_generated=True)
         is_reusing = _find_stored_names([reusing]) & {step.name for step in matcher.reused_steps}
         is_usable = is_reusing and draft.can_be_generated and _can_generate_all(reusing)
         drafts.append(reusing if is_usable else aggregated_draft)
+    if matcher.has_repeated_evaluation():
+        return planner.aggregated_drafts, ()
     names = _find_stored_names(drafts)
     return drafts, tuple(step for step in matcher.reused_steps if step.name in names)
 

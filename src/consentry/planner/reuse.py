@@ -1,5 +1,6 @@
 """Replaces the parts of a query that a saved step already holds."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import accumulate, islice
@@ -18,6 +19,7 @@ from consentry.planner.blocks import (
     flatten_relation,
     is_block_operator,
 )
+from consentry.planner.determinism import find_nondeterministic_relations, find_positional_reads
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
     Expression,
@@ -32,7 +34,16 @@ from consentry.planner.expressions import (
 from consentry.planner.fragments import format_stored_column
 from consentry.planner.implication import Premises
 from consentry.planner.lineage import Demand
-from consentry.planner.relations import Filter, Join, Project, Relation, Saved, Stored
+from consentry.planner.relations import (
+    Filter,
+    Join,
+    Project,
+    Relation,
+    Saved,
+    Stored,
+    list_relations,
+    list_scans,
+)
 
 _ASSIGNMENT_COUNT_MAX = 120  # Orders of identical leaves that are tried, as in a 5-way self-join
 
@@ -44,6 +55,7 @@ class _Candidate:
     descriptor: Descriptor
     # Maps the name of each of its parameters to a key of `StepMatcher._values`.
     parameter_names: dict[str, str]
+    has_same_owner_order: bool
 
 
 class StepMatcher:
@@ -57,12 +69,17 @@ class StepMatcher:
         self,
         candidates: Sequence[ReuseCandidate],
         parameters: Sequence[Parameter],
+        outputs: Mapping[Relation, int],
         demands: Mapping[Relation, Demand],
         partial_merges: Mapping[Relation, Relation],
     ) -> None:
         self.reused_steps: list[ReusedStep] = []
         self._unfiltered_names: set[str] = set()  # Of `reused_steps`
         self._demands = demands
+        self._positional_reads = find_positional_reads(list(outputs), includes_groups=True)
+        self._nondeterministic = find_nondeterministic_relations(outputs)
+        # For each of those: the indexes of the candidates that hold an evaluation of it
+        self._evaluations: dict[Relation, set[int]] = defaultdict(set)
         self._leaf_keys = LeafKeys()
         self._matched: dict[Relation, Relation] = {}
         # Only aggregates leave the owners there, so no step may supply the rows below.
@@ -80,7 +97,13 @@ class StepMatcher:
             descriptor = decode_descriptor(candidate.step.descriptor)
             if descriptor.leaves:
                 self._candidates.append(
-                    _Candidate(index, candidate.step.columns, descriptor, names)
+                    _Candidate(
+                        index,
+                        candidate.step.columns,
+                        descriptor,
+                        names,
+                        candidate.has_same_owner_order,
+                    )
                 )
         self._candidates.sort(key=lambda candidate: -len(candidate.descriptor.leaves))
 
@@ -90,6 +113,13 @@ class StepMatcher:
                 relation
             )
         return self._matched[relation]
+
+    def has_repeated_evaluation(self) -> bool:
+        """Return whether the rewrites read two evaluations of a nondeterministic relation."""
+        return any(
+            len(indexes) > 1 or relation in self._descended
+            for relation, indexes in self._evaluations.items()
+        )
 
     def _is_whole_step(self, relation: Relation) -> bool:
         """Return whether `relation` has all rows of a candidate, and only columns of it."""
@@ -158,6 +188,8 @@ class StepMatcher:
         self, block: Block, candidate: _Candidate, assignment: Sequence[int]
     ) -> Block:
         """Replace `block.leaves[assignment[i]]`, for every `i`, by the candidate's leaf `i`."""
+        replaced = [block.leaves[index] for index in assignment]
+        self._check_row_order(replaced, candidate)
         offsets = [0, *accumulate(len(leaf.types) for leaf in block.leaves)]
         covered = [i for leaf in assignment for i in range(offsets[leaf], offsets[leaf + 1])]
         remaining = sorted(set(range(block.width)) - set(covered))
@@ -197,12 +229,21 @@ class StepMatcher:
         read = list(dict.fromkeys(read))
         columns = dict(enumerate(candidate.columns, block.width))
         stored = self._add_reused_step(candidate.index, columns, read, filters)
+        for relation in self._nondeterministic.intersection(list_relations(replaced)):
+            self._evaluations[relation].add(candidate.index)
         leaves = (*(leaf for i, leaf in enumerate(block.leaves) if i not in assignment), stored)
         predicates, owner_predicates, outputs = (
             tuple(renumber_columns(item, [*remaining, *read].index) for item in items)
             for items in groups
         )
         return Block(leaves, predicates, owner_predicates, outputs)
+
+    def _check_row_order(self, leaves: Sequence[Relation], candidate: _Candidate) -> None:
+        if not self._positional_reads.isdisjoint(leaves):
+            raise UnsupportedError("the step may not have its rows in table order")
+        unions = (scan for scan in list_scans(*leaves) if scan.table.owner is None)
+        if not candidate.has_same_owner_order and not self._positional_reads.isdisjoint(unions):
+            raise UnsupportedError("the step depends on the order of the owners")
 
     def _add_reused_step(
         self,

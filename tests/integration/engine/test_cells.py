@@ -122,6 +122,25 @@ def test_loaded_rows_equal_a_fresh_scan_whatever_is_retained(escrow, seed):
     assert any(stored.cells.is_complete for _, stored in escrow.retained)
 
 
+def test_cells_of_another_type_are_sent_again_and_stay_usable(escrow):
+    for is_retained in (False, True):
+        for column in (Column("score", "INTEGER"), Column("score", "BIGINT")):
+            scan = escrow.create_scan(["score"], "id >= 0", columns=(column,))
+            scan = replace(scan, table_columns=(Column("id", "BIGINT"), column))
+            rows, byte_count = escrow.load_rows(scan)
+            assert rows == read_scan(replace(scan, cells=None))
+            assert (byte_count < 300) == is_retained
+
+
+def test_cells_without_types_are_not_used(escrow):
+    expected, _ = escrow.load_rows(escrow.create_scan(["score"], "id >= 0"))
+    ((object_id, stored),) = escrow.retained
+    escrow.retained = [(object_id, replace(stored, cells=replace(stored.cells, typed_columns=())))]
+    rows, byte_count = escrow.load_rows(escrow.create_scan(["score"], "id >= 0"))
+    assert rows == expected
+    assert byte_count > ROW_COUNT // 2
+
+
 def test_part_is_not_read_if_its_bounds_prove_the_filter(escrow, monkeypatch):
     expected, _ = escrow.load_rows(escrow.create_scan(["id", "reference"], "id >= 0"))
     monkeypatch.setattr("consentry.engine.worker.cell_scans.open_source", None)

@@ -11,6 +11,7 @@ import pytest
 
 import consentry
 from consentry.devtools.alliance import LocalAlliance
+from tests.integration.consent.helpers import wait_until
 from tests.integration.formats.stored_alliance import (
     HELD_BANK,
     RETAINING_CONTRACT,
@@ -46,9 +47,13 @@ def stored_alliance(tmp_path_factory):
         yield alliance
 
 
-def test_holdings_are_listed(stored_alliance):
-    holdings = stored_alliance.connect(BANK, "officer").list_holdings()
-    assert {holding.kind for holding in holdings} == {"result", "intermediate", "retained_input"}
+def test_saved_step_is_deleted_and_other_holdings_are_listed(stored_alliance):
+    auditor, officer = (stored_alliance.connect(BANK, role) for role in ("auditor", "officer"))
+    expected = {"result", "retained_input"}
+    wait_until(lambda: {holding.kind for holding in officer.list_holdings()} == expected)
+    runs = stored_alliance.connect(BANK).list_runs()
+    *_, contract_id = (run.contract_id for run in runs if run.status.title == "Payments")
+    wait_until(lambda: list(auditor.iter_audit_records(kind="deletion", contract_id=contract_id)))
 
 
 def test_stored_results_are_delivered(stored_alliance):

@@ -21,7 +21,18 @@ def select_cells(scan, attempt, slices, random):
     cells, part_ids = scan.cells, [part.blob_id for part in scan.parts]
     indexes = {item.part_id: index for index, item in reversed(cells.retained.items())}
     new_sets = tuple(
-        CellSet(term_id, cells.contract_id, part_id, b"", expires_at, nonce, (name,), True)
+        CellSet(
+            term_id,
+            cells.contract_id,
+            part_id,
+            b"",
+            expires_at,
+            nonce,
+            (name,),
+            True,
+            "",
+            scan.fragment.columns,
+        )
         for part_id in part_ids
         if part_id not in indexes
         for name, (term_id, expires_at) in cells.fills.items()

@@ -120,7 +120,7 @@ class _PartScan:
         columns = self._scan.fragment.columns
         for set_index, item, rows in self._iter_retained_sets():
             # Two evaluations order their groups differently, so the columns of one set serve alone.
-            if {column.name for column in columns} == set(item.columns):
+            if len(columns) == len(item.columns) and all(map(item.has_column, columns)):
                 keys = (SetKey(set_index, self._derive_key(item, column)) for column in columns)
                 return [
                     PartCells(encode_rows(rows), [], [ColumnCells([k], {}, None) for k in keys])
@@ -160,7 +160,7 @@ class _PartScan:
         complete_columns = set()
         for set_index, item, rows in () if self._derivation else self._iter_retained_sets():
             for column in columns:
-                if column.name in item.columns and missing[column] & rows:
+                if item.has_column(column) and missing[column] & rows:
                     missing[column] &= ~rows
                     sources[column].append(SetKey(set_index, self._derive_key(item, column)))
                     complete_columns |= {column} if item.is_complete else set()
@@ -204,6 +204,7 @@ class _PartScan:
                 tuple(column.name for column in columns),
                 rows.bit_count() == row_count,
                 self._derivation,
+                tuple(columns),
             )
             targets |= {c: SetKey(len(new_sets), self._derive_key(item, c)) for c in columns}
             new_sets.append(item)

@@ -31,6 +31,10 @@ class KeyRoute(NamedTuple):
     trace: Trace | None = None
 
     @property
+    def is_usable(self) -> bool:
+        return self.trace is None or self.trace.is_usable
+
+    @property
     def key_names(self) -> list[str]:
         """The entries of `share_join_keys` that declare this route."""
         names = (_spell_column(key, column)[0] for key in self.sources for column in key.columns)
@@ -77,7 +81,12 @@ def choose_routes(plan: Plan, reads: FragmentReads, key_names: Sequence[str]) ->
 
 
 def add_key_flows(plan: Plan, routes: Sequence[KeyRoute], format_scan: ScanFormatter) -> Plan:
-    flows = tuple(flow for route in routes for flow in _iter_flows(plan, route, format_scan))
+    flows = tuple(
+        flow
+        for route in routes
+        if route.is_usable
+        for flow in _iter_flows(plan, route, format_scan)
+    )
     shared = {
         (source.owner, source.table, flow.source_column.name)
         for flow in flows

@@ -1,7 +1,7 @@
 """Relates a plan's fragments to the scans that read them."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from consentry.model.plan import JOIN_KEYS_RELATION, Column, Fragment, Plan
@@ -68,9 +68,11 @@ class Match(NamedTuple):
 
 class FragmentReads:
     def __init__(
-        self, plan: Plan, roots: Sequence[Relation], fragment_names: Mapping[Scan, str]
+        self, plan: Plan, outputs: Mapping[Relation, int], fragment_names: Mapping[Scan, str]
     ) -> None:
-        self.roots = roots
+        """`outputs` holds each statement with its column count."""
+        self.outputs = outputs
+        self.roots = roots = list(outputs)
         self.restrictions = Restrictions(roots)
         self.fragments = {scan: plan.get_fragment(name) for scan, name in fragment_names.items()}
         self.scans: dict[str, list[Scan]] = defaultdict(list)

@@ -28,7 +28,7 @@ def reduce_fragments(
     format_scan: ScanFormatter,
 ) -> Plan:
     """`outputs` holds each query with its column count. `checks` are those of a group guard."""
-    roots = [*outputs, *checks]
+    roots = {**outputs, **{check: len(check.types) for check in checks}}
     reads = FragmentReads(plan, roots, {s: get_fragment_name(s) for s in list_scans(*roots)})
     routes = (
         choose_routes(plan, reads, request.shared_join_keys) if request.shared_join_keys else []
@@ -57,7 +57,7 @@ def _suggest_keys(plan: Plan, reads: FragmentReads) -> tuple[KeySuggestion, ...]
         is_selective = reads.estimate_selectivity(source) > reads.estimate_selectivity(target)
         # A range says little about which side is the short list that may be disclosed.
         is_lookup = is_selective and any(map(names_values, route.sources[0].scan.filters))
-        if (route.trace or is_lookup) and target.name not in local_targets:
+        if route.is_usable and (route.trace or is_lookup) and target.name not in local_targets:
             suggestion = KeySuggestion(tuple(route.key_names), target.name, route.target.text)
             suggestions.setdefault(target.name, suggestion)
     return tuple(suggestions.values())

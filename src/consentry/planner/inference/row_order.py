@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from consentry.planner.determinism import SELECTING_AGGREGATES
 from consentry.planner.expressions import (
     CallClause,
     Expression,
@@ -20,10 +21,6 @@ from consentry.planner.relations import (
     list_relations,
 )
 
-# These return one of several equal values, which only an exact type makes indistinguishable.
-_SELECTING_AGGREGATES = frozenset(
-    "min max median quantile quantile_cont quantile_disc".split()  # noqa: SIM905
-)
 _COMMUTATIVE_AGGREGATES = SUMMARIZING_AGGREGATES | {"bool_and", "bool_or", "bit_and", "bit_or"}
 
 
@@ -61,5 +58,5 @@ def _ignores_order(call: Expression) -> bool:
         return call.kind == "clause" or not get_column_indexes(call)
     arguments = call.children[CallClause.ARGUMENTS].children
     return call.name in _COMMUTATIVE_AGGREGATES or (
-        call.name in _SELECTING_AGGREGATES and has_exact_equality(arguments[0].type)
+        call.name in SELECTING_AGGREGATES and has_exact_equality(arguments[0].type)
     )

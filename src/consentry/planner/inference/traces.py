@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from consentry.model.plan import Fragment
+from consentry.planner.determinism import find_nondeterministic_relations
 from consentry.planner.expression_sql import has_sql_form
 from consentry.planner.expressions import Expression, combine_predicates, get_column_indexes
 from consentry.planner.inference.memberships import KeySource, trace_values
@@ -16,6 +17,7 @@ from consentry.planner.inference.ranges import ignore_failed_bounds
 from consentry.planner.inference.reads import FragmentReads, Key, guard_key, names_values
 from consentry.planner.relation_sql import can_format_relation
 from consentry.planner.relations import (
+    Aggregate,
     Filter,
     Join,
     Project,
@@ -23,10 +25,12 @@ from consentry.planner.relations import (
     Relation,
     Scan,
     SetOperation,
+    Unnest,
     WorkingTable,
     list_relations,
     list_scans,
 )
+from consentry.planner.stages.recursions import has_bounded_counter
 
 
 class Trace(NamedTuple):
@@ -34,6 +38,9 @@ class Trace(NamedTuple):
     sources: tuple[Key, ...]  # The frontier consists of their values, and of constants
     frontier: Relation  # One column, over the rows released so far
     start: Expression | None  # Selects the rows that matter whatever their key
+    # False if the frontier could differ from that of the final job, or not end on partial rows.
+    # The fragment is then released whole.
+    is_usable: bool
 
 
 class _Frontier(NamedTuple):
@@ -82,7 +89,30 @@ class _Tracer:
         sources = tuple(dict.fromkeys(key for item in self._frontiers for key in item.sources))
         start = combine_predicates("OR", self._starts) if self._starts else None
         is_valid = can_format_relation(frontier, 1) and (start is None or has_sql_form(start))
-        return Trace(self._target, sources, frontier, start) if is_valid else None
+        is_usable = self._is_repeatable(frontier)
+        return Trace(self._target, sources, frontier, start, is_usable) if is_valid else None
+
+    def _is_repeatable(self, frontier: Relation) -> bool:
+        relations = list_relations([frontier])
+        return find_nondeterministic_relations(self._reads.outputs).isdisjoint(relations) and all(
+            has_bounded_counter(item) or all(map(self._is_monotonic, list_relations([item])))
+            for item in relations
+            if isinstance(item, Recursion)
+        )
+
+    def _is_monotonic(self, relation: Relation) -> bool:
+        """Return whether fewer rows of the target can only remove rows from `relation`."""
+        inputs = relation.inputs
+        match relation:
+            case Project() | Filter() | Unnest() | Recursion() | Aggregate(is_distinct=True):
+                return True
+            case Join(kind="INNER" | "SEMI", is_asof=False):
+                return True
+            case SetOperation(keyword="UNION" | "UNION ALL"):
+                return True
+            case Join(kind="LEFT" | "ANTI" | "MARK" | "SINGLE"):
+                inputs = inputs[1:]
+        return all(self._reads.fragments[s] != self._target.fragment for s in list_scans(*inputs))
 
     def _add_start(self, scan: Scan, indexes: set[int]) -> bool:
         terms = [

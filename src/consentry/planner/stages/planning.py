@@ -25,6 +25,7 @@ from consentry.model.stages import (
     format_fragment_hash,
 )
 from consentry.planner.database import format_identifier
+from consentry.planner.determinism import find_positional_reads
 from consentry.planner.expression_sql import has_sql_form
 from consentry.planner.expressions import (
     Expression,
@@ -195,6 +196,8 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     fragments, steps = plan.fragments, {step.name: step for step in plan.steps}
     root = simplify_row_counts(Relation(tuple(statements)))
     root = sources.replace_scans(root, keeps_steps=True)
+    positional_reads = find_positional_reads(root.inputs, includes_groups=False)
+    positional_names = [item.name for item in positional_reads if isinstance(item, Stored)]
     reused = list_reused_relations(root, reused_steps)
     sizes = {item.step.name: request.step_sizes[item.step.candidate_index] for item in reused}
     row_counts = {name: size.row_count for name, size in sizes.items()}
@@ -204,6 +207,8 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     )
     facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in fragments}
     facts |= {name: describe_step(size) for name, size in sizes.items()}
+    # One task reads such a fragment whole, as it does a small one.
+    facts |= {name: replace(facts[name], byte_count=0) for name in positional_names}
     placement = PlacementSearch(root, facts, estimator, request.bucket_count).find_placement()
     choices = placement.exchanges.choices
     layouts = tuple(sources.create_layout(f, choices.get(f.name, _NO_HASH)) for f in fragments)

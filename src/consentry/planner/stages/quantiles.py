@@ -170,8 +170,11 @@ def _interpolate(
     weight = create_generated("DOUBLE", "({} - floor({}))", position, position)
     special_case = create_list_clause("", ())
     if quantile.type in ("FLOAT", "DOUBLE"):  # `fill` skips infinite values and NaN
-        template = "WHEN NOT isfinite({}) OR NOT isfinite({}) THEN {} + {} "
-        special_case = create_generated("", template, low, high, low, high)
+        value = create_generated(quantile.type, "{} + {}", low, high)
+        if quantile.type == "FLOAT":  # DuckDB adds a fraction of the difference to `low`
+            value = create_generated(quantile.type, "{} + ({} - {})", low, high, low)
+        template = "WHEN NOT isfinite({}) OR NOT isfinite({}) THEN {} "
+        special_case = create_generated("", template, low, high, value)
     operands = weight, low, special_case, low, high, weight
     return create_generated(quantile.type, _INTERPOLATION_TEMPLATE, *operands)
 

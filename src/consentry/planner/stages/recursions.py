@@ -7,7 +7,13 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
-from consentry.planner.expressions import INTEGER_TYPES, Expression, is_comparison, split_terms
+from consentry.planner.expressions import (
+    INTEGER_TYPES,
+    Expression,
+    is_comparison,
+    iter_subexpressions,
+    split_terms,
+)
 from consentry.planner.relations import (
     Aggregate,
     Filter,
@@ -45,7 +51,8 @@ def unroll_recursion(recursion: Recursion, integers: Mapping[str, int]) -> Relat
     steps = _list_steps(term, recursion.cte_index)
     if steps is None or recursion.keyword is None or level.types != term.types:
         return recursion
-    if (iteration_count := _count_iterations(level, steps, integers)) > ITERATION_COUNT_MAX:
+    iteration_count = _count_iterations(level, steps, integers)
+    if iteration_count is None or iteration_count > ITERATION_COUNT_MAX:
         return recursion
     levels = []
     for index in range(iteration_count + 1):
@@ -56,6 +63,20 @@ def unroll_recursion(recursion: Recursion, integers: Mapping[str, int]) -> Relat
             level = Aggregate((level,), level.columns, ())
         levels.append(level)
     return SetOperation(tuple(levels), "UNION ALL") if iteration_count else level
+
+
+def has_bounded_counter(recursion: Recursion) -> bool:
+    """Return whether a counter ends `recursion` for any rows and any values of parameters."""
+    anchor, term = recursion.inputs
+    if (steps := _list_steps(term, recursion.cte_index)) is None:
+        return False
+    predicates = (
+        predicate
+        for operator, _ in steps
+        for predicate in getattr(operator, "predicates", getattr(operator, "conditions", ()))
+    )
+    names = (part.name for part in iter_subexpressions(*predicates) if part.kind == "parameter")
+    return _count_iterations(anchor, steps, dict.fromkeys(names, 0)) is not None
 
 
 def _list_steps(relation: Relation, cte_index: int) -> list[_Step] | None:
@@ -79,8 +100,10 @@ def _list_steps(relation: Relation, cte_index: int) -> list[_Step] | None:
     return steps or None
 
 
-def _count_iterations(anchor: Relation, steps: list[_Step], integers: Mapping[str, int]) -> int:
-    """Return how many iterations can output a row, or more than `ITERATION_COUNT_MAX`."""
+def _count_iterations(
+    anchor: Relation, steps: list[_Step], integers: Mapping[str, int]
+) -> int | None:
+    """Return how many iterations can output a row, or None if no counter bounds them."""
     counters = {index: _Counter(index, 0) for index in range(len(anchor.types))}
     maximums = []  # (column index, the largest value of the working table that a predicate accepts)
     for operator, input_index in steps:
@@ -101,12 +124,12 @@ def _count_iterations(anchor: Relation, steps: list[_Step], integers: Mapping[st
                 if counter and (bound := _get_integer(larger, integers)) is not None:
                     maximum = bound - counter.offset - ("=" not in term.name)
                     maximums.append((counter.column_index, maximum))
-    counts = [ITERATION_COUNT_MAX + 1]
+    counts = []
     for index, maximum in maximums:
         start, counter = _find_constant(anchor, index, integers), counters.get(index)
         if start is not None and counter and counter.column_index == index and counter.offset > 0:
             counts.append(max((maximum - start) // counter.offset + 1, 0))
-    return min(counts)
+    return min(counts, default=None)
 
 
 def _find_counter(
