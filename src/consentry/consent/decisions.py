@@ -7,12 +7,13 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.consent.contracts import SignedContract
+from consentry.consent.endorsements import get_endorsement_prefix, list_endorsements
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
 from consentry.model.consent import Scope, get_origin_id
-from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract
+from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import UnavailableError
 from consentry.model.records import (
@@ -32,7 +33,13 @@ from consentry.model.records import (
 )
 from consentry.model.retention import RetentionTerm
 from consentry.policy.document import Policy
-from consentry.policy.evaluation import Evaluation, evaluate_contract, evaluate_review
+from consentry.policy.evaluation import (
+    EVALUATION_VERSION,
+    Evaluation,
+    add_officer_conditions,
+    evaluate_contract,
+    evaluate_review,
+)
 from consentry.policy.retention import iter_terms
 from consentry.protocol.approving import check_approved, get_coverage_end, renew_approval
 
@@ -46,6 +53,12 @@ def get_decision_prefix(contract_id: str) -> str:
 
 def get_origin_key(origin_id: str) -> str:
     return f"origin/{origin_id}"
+
+
+def is_evaluated(decision: DecisionRecord, policy_version: int) -> bool:
+    """Return whether this release's checks made `decision`, under at least `policy_version`."""
+    is_current = decision.evaluation_version >= EVALUATION_VERSION
+    return is_current and decision.policy_version >= policy_version
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +83,8 @@ class Decisions:
         """Evaluate the contract. With `is_by_officer`, a `review` outcome is an approval."""
         member = self._resources.member
         decision_prefix = get_decision_prefix(entry.contract_id)
+        endorsement_prefix = get_endorsement_prefix(entry.contract_id)
+        own_prefixes = [decision_prefix, endorsement_prefix]
         while True:
             # The scopes depend on the evaluation, so the read confirms the policy afterwards.
             known = self._policies.get_known_policy()
@@ -82,7 +97,7 @@ class Decisions:
             tables = entry.contract.get_tables(member) if known.policy.retained_inputs else []
             retention_prefixes = [get_scope_prefix(Scope("retention", name)) for name in tables]
             records = await self._resources.ledger.read_last(
-                [POLICY_PREFIX, VOID_PREFIX, decision_prefix, *prefixes, *retention_prefixes]
+                [POLICY_PREFIX, VOID_PREFIX, *own_prefixes, *prefixes, *retention_prefixes]
             )
             if self._policies.get_known_policy(records.get(POLICY_PREFIX)) is known:
                 break
@@ -90,6 +105,12 @@ class Decisions:
             get_generation(scope, records.get(prefix))
             for scope, prefix in zip(scopes, prefixes, strict=True)
         ]
+        if endorsement_prefix in records:
+            endorsed = [item for item, _ in states if item.scope.kind != "rule"]
+            for item in await list_endorsements(self._resources, entry.contract_id, endorsed):
+                evaluation = add_officer_conditions(
+                    entry.contract, member, evaluation, item.conditions
+                )
         generations = {
             table: current.generation
             for table, prefix in zip(tables, retention_prefixes, strict=True)
@@ -117,6 +138,7 @@ class Decisions:
             escrows=evaluation.escrows,
             scopes=tuple(generation for generation, _ in states),
             void_number=get_sequence_number(get_next_void_key(void)),
+            evaluation_version=EVALUATION_VERSION,
             retention=tuple(terms),
         )
         return Assessment(
@@ -214,16 +236,13 @@ class Decisions:
         if record is None:
             # Retryable, because a decided record is appended in the background.
             raise UnavailableError(f"{member} has not approved contract {entry.contract_id}")
-        # No record says which column uses or which release's checks a decision saw. So added uses,
-        # and a contract of an earlier format, are evaluated each time.
-        is_outdated = (
-            contract is not entry.contract or contract.format_version < CONTRACT_FORMAT_VERSION
-        )
+        # No record says which column uses a decision saw, so added uses are evaluated each time.
+        is_outdated = contract is not entry.contract
         entry = SignedContract(entry.contract_id, contract, entry.signed)
         while True:
             decision = decode(record.value, DecisionRecord)
             check_approved(member, decision)
-            if decision.policy_version >= policy_version and not is_outdated:
+            if is_evaluated(decision, policy_version) and not is_outdated:
                 return decision
             proposal = await self._reevaluate(entry, decision)
             if is_outdated and proposal == decision:

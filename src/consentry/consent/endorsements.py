@@ -8,6 +8,10 @@ from consentry.model.records import AUDIT_TOPIC, EndorsementRecord, ScopeGenerat
 from consentry.protocol.approving import is_endorsement_current
 
 
+def get_endorsement_prefix(contract_id: str) -> str:
+    return f"endorsement/{contract_id}/"
+
+
 async def list_endorsements(
     resources: Resources, contract_id: str, scopes: Sequence[ScopeGeneration]
 ) -> list[EndorsementRecord]:

@@ -24,6 +24,7 @@ from consentry.model.description import describe_flows, describe_terms, summariz
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
     ConflictError,
+    InvalidContractError,
     NotFoundError,
     PermissionDeniedError,
     RefusalReason,
@@ -41,6 +42,7 @@ from consentry.model.records import (
 )
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import ContractInfo
+from consentry.policy.evaluation import find_unevaluated_condition
 from consentry.policy.preconditions import check_preconditions
 from consentry.protocol.approving import (
     check_approved,
@@ -155,12 +157,17 @@ class Reviews:
             if not check_result.is_recorded:
                 endorsements = await self._endorse(contract_id, user, conditions, decision.scopes)
                 officers = tuple(dict.fromkeys(item.user for item in endorsements))
-                if len(officers) < check_result.required_officers:
+                if len(officers) >= check_result.required_officers:
+                    for endorsement in endorsements:
+                        added = endorsement.conditions.cover_all_tables(entry.contract.computation)
+                        decision = replace(decision, conditions=decision.conditions.merge(added))
+                    proposal = replace(decision, officers=officers, message="")
+                elif conditions != Conditions() and (
+                    rival := await self._find_rule_approval(entry)
+                ):
+                    proposal = rival
+                else:
                     return await self._describe(contract_id)
-                for endorsement in endorsements:
-                    merged = decision.conditions.merge(endorsement.conditions)
-                    decision = replace(decision, conditions=merged)
-                proposal = replace(decision, officers=officers, message="")
                 decision = await self._decide(entry, proposal)
 
             if not decision.is_approved:
@@ -209,6 +216,8 @@ class Reviews:
         check_expiry(resources.environment, contract.expires_at)
         await resources.hold.check_contract(contract.requester, contract)
         await check_conditions(resources, contract, conditions)
+        if message := find_unevaluated_condition(contract, member, conditions):
+            raise InvalidContractError(message)
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
         if assessment.decision is not None:
             return CheckResult(assessment.decision, is_recorded=True)
@@ -218,6 +227,12 @@ class Reviews:
         return CheckResult(
             assessment.proposal, required_officers=assessment.policy.required_officers
         )
+
+    async def _find_rule_approval(self, entry: SignedContract) -> DecisionRecord | None:
+        """A node that has not read the latest endorsement may be recording the same approval."""
+        assessment = await self._decisions.assess_contract(entry)
+        is_approved = assessment.proposal.is_approved and assessment.revoked_scope is None
+        return assessment.proposal if is_approved else None
 
     async def _check_rejection(self, user: User, contract_id: str, reason: str) -> CheckResult:
         entry = await self._get_reviewable_contract(contract_id)

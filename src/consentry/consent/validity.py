@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.decisions import Decisions, get_decision_prefix, get_origin_key
+from consentry.consent.decisions import Decisions, get_decision_prefix, get_origin_key, is_evaluated
 from consentry.consent.policies import Policies, PolicyVersion
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Ledger
@@ -93,7 +93,7 @@ class Validity:
     ) -> DecisionRecord:
         """Like `preview_renewal` under `current`, unless `approval` was decided under it."""
         current = current or await self._policies.get_policy()
-        if approval.policy_version >= current.version:
+        if is_evaluated(approval, current.version):
             return approval
         entry = await self._contracts.get_contract(contract_id)
         return await self.preview_renewal(entry.contract, approval, current.policy)

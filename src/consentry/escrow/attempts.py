@@ -36,9 +36,17 @@ class Execution:
 
     @property
     def conditions(self) -> Conditions:
-        contract = self.entry.contract
-        added = (self.held.permits[approver].conditions for approver in contract.approvers)
-        return reduce(Conditions.merge, added, contract.conditions)
+        """Those who get the result come last, so that their SQL reads no refused result."""
+        contract, parts = self.entry.contract, []
+        for approver in sorted(
+            contract.approvers,
+            key=lambda name: (name == contract.requester, name in contract.recipient_members),
+        ):
+            added = self.held.permits[approver].conditions
+            is_owner = bool(contract.get_fragments(approver))
+            parts.append(added if is_owner else added.cover_all_tables(contract.computation))
+        parts.append(contract.conditions.cover_all_tables(contract.computation))
+        return reduce(Conditions.merge, parts)
 
     @property
     def snapshots(self) -> Snapshots:

@@ -10,6 +10,10 @@ from consentry.model.plan import Parameter, PlanRequest
 # Version 2 added key flows. Version 3 has no planner version, and no SQL in its flows.
 CONTRACT_FORMAT_VERSION = 3
 
+# Like `MIN_GROUP_SIZE_PARAMETER`, the escrow binds these to the conditions of the same name.
+MIN_RESULT_GROUP_SIZE_PARAMETER = "_min_result_group_size"
+STRICT_GROUPS_PARAMETER = "_strict_groups"
+
 
 class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     max_result_rows: int | None = None
@@ -17,6 +21,9 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
     post: tuple[str, ...] = ()  # SQL over the relation `result`
     strict_groups: bool = False  # A rule's approval adds this to `min_group_size`
+    # Under a `GroupGuard`, a `min_group_size` that no owner's policy sets. It also covers the
+    # tables that the guard does not list. Only a node sets it.
+    min_result_group_size: int = 1
 
     @property
     def allows_single_values(self) -> bool:
@@ -32,7 +39,15 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
             tuple(dict.fromkeys(self.pre + other.pre)),
             tuple(dict.fromkeys(self.post + other.post)),
             self.strict_groups or other.strict_groups,
+            max(self.min_result_group_size, other.min_result_group_size),
         )
+
+    def cover_all_tables(self, computation: PlanRequest) -> "Conditions":
+        """Return these conditions with a `min_group_size` that no `GroupGuard` narrows."""
+        guard, tables = computation.group_guard, computation.tables
+        if guard is None or all((item.owner, item.table) in guard.tables for item in tables):
+            return self
+        return self.merge(Conditions(min_result_group_size=self.min_group_size or 1))
 
     def implies(self, other: "Conditions") -> bool:
         """Return whether every result that meets these output conditions also meets `other`."""
@@ -41,6 +56,7 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
             merged.max_result_rows == self.max_result_rows
             and merged.min_group_size == self.min_group_size
             and merged.strict_groups == self.strict_groups
+            and merged.min_result_group_size == self.min_result_group_size
             and set(other.post) <= set(self.post)
         )
 

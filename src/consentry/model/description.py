@@ -3,6 +3,7 @@
 import datetime
 import re
 from collections.abc import Iterable, Iterator
+from decimal import Decimal
 from typing import Any
 
 from consentry.model.contract import Contract
@@ -84,7 +85,7 @@ def describe_fragment_failure(fragment: Fragment, owner: str) -> str:
 
 
 def format_literal(value: Any) -> str:
-    """Return a parameter value as an SQL literal, for display only."""
+    """Return a parameter value as an SQL literal of its type, for display only."""
     match value:
         case None:
             return "NULL"
@@ -95,8 +96,12 @@ def format_literal(value: Any) -> str:
         case str():
             text = "".join(char if char.isprintable() else ascii(char)[1:-1] for char in value)
             return "'" + text.replace("'", "''") + "'"
+        case float():
+            return f"DOUBLE '{value}'"
+        case Decimal():  # With an exponent, it would be a DOUBLE
+            return f"{value:f}"
         case datetime.datetime():
-            return f"TIMESTAMP '{value}'"
+            return f"{'TIMESTAMPTZ' if value.tzinfo else 'TIMESTAMP'} '{value}'"
         case datetime.date():
             return f"DATE '{value}'"
     return str(value)

@@ -156,6 +156,7 @@ class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     escrows: tuple[str, ...] = ()
     scopes: tuple[ScopeGeneration, ...] = ()
     void_number: int = 0  # The number of the `void/` record that would void this approval
+    evaluation_version: int = 0  # The `EVALUATION_VERSION` of the release that decided
     retention: tuple[RetentionTerm, ...] = ()
 
 

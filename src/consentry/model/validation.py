@@ -97,6 +97,8 @@ def check_conditions(path: str, conditions: Conditions) -> None:
     """Check the limits. The CEL compiler and the planner check the expressions themselves."""
     check_range(f"{path}.max_result_rows", conditions.max_result_rows)
     check_range(f"{path}.min_group_size", conditions.min_group_size)
+    if conditions.min_result_group_size != 1:
+        raise InvalidRequestError(f"{path}.min_result_group_size: is read-only; set min_group_size")
     _check_expressions(f"{path}.pre", conditions.pre)
     _check_expressions(f"{path}.post", conditions.post)
 

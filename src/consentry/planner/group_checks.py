@@ -5,10 +5,11 @@ result. Each returns one row: the smallest size, the smallest size under `strict
 greatest number of times that a join repeats a summed or counted value. NULL passes.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
+from consentry.model.contract import MIN_RESULT_GROUP_SIZE_PARAMETER, STRICT_GROUPS_PARAMETER
 from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
 from consentry.model.sql import quote_literal
 from consentry.planner.column_origins import is_correlation_key
@@ -53,6 +54,8 @@ from consentry.planner.separate_sums import separate_sums
 CHECK_COLUMN_NAMES = ("size", "strict_size", "repetition_count")
 
 _THRESHOLD = f"CAST(${MIN_GROUP_SIZE_PARAMETER} AS BIGINT)"
+_RESULT_THRESHOLD = f"CAST(${MIN_RESULT_GROUP_SIZE_PARAMETER} AS BIGINT)"
+_IS_STRICT = f"CAST(${STRICT_GROUPS_PARAMETER} AS BOOLEAN)"
 _ZERO = create_generated(SIZE_TYPE, "0")
 FAILING_CHECK: Relation = Values((), (SIZE_TYPE,) * 3, ((_ZERO,) * 3,))
 
@@ -64,7 +67,7 @@ def create_group_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
     """Return the checks of the query `root`, which share its scans."""
     with suppress(UnsupportedError):
         form = analyze_form(root, guard.tables)
-        if any(map(form.is_guarded, form.scans)):
+        if guard.omits_small_groups or any(map(form.is_guarded, form.scans)):
             return [_create_form_check(form, guard)]
     return _create_general_checks(root, guard)
 
@@ -72,8 +75,6 @@ def create_group_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
 def omit_small_groups(root: Relation, guard: GroupGuard) -> Relation:
     """Return `root` without the groups that fail. Raises `UnsupportedError` for an unsafe form."""
     form = analyze_form(root, guard.tables)
-    if not any(map(form.is_guarded, form.scans)):
-        raise UnsupportedError("it reads no table that has a min_group_size")
     groups = _measure_form(form, guard)
     kept = _drop_groups(groups, len(form.keys), _test_group(groups))
     visible = Project((kept,), kept.columns[: len(form.aggregate.types)])
@@ -196,7 +197,7 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
     """Return the grouping of `form`, followed by the columns `CHECK_COLUMN_NAMES`."""
     rows = form.rows
     arguments: dict[Scan, list[Expression]] = {s: [] for s in rows.scans if form.is_guarded(s)}
-    for argument in form.summed_arguments:
+    for argument in form.summed_arguments if arguments else ():
         arguments.setdefault(rows.find_origins(argument)[0].scan, []).append(argument)
     # Repeating one row would show whether its value is NULL. A join shows that for its own keys.
     counted_scans = {
@@ -218,6 +219,10 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
             row_id = rows.find_column(scan, ROW_ID_COLUMN.name)
             template = "count({}) OVER (PARTITION BY {})"
             repetitions.append(create_generated(SIZE_TYPE, template, row_id, row_id))
+    if not all(map(form.is_guarded, rows.scans)):
+        threshold = _RESULT_THRESHOLD if arguments else _THRESHOLD
+        template = f"CASE WHEN {{}} < {threshold} AND {threshold} > 1 THEN 0 END"
+        sizes.append(create_generated(SIZE_TYPE, template, _measure_result(form)))
     source = Window((rows.relation,), tuple(repetitions)) if repetitions else rows.relation
     repetition_counts = source.columns[len(rows.relation.types) :] or (_ZERO,)
     measures = (
@@ -235,8 +240,29 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
 
 def _test_group(groups: Relation) -> Expression:
     """Return whether a row of `_measure_form` passes the check of its size."""
-    template = f"({{}} >= {_THRESHOLD} OR {_THRESHOLD} <= 1)"
-    return create_generated("BOOLEAN", template, groups.columns[-2])
+    size = f"CASE WHEN {_IS_STRICT} THEN {{}} ELSE {{}} END"
+    template = f"coalesce({size} >= {_THRESHOLD} OR {_THRESHOLD} <= 1, true)"
+    return create_generated("BOOLEAN", template, groups.columns[-2], groups.columns[-3])
+
+
+def _measure_result(form: SafeForm) -> Expression:
+    """Return the size that `measure_groups` gives the result row of a group."""
+    rows = form.rows
+
+    def list_scans(expressions: Iterable[Expression]) -> list[Scan]:
+        return [origin.scan for item in expressions for origin in rows.find_origins(item)]
+
+    def count_each(scans: Iterable[Scan]) -> list[Expression]:
+        columns = (rows.find_column(s, s.table.subject or ROW_ID_COLUMN.name) for s in scans)
+        return [create_generated(SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in columns]
+
+    key_scans = list_scans(form.keys)
+    key_tables = [scan.table.table for scan in key_scans]
+    joined = (s for s in rows.scans if s in key_scans or s.table.table not in key_tables)
+    sizes = count_each(scan for scan in rows.scans if scan.table.subject)
+    sizes = sizes or [_call("greatest", count_each(joined))]
+    calls = (c for i, c in enumerate(form.calls, len(form.keys)) if i in form.returned_indexes)
+    return _call("least", sizes + count_each(list_scans(calls)))
 
 
 def _count_scan(

@@ -19,6 +19,10 @@ from consentry.policy.guards import create_form_request, find_guard_violations
 from consentry.policy.parameter_readings import iter_readings
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 
+# Raised by each release that refuses what an earlier one approved. An approval of a lower version
+# is evaluated again at its next permit.
+EVALUATION_VERSION = 1
+
 _PARAMETERS = "contract.parameters"
 _UNCHECKED_FORM = "its form has not been checked"
 _ACTION_PHRASES = {
@@ -121,6 +125,28 @@ def evaluate_review(contract: Contract, member: str, policy: Policy) -> Evaluati
     return replace(limits, conditions=evaluation.conditions)
 
 
+def add_officer_conditions(
+    contract: Contract, member: str, evaluation: Evaluation, added: Conditions
+) -> Evaluation:
+    """Return `evaluation` with an officer's conditions, which also bind a rule that decides."""
+    if evaluation.action != "approve":
+        return evaluation
+    if message := find_unevaluated_condition(contract, member, added):
+        return Evaluation("reject", message, reason=RefusalReason.POLICY_VIOLATION)
+    conditions = evaluation.conditions.merge(added.cover_all_tables(contract.computation))
+    return replace(evaluation, conditions=conditions)
+
+
+def find_unevaluated_condition(contract: Contract, member: str, added: Conditions) -> str | None:
+    """Return why nobody would evaluate a condition that an officer of `member` adds."""
+    if not added.pre or contract.get_fragments(member):
+        return None
+    return (
+        f"conditions.pre: an officer's precondition counts the rows of {member}, but the contract "
+        "reads none; put it in the contract, which every owner evaluates"
+    )
+
+
 def _match_entries(
     contract: Contract, member: str, entries: Sequence[Rule | Template], limits: Evaluation
 ) -> Evaluation:
@@ -138,7 +164,7 @@ def _match_entries(
                 f"contract: {str(error)[:200]}"
             )
             return replace(limits, action="review", message=message)
-        evaluation = _apply_entry(entry, member, limits)
+        evaluation = _apply_entry(entry, contract, member, limits)
         if not entry.conditions.allows_single_values and evaluation.action != "reject":
             violations = find_guard_violations(contract, member, contract.get_tables(member))
             if violations:
@@ -148,7 +174,9 @@ def _match_entries(
     return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
 
 
-def _apply_entry(entry: Rule | Template, member: str, limits: Evaluation) -> Evaluation:
+def _apply_entry(
+    entry: Rule | Template, contract: Contract, member: str, limits: Evaluation
+) -> Evaluation:
     action = entry.action if isinstance(entry, Rule) else "approve"
     kind = "rule" if isinstance(entry, Rule) else "template"
     message = f"{kind} {entry.name!r} of {member} {_ACTION_PHRASES[action]}"
@@ -157,6 +185,8 @@ def _apply_entry(entry: Rule | Template, member: str, limits: Evaluation) -> Eva
     if action == "reject":
         return Evaluation(action, message, entry.name, RefusalReason.REJECTED)
     conditions = limits.conditions.merge(entry.conditions)
+    if not contract.get_fragments(member):  # They are conditions on the member's own rows
+        conditions = replace(conditions, pre=())
     return Evaluation(action, message, entry.name, None, conditions, limits.escrows)
 
 

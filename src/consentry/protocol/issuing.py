@@ -128,6 +128,8 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         attempt, decisions, state.policy_version, state.roster, snapshot_ids, state.stored_keys
     )
     snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
+    if attempt.kind == "execution":  # The escrow evaluates the contract's postconditions last.
+        conditions = replace(conditions, post=state.decision.conditions.post)
     permit = Permit(
         attempt.attempt_id,
         guarded.variant,

@@ -8,12 +8,15 @@ from dataclasses import dataclass, field
 from typing import ClassVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from consentry.consent.changes import ChangeLog
 from consentry.consent.contracts import Contracts
+from consentry.consent.decisions import get_decision_prefix
 from consentry.consent.issued import IssuedPermits
 from consentry.consent.messages import AnnounceResult, NotifyChange, Ping, ReportApprovals
 from consentry.consent.resources import Resources
+from consentry.consent.validity import find_local_decision
 from consentry.escrow.messages import ReportWait
 from consentry.ledger.interface import Record
 from consentry.model.api import WAIT_SECONDS_MAX
@@ -286,7 +289,24 @@ class Coordinator:
         recipient = f"{peer.member}/{request.user}"
         if not is_recipient(recipient, run.recipients):
             raise create_not_recipient_error(member, recipient)
-        return await self.get_report(request.run_id, request.user, request.wait_seconds)
+        report = await self.get_report(request.run_id, request.user, request.wait_seconds)
+        if not self.is_visible(report, recipient):  # The local replica may lack the decision.
+            await self._resources.ledger.read_last([get_decision_prefix(run.contract_id)])
+        if self.is_visible(report, recipient):
+            return report
+        message = report.status.message and f"{member} has not approved the contract"
+        return replace(report, status=replace(report.status, title="", message=message))
+
+    def is_visible(self, report: RunReport, recipient: str) -> bool:
+        """A title can name a suspect, so it leaves only after the requester's member approves."""
+        resources = self._resources
+        decision = find_local_decision(resources.ledger, report.status.contract_id)
+        has_approved = any(event.name == "approved" for event in report.status.events)
+        return (
+            is_recipient(recipient, (resources.member,))
+            or has_approved
+            or (decision is not None and decision.is_approved)  # A cancellation keeps no events
+        )
 
     def _handle_change(self, peer: Peer, request: NotifyChange) -> None:
         contract_ids = set(request.contract_ids)

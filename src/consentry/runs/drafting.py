@@ -248,7 +248,7 @@ def _create_guard(
     }
     tables = tuple(key for key, owners in limiting_owners.items() if owners)
     if not tables:
-        return GroupGuard(tuple(table_names), (), True) if draft.omit_small_groups else None
+        return GroupGuard((), (), True) if draft.omit_small_groups else None
     interested = {requester, *(name.partition("/")[0] for name in draft.recipients)}
     limiting = set().union(*limiting_owners.values())
     uncounted = (owner for owner in draft.owners if owner in interested and limiting != {owner})

@@ -6,10 +6,8 @@ from typing import Annotated
 from msgspec import Meta
 
 from consentry.consent.resources import Resources
-from consentry.consent.validity import find_local_decision
 from consentry.ledger.interface import Record
 from consentry.model.api import PAGE_SIZE_MAX
-from consentry.model.contract import is_recipient
 from consentry.model.runs import RunRecord, get_requester, get_run_key
 from consentry.model.tasks import gather_or_cancel
 from consentry.runs.coordination import Coordinator, RunReport
@@ -113,19 +111,8 @@ class ReceivedRuns:
                 for run in runs
                 if matches_search(run, request.search)
             )
-            reports += [item for item in page if self._is_visible(item, recipient)]
+            reports += [item for item in page if self._coordinator.is_visible(item, recipient)]
             if len(records) < request.limit:
                 break
             cursor = records[-1].time, records[-1].key
         return reports
-
-    def _is_visible(self, report: RunReport, recipient: str) -> bool:
-        """A title can name a suspect, so it leaves only after the requester's member approves."""
-        resources = self._resources
-        decision = find_local_decision(resources.ledger, report.status.contract_id)
-        has_approved = any(event.name == "approved" for event in report.status.events)
-        return (
-            is_recipient(recipient, (resources.member,))
-            or has_approved
-            or (decision is not None and decision.is_approved)  # A cancellation keeps no events
-        )

@@ -100,7 +100,7 @@ MUTATIONS = {
         permit_ignores_policy_change=[
             Edit(
                 "consent.decisions:Decisions.get_approval",
-                "decision.policy_version >= policy_version",
+                "is_evaluated(decision, policy_version)",
                 "True",
             )
         ],

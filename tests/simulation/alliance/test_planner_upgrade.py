@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from consentry.consent import plans
+from consentry.consent import decisions, plans
 from consentry.model.errors import InvalidContractError, RefusalReason
 from consentry.policy import evaluation
 from consentry.policy.document import parse_policy
@@ -112,6 +112,7 @@ def test_approval_of_an_earlier_format_is_evaluated_again(monkeypatch, has_group
                 await apply_limits(world, table, {"min_group_size": 2})
             with monkeypatch.context() as earlier_release:
                 earlier_release.setattr(drafting, "CONTRACT_FORMAT_VERSION", 2)
+                earlier_release.setattr(decisions, "EVALUATION_VERSION", 0)
                 earlier_release.setattr(drafting, "_create_guard", lambda *_: None)
                 earlier_release.setattr(evaluation, "find_guard_violations", lambda *_: [])
                 earlier_release.setattr(evaluation, "create_form_request", lambda *_, **__: None)

@@ -5,6 +5,7 @@ from functools import partial
 import duckdb
 from msgspec import structs
 
+from consentry.model.contract import MIN_RESULT_GROUP_SIZE_PARAMETER, STRICT_GROUPS_PARAMETER
 from consentry.model.parameters import create_parameters, get_python_value
 from consentry.model.plan import (
     GROUP_SIZE,
@@ -34,6 +35,7 @@ def connect():
 
 def select_parameters(connection, sql, values):
     names = connection.extract_statements(sql)[0].named_parameters
+    values = {MIN_RESULT_GROUP_SIZE_PARAMETER: 1, STRICT_GROUPS_PARAMETER: True} | values
     return {name: values[name.lower()] for name in names}
 
 

@@ -27,7 +27,11 @@ from consentry.engine.worker.segment_filters import add_staged_sources
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
 from consentry.model.arrow import validate_batch
-from consentry.model.contract import Conditions
+from consentry.model.contract import (
+    MIN_RESULT_GROUP_SIZE_PARAMETER,
+    STRICT_GROUPS_PARAMETER,
+    Conditions,
+)
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.plan import (
     EAGER_REWRITES,
@@ -142,6 +146,8 @@ def open_job_session(
     """Yield a session without relations. `values` are bound besides the contract's parameters."""
     parameters = database.get_parameter_values(request.parameters) | {
         MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
+        MIN_RESULT_GROUP_SIZE_PARAMETER: request.conditions.min_result_group_size,
+        STRICT_GROUPS_PARAMETER: request.conditions.strict_groups,
         **values,
     }
     thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)

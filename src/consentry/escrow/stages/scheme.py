@@ -16,6 +16,7 @@ from consentry.escrow.objects import SavedStep
 from consentry.escrow.saved_steps import Reuse
 from consentry.escrow.stripes import OwnerEstimate, get_stream_count_max, list_shares, list_stripes
 from consentry.model.consent import Snapshots
+from consentry.model.contract import Conditions
 from consentry.model.encoding import compute_digest
 from consentry.model.plan import Fragment
 from consentry.model.saved_steps import StepPiece
@@ -58,7 +59,7 @@ class Scheme(Struct, frozen=True):
     snapshots: Snapshots
     fragments: tuple[Fragment, ...]
     plan: StagePlan
-    min_group_size: int | None
+    conditions: Conditions
     bucket_count: int
     bucket_bytes: int  # The target size of a bucket
     byte_count: int  # Estimated, of all fragments
@@ -256,7 +257,7 @@ async def create_scheme(
         execution.snapshots,
         fragments,
         plan,
-        execution.conditions.min_group_size,
+        execution.conditions,
         bucket_count,
         bucket_bytes,
         byte_count,

@@ -27,7 +27,6 @@ from consentry.escrow.stages.pieces import PieceParts, PieceStore
 from consentry.escrow.stages.scheme import FIRST_SHARE, STAGED_ROWS, Scheme, is_read_by_bucket
 from consentry.escrow.stages.shares import ShareLoader
 from consentry.escrow.step_access import StepAccess
-from consentry.model.contract import Conditions
 from consentry.model.errors import UnavailableError
 from consentry.model.plan import Plan
 from consentry.model.retention import format_remaining_sql
@@ -273,7 +272,7 @@ class Session:
                 plan=Plan((), (), (), (), tuple(s for s in reused_steps if s.name in saved_steps)),
                 parameters=self._execution.entry.contract.parameters,
                 function=None,
-                conditions=Conditions(min_group_size=scheme.min_group_size),  # Only bound
+                conditions=scheme.conditions,  # Only bound
                 inputs=tuple(inputs),
                 saved_steps=dict(saved_steps),
                 memory_bytes=memory_bytes,

@@ -142,7 +142,7 @@ class Sessions:
         origins = list_origins(request.scheme.saved_steps.values())
 
         async def hold_session(execution: Execution) -> None:
-            if execution.conditions.min_group_size != request.scheme.min_group_size:
+            if execution.conditions.min_group_size != request.scheme.conditions.min_group_size:
                 raise UnavailableError("a policy has changed min_group_size during the run")
             if not are_origins_permitted(origins, execution.held.permits):
                 raise StepUnavailableError("an approver has withdrawn an origin during the run")

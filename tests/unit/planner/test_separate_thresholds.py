@@ -1,0 +1,37 @@
+"""A size that no policy sets means the same with a `GroupGuard` as without one."""
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.model.plan import GROUP_SIZE, GroupGuard
+from consentry.planner.api import create_plan
+from tests.unit.planner.test_group_guards import banks, list_rows
+
+__all__ = ["banks"]
+
+LISTED = "bank_02.payments p JOIN bank_03.lists l ON l.id = p.account"
+QUERIES = [
+    f"SELECT l.id, count(*), sum(amount) FROM {LISTED} GROUP BY 1",
+    f"SELECT label, count(weight) FROM {LISTED} GROUP BY 1",
+    f"SELECT label, sum(count(weight)) OVER (PARTITION BY label) FROM {LISTED} GROUP BY 1",
+    f"SELECT label, count(*) FROM {LISTED} GROUP BY 1 HAVING sum(weight) > 0",
+    "SELECT region, sum(bonus) FROM bank_02.accounts GROUP BY 1",
+    "SELECT region, count(*) FROM bank_02.accounts "
+    "JOIN bank_02.payments ON id = account GROUP BY 1",
+    "SELECT a.id, count(*) FROM bank_01.lists a JOIN bank_02.lists b USING (label) GROUP BY 1",
+]
+
+
+@pytest.mark.parametrize("subjects", [{}, {"accounts": "id", "payments": "account"}])
+@pytest.mark.parametrize("sql", QUERIES)
+def test_omitted_groups_are_those_that_would_refuse_the_run(banks, sql, subjects):
+    request = banks.create_request(sql, subjects=subjects)
+    banks.stage(plan := create_plan(request))
+    kept_sql = f"SELECT * EXCLUDE {GROUP_SIZE} FROM ({plan.queries[0].measured_sql})"
+    expected = {
+        size: list_rows(banks.escrow, f"{kept_sql} WHERE {GROUP_SIZE} >= {size}")
+        for size in (1, 2, 6, 7, 21)
+    }
+    banks.stage(plan := create_plan(replace(request, group_guard=GroupGuard((), (), True))))
+    for size, rows in expected.items():
+        assert list_rows(banks.escrow, plan.queries[0].sql, {"_min_group_size": size}) == rows
