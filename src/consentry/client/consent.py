@@ -20,6 +20,7 @@ from consentry.model.consent import Scope, ScopeKind
 from consentry.model.contract import Conditions
 from consentry.model.drafts import parse_conditions
 from consentry.model.errors import (
+    ConflictError,
     InvalidRequestError,
     NotFoundError,
     RevocationPendingError,
@@ -92,14 +93,12 @@ class ConsentMethods(ClientBase):
             conditions = parse_conditions(conditions or {})
         path = f"/v1/contracts/{quote(contract_id)}/approve"
         return await self._session.request(
-            "POST", path, ContractInfo, body=ApproveRequest(conditions, secrets.token_hex(16))
+            "POST", path, ContractInfo, body=ApproveRequest(conditions)
         )
 
     async def reject(self, contract_id: str, reason: str = "") -> ContractInfo:
         path = f"/v1/contracts/{quote(contract_id)}/reject"
-        return await self._session.request(
-            "POST", path, ContractInfo, body=RejectRequest(reason, secrets.token_hex(16))
-        )
+        return await self._session.request("POST", path, ContractInfo, body=RejectRequest(reason))
 
     async def revoke(
         self,
@@ -152,10 +151,15 @@ class ConsentMethods(ClientBase):
         """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
         # Naming the generation keeps a delayed copy of the request from undoing a later revocation.
         current = await self.get_revocation(**scope)
+        if current.state == "reinstated":
+            return current
         body = ReinstateRequest(current.scope.kind, current.scope.name, current.generation)
-        return await self._session.request(
+        status = await self._session.request(
             "POST", "/v1/reinstatements", RevocationStatus, body=body
         )
+        if status.state != "reinstated":
+            raise ConflictError(f"{status.scope} stays revoked: {status.user} has revoked it again")
+        return status
 
     async def get_revocation(self, **scope: Unpack[ScopeArguments]) -> RevocationStatus:
         """Return the state of the scope's latest revocation."""

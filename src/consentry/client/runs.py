@@ -1,6 +1,5 @@
 """What analysts do: explain and submit contracts, follow runs and fetch results."""
 
-import secrets
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -114,10 +113,7 @@ class RunMethods(ClientBase):
         The same `idempotency_key` returns the same run, also after a `TimeoutError`.
         """
         content = encode_contract(contract)
-        request_id = secrets.token_hex(16)
-        return await self._create_run(
-            "/v1/runs", content, idempotency_key, timeout_seconds, request_id
-        )
+        return await self._create_run("/v1/runs", content, idempotency_key, timeout_seconds)
 
     async def start_run(
         self,
@@ -135,14 +131,12 @@ class RunMethods(ClientBase):
         content: bytes | None,
         idempotency_key: str | None,
         timeout_seconds: float | None,
-        request_id: str | None = None,
     ) -> AsyncRun:
-        key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
         status = await self._session.request(
             "POST",
             path,
             RunStatus,
-            query={"idempotency_key": key, "request_id": request_id},
+            query={"idempotency_key": idempotency_key},
             content=content,
             timeout_seconds=timeout_seconds,
         )

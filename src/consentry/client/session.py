@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import secrets
 import ssl
 import time
 import urllib.parse
@@ -17,6 +18,7 @@ from consentry.client.endpoint import Endpoint, NodeFaultError, Query
 from consentry.client.profile import Profile
 from consentry.model.api import PAGE_SIZE_MAX, Page
 from consentry.model.errors import (
+    AuthenticationError,
     ConsentryError,
     InvalidRequestError,
     OverloadedError,
@@ -117,13 +119,27 @@ class Session:
         content: Any = None,
         timeout_seconds: float | None = None,
     ) -> ResultT:
-        """Send an idempotent request to as many nodes as it takes to get an answer."""
-        return await self.run(
-            lambda endpoint: endpoint.request(
+        """Send a request to as many nodes as it takes to get an answer.
+
+        Unless `method` is GET, its copies share a `request_id`, and so have one outcome.
+        """
+        if method != "GET":
+            query = {**(query or {}), "request_id": secrets.token_hex(16)}
+        copy_count = 0
+
+        def send_copy(endpoint: Endpoint) -> Awaitable[ResultT]:
+            nonlocal copy_count
+            copy_count += 1
+            return endpoint.request(
                 method, path, response_type, query=query, body=body, content=content
-            ),
-            timeout_seconds,
-        )
+            )
+
+        try:
+            return await self.run(send_copy, timeout_seconds)
+        except (TimeoutError, AuthenticationError) as error:
+            if method != "GET" and (copy_count > 1 or isinstance(error, TimeoutError)):
+                error.args = (f"{error}. It is unknown whether the request takes effect",)
+            raise
 
     async def iter_pages(
         self,

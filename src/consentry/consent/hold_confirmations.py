@@ -7,12 +7,13 @@ from consentry.consent.older_attempts import OlderAttempts
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.witnesses import Witnesses
-from consentry.ledger.interface import GuardError, Record
+from consentry.ledger.interface import Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import decode
 from consentry.model.errors import ConflictError
 from consentry.model.holds import EndHoldRequest, HoldStatus
 from consentry.model.identity import User
-from consentry.model.records import AUDIT_TOPIC, POLICY_PREFIX, EventRecord, get_sequence_key
+from consentry.model.records import AUDIT_TOPIC, EventRecord
 
 
 def _get_group(epoch: int, policy_version: int) -> str:
@@ -65,38 +66,44 @@ class HoldConfirmations:
             waiting_for=self._older_attempts.waiting_for,
         )
 
-    async def end_hold(self, user: User, request: EndHoldRequest) -> HoldStatus:
+    async def end_hold(
+        self, user: User, request: EndHoldRequest, outcome: RequestOutcome = UNRECORDED
+    ) -> HoldStatus:
         """Record the officer's confirmation. The hold ends once `required_officers` agree."""
         user.require_role("officer")
         epoch, version = request.hold_id, request.policy_version
-        status = await self.get_status()
-        if status.hold_id != epoch:
-            raise ConflictError(f"hold_id={epoch} is not the member's latest hold")
-        if not status.is_held:
-            return status
-        outdated = ConflictError(
-            f"policy_version={version} is not the current policy; review it and confirm again"
-        )
-        if status.policy_version != version:
-            raise outdated
         ledger, group = self._resources.ledger, _get_group(epoch, version)
-        guard = [get_sequence_key(POLICY_PREFIX, version + 1)]
+
+        async def check_request() -> HoldStatus:
+            if (await self._check_status(request)).is_held:
+                await self._older_attempts.announce_hold()
+            return await self._check_status(request)  # The announcement may have taken a second.
 
         def create_event(key: str, kind: str, group: str = "", **details: object) -> Record:
             details = {"hold_id": epoch, "policy_version": version, **details}
             event = EventRecord(kind, user.name, details)
             return self._resources.create_record(key, event, group=group, topic=AUDIT_TOPIC)
 
-        try:
-            confirmation = create_event(f"{group}.{user.name}", "hold_confirmed", group)
-            await ledger.append([confirmation], guard)
-            records = await ledger.list_open(group)
-            officers = sorted(decode(record.value, EventRecord).user for record in records)
-            if len(officers) >= status.required_officers:
-                await self._older_attempts.announce_hold()
-                end = create_event(get_hold_end_key(epoch), "hold_ended", officers=officers)
-                await ledger.append([end, self._older_attempts.fix_members(epoch)], guard)
-                await self._witnesses.publish()
-        except GuardError:
-            raise outdated from None
+        status = await outcome.decide_checks(check_request, HoldStatus)
+        if not status.is_held:
+            return status
+        await ledger.append([create_event(f"{group}.{user.name}", "hold_confirmed", group)])
+        records = await ledger.list_open(group)
+        officers = sorted(decode(record.value, EventRecord).user for record in records)
+        if len(officers) >= status.required_officers:
+            end = create_event(get_hold_end_key(epoch), "hold_ended", officers=officers)
+            await ledger.append([end, self._older_attempts.fix_members(epoch)])
+            await self._witnesses.publish()
         return await self.get_status()
+
+    async def _check_status(self, request: EndHoldRequest) -> HoldStatus:
+        """Return the status, unless `request` names another hold or an outdated policy."""
+        status = await self.get_status()
+        if status.hold_id != request.hold_id:
+            raise ConflictError(f"hold_id={request.hold_id} is not the member's latest hold")
+        if status.is_held and status.policy_version != request.policy_version:
+            raise ConflictError(
+                f"policy_version={request.policy_version} is not the current policy; review it "
+                "and confirm again"
+            )
+        return status

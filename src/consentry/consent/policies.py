@@ -4,7 +4,8 @@ from msgspec import Struct, to_builtins
 
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
-from consentry.model.encoding import compute_digest, decode
+from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
+from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConflictError, PolicyPendingError
 from consentry.model.identity import User
 from consentry.model.records import AUDIT_TOPIC, POLICY_PREFIX, EventRecord, get_sequence_key
@@ -13,6 +14,7 @@ from consentry.policy.loosening import list_loosenings
 from consentry.policy.names import check_names
 
 _PROPOSAL_TOPIC = "policy_proposal"  # The subject is the version that a proposal would replace
+_PROPOSAL_PREFIX = f"{_PROPOSAL_TOPIC}."
 
 
 class PolicyVersion(Struct, frozen=True):
@@ -23,6 +25,10 @@ class PolicyVersion(Struct, frozen=True):
     # The last version that may be stricter than its predecessor, and so ended all retention terms
     retention_generation: int = 0
     text: str | None = None  # The YAML that `policy` was parsed from
+
+    @property
+    def key(self) -> str:
+        return get_sequence_key(POLICY_PREFIX, self.version)
 
     @property
     def successor_key(self) -> str:
@@ -46,6 +52,7 @@ class Policies:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._known = PolicyVersion(0, Policy(), "")
+        add_audit_listener(resources.ledger, _PROPOSAL_PREFIX, _create_proposal_events)
 
     def get_known_policy(self, record: Record | None = None) -> PolicyVersion:
         """Return the newest version among those seen so far and `record`.
@@ -71,6 +78,7 @@ class Policies:
         policy: Policy,
         expected_version: int | None = None,
         text: str | None = None,
+        outcome: RequestOutcome = UNRECORDED,
     ) -> PolicyVersion:
         """Return the new version. Raises `ConflictError` unless it follows `expected_version`.
 
@@ -78,35 +86,33 @@ class Policies:
         """
         user.require_role("officer")
         resources = self._resources
-        if postconditions := tuple(policy.list_postconditions()):
-            await resources.engine.check_postconditions(postconditions, None)
-        while True:
+
+        async def create_successor() -> Record:
+            if postconditions := tuple(policy.list_postconditions()):
+                await resources.engine.check_postconditions(postconditions, None)
             current = await self.get_policy()
-            base_version = current.version if expected_version is None else expected_version
-            proposed_by = None
-            # Otherwise the successor is chosen already, possibly for a copy of this request.
-            if base_version == current.version:
+            if expected_version in (None, current.version):
                 await self._check_names(policy)
-                proposed_by = await self._find_first_officer(user, policy, current, text)
-            if base_version <= current.version:
-                key = get_sequence_key(POLICY_PREFIX, base_version + 1)
-                generation = current.retention_generation
-                if current.policy.retained_inputs and list_loosenings(policy, current.policy):
-                    generation = base_version + 1
-                proposal = PolicyVersion(
-                    base_version + 1, policy, user.name, proposed_by, generation, text
-                )
-                chosen = await resources.ledger.decide(
-                    [resources.create_record(key, proposal, topic=AUDIT_TOPIC)]
-                )
-                await resources.ledger.append(chosen)
-                if (applied := decode(chosen[0].value, PolicyVersion)).policy == policy:
-                    return applied
-            if expected_version is not None:
-                raise ConflictError(
-                    f"the policy is no longer at version {expected_version}; merge your change "
-                    "into the current version, and apply that"
-                )
+                return await self._create_successor(user, policy, current, text)
+            # A caller that sends no `request_id` may be repeating the request that is in force.
+            if (expected_version, policy) == (current.version - 1, current.policy):
+                return (await resources.ledger.read([current.key]))[current.key]
+            raise ConflictError(
+                f"the policy is no longer at version {expected_version}; merge your change "
+                "into the current version, and apply that"
+            )
+
+        record = await outcome.commit_record(resources.ledger, create_successor)
+        if record.topic != _PROPOSAL_TOPIC:
+            await resources.ledger.append([record])
+            return decode(record.value, PolicyVersion)
+        await resources.ledger.append([record, *_create_proposal_events(record)])
+        proposal = decode(record.value, PolicyProposal)
+        raise PolicyPendingError(
+            f"the policy is not applied yet, because required_officers is 2 and it loosens version "
+            f"{proposal.base_version}: {'; '.join(proposal.loosenings[:5])}. Another officer must "
+            f"apply the same policy, or run `consentry policy approve {proposal.proposal_id}`"
+        )
 
     async def _check_names(self, policy: Policy) -> None:
         tables = await self._resources.tables.list_tables()
@@ -116,37 +122,34 @@ class Policies:
             [member.name for member in self._resources.environment.roster],
         )
 
-    async def _find_first_officer(
+    async def _create_successor(
         self, user: User, policy: Policy, current: PolicyVersion, text: str | None
-    ) -> str | None:
-        """Return the other officer who has proposed `policy`, or None if it needs no other."""
-        if current.policy.required_officers < 2:
-            return None
-        loosenings = tuple(list_loosenings(current.policy, policy))
-        if not loosenings:
-            return None
-        now = self._resources.environment.get_time()
-        proposal = PolicyProposal(current.version, policy, user.name, now, loosenings, text)
-        users = [p.user for p in await self.list_proposals(current.version) if p.policy == policy]
-        if first_officer := next((name for name in users if name != user.name), None):
-            return first_officer
-        if not users:
-            await self._record_proposal(proposal)
-        raise PolicyPendingError(
-            f"the policy is not applied yet, because required_officers is 2 and it loosens version "
-            f"{current.version}: {'; '.join(loosenings[:5])}. Another officer must apply the same "
-            f"policy, or run `consentry policy approve {proposal.proposal_id}`"
-        )
-
-    async def _record_proposal(self, proposal: PolicyProposal) -> None:
-        resources = self._resources
-        name = f"{_PROPOSAL_TOPIC}.{proposal.proposal_id}.{proposal.user}"
-        details = to_builtins(proposal) | {"proposal_id": proposal.proposal_id}
-        event = EventRecord(_PROPOSAL_TOPIC, details.pop("user"), details)
-        subject = str(proposal.base_version)
-        await resources.ledger.append(
-            [
-                resources.create_record(name, proposal, topic=_PROPOSAL_TOPIC, subject=subject),
-                resources.create_record(f"event/{name}", event, topic=AUDIT_TOPIC),
+    ) -> Record:
+        """Return the record of the next version, or of a proposal if that needs another officer."""
+        resources, first_officer = self._resources, None
+        if current.policy.required_officers > 1 and (
+            loosenings := tuple(list_loosenings(current.policy, policy))
+        ):
+            users = [
+                p.user for p in await self.list_proposals(current.version) if p.policy == policy
             ]
-        )
+            first_officer = next((name for name in users if name != user.name), None)
+            if first_officer is None:
+                now = resources.environment.get_time()
+                proposal = PolicyProposal(current.version, policy, user.name, now, loosenings, text)
+                key = f"{_PROPOSAL_PREFIX}{proposal.proposal_id}.{user.name}"
+                return (await resources.ledger.read([key])).get(key) or resources.create_record(
+                    key, proposal, topic=_PROPOSAL_TOPIC, subject=str(current.version)
+                )
+        version, generation = current.version + 1, current.retention_generation
+        if current.policy.retained_inputs and list_loosenings(policy, current.policy):
+            generation = version
+        successor = PolicyVersion(version, policy, user.name, first_officer, generation, text)
+        return resources.create_record(successor.key, successor, topic=AUDIT_TOPIC)
+
+
+def _create_proposal_events(record: Record) -> list[Record]:
+    proposal = decode(record.value, PolicyProposal)
+    details = to_builtins(proposal) | {"proposal_id": proposal.proposal_id}
+    event = EventRecord(_PROPOSAL_TOPIC, details.pop("user"), details)
+    return [Record(f"event/{record.key}", encode(event), record.time, topic=AUDIT_TOPIC)]

@@ -3,7 +3,9 @@
 import asyncio
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.consent.approvals import REVIEW_GROUP, get_review_prefix
@@ -16,9 +18,9 @@ from consentry.consent.endorsements import list_endorsements
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
-from consentry.consent.review_requests import CheckResult, check_once
 from consentry.consent.validity import Validity
 from consentry.ledger.interface import Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.description import describe_flows, describe_terms, summarize_contract
 from consentry.model.encoding import compute_digest, decode
@@ -55,6 +57,14 @@ _SWEEP_INTERVAL_SECONDS = 600.0
 _ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.5, 1.0, 1.0)
 
 Cursor = tuple[float, str]
+
+
+class CheckResult(Struct, frozen=True):
+    """The result of the checks that a request to approve or reject has passed."""
+
+    decision: DecisionRecord  # The recorded decision if `is_recorded`, else the proposed one
+    is_recorded: bool = False
+    required_officers: int = 1
 
 
 async def check_conditions(resources: Resources, contract: Contract, added: Conditions) -> None:
@@ -140,16 +150,13 @@ class Reviews:
         user: User,
         contract_id: str,
         conditions: Conditions | None = None,
-        idempotency_key: str | None = None,
+        outcome: RequestOutcome = UNRECORDED,
     ) -> ContractInfo:
-        """If one request with `idempotency_key` is refused, none of them takes effect."""
         user.require_role("officer")
         resources, member = self._resources, self._resources.member
         conditions = conditions or Conditions()
-        check_result = await check_once(
-            resources,
-            idempotency_key and (idempotency_key, user.name, contract_id, conditions),
-            self._check_approval(user, contract_id, conditions),
+        check_result = await outcome.decide_checks(
+            partial(self._check_approval, user, contract_id, conditions), CheckResult
         )
         with _retry_if_not_found():
             entry = await self._contracts.get_contract(contract_id)
@@ -187,14 +194,11 @@ class Reviews:
             return await self._describe(contract_id)
 
     async def reject(
-        self, user: User, contract_id: str, reason: str, idempotency_key: str | None = None
+        self, user: User, contract_id: str, reason: str, outcome: RequestOutcome = UNRECORDED
     ) -> ContractInfo:
-        """If one request with `idempotency_key` is refused, none of them takes effect."""
         user.require_role("officer")
-        check_result = await check_once(
-            self._resources,
-            idempotency_key and (idempotency_key, user.name, contract_id, reason),
-            self._check_rejection(user, contract_id, reason),
+        check_result = await outcome.decide_checks(
+            partial(self._check_rejection, user, contract_id, reason), CheckResult
         )
         with _retry_if_not_found():
             entry = await self._contracts.get_contract(contract_id)

@@ -19,8 +19,9 @@ from consentry.consent.resources import Resources
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation
 from consentry.consent.witnesses import Witnesses
 from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.consent import Scope
-from consentry.model.encoding import compute_digest, decode
+from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
     InvalidRequestError,
@@ -63,6 +64,7 @@ class _Request:
     """An officer's request, which outlives the calls that wait for it."""
 
     task: asyncio.Task[RevocationStatus] = field(init=False)
+    record: Record | None = None  # Set once the revocation is decided
     progress: _Progress | None = None  # Set once the request's generation is confirmed
 
 
@@ -85,7 +87,7 @@ class Revocations:
         self._coverage = coverage
         self._index = index
         self._progress: dict[str, _Progress] = {}
-        self._requests: dict[tuple[Scope, object], _Request] = {}  # By scope and idempotency key
+        self._requests: dict[object, _Request] = {}  # By arguments and idempotency key
 
     def start(self) -> None:
         ledger = self._resources.ledger
@@ -123,18 +125,19 @@ class Revocations:
         idempotency_key: str | None = None,
         *,
         is_in_advance: bool = False,
+        outcome: RequestOutcome = UNRECORDED,
     ) -> RevocationStatus:
         """Return once acknowledged. On a timeout the revocation continues in the background.
 
-        All requests with one `idempotency_key` revoke the same generation of the scope. A scope
-        that matches nothing raises `NotFoundError`, unless `is_in_advance` is set.
+        A call joins the running request with its `idempotency_key`. A scope that matches nothing
+        raises `NotFoundError`, unless `is_in_advance` is set.
         """
         user.require_role("officer")
         scope = _normalize_scope(scope)
         # A client repeats its call while it waits. Starting again would repeat every ledger round.
-        key = scope, idempotency_key or object()
+        key = user.name, scope, reason, is_in_advance, idempotency_key or object()
         if (request := self._requests.get(key)) is None:
-            request = self._start_request(user, scope, reason, idempotency_key, is_in_advance)
+            request = self._start_request(user, scope, reason, is_in_advance, outcome)
             self._requests[key] = request
             request.task.add_done_callback(lambda _: self._requests.pop(key))
         await asyncio.wait([request.task], timeout=timeout_seconds)
@@ -150,49 +153,33 @@ class Revocations:
         raise RevocationPendingError(True, waiting_for, reasons)
 
     def _start_request(
-        self,
-        user: User,
-        scope: Scope,
-        reason: str,
-        idempotency_key: str | None,
-        is_in_advance: bool,
+        self, user: User, scope: Scope, reason: str, is_in_advance: bool, outcome: RequestOutcome
     ) -> _Request:
         resources, request = self._resources, _Request()
-        started: dict[ScopeGeneration, tuple[Record, _Progress]] = {}
 
-        def start_revocation(
-            target: ScopeGeneration, record: Record | None
-        ) -> tuple[Record, _Progress]:
-            if record is None or record.key != target.revocation_key:
-                value = ScopeRecord(target, user.name, reason)
-                record = self._create_record(target.revocation_key, value, REVOCATION_GROUP)
-            started[target] = record, self._resume(record)
-            return started[target]
-
-        async def choose_target() -> tuple[ScopeGeneration, Record | None]:
+        async def create_revocation() -> Record:
             await self._coverage.check_scope(scope, is_in_advance=is_in_advance)
-            if resources.ledger.get_last_local(get_scope_prefix(scope)) is None:
-                # Generation 0 is either the current one or already revoked, so no read precedes.
-                start_revocation(ScopeGeneration(scope, 0), None)
             target, last_record = await self._read_scope(scope)
-            if idempotency_key is None:
-                return target, last_record
-            if (first_target := await self._pin_target(target, idempotency_key)) == target:
-                return target, last_record
-            key = first_target.revocation_key
-            return first_target, (await resources.ledger.read([key])).get(key)
+            repetition_count = 0
+            if last_record is not None and last_record.key == target.revocation_key:
+                # Its key follows that of any reinstatement that is based on the last revocation.
+                target = ScopeGeneration(scope, target.generation + 1)
+                repetition_count = decode(last_record.value, ScopeRecord).repetition_count + 1
+            value = ScopeRecord(target, user.name, reason, repetition_count)
+            return self._create_record(target.revocation_key, value, REVOCATION_GROUP)
 
         async def record_and_wait() -> RevocationStatus:
-            with resources.ledger.expedite_operations():
-                target, last_record = await choose_target()
-            if target not in started or started[target][1].has_failed:
-                start_revocation(target, last_record)
-            record, progress = started[target]
-            request.progress = progress
-            report = CoverageReport(resources, self._coverage, target)
+            if request.record is None:
+                with resources.ledger.expedite_operations():
+                    request.record = await outcome.commit_record(
+                        resources.ledger, create_revocation
+                    )
+            record = request.record
+            request.progress = progress = self._resume(record)
+            value = decode(record.value, ScopeRecord)
+            first = ScopeGeneration(scope, value.target.generation - value.repetition_count)
+            report = CoverageReport(resources, self._coverage, first)
             await asyncio.shield(progress.task)
-            if last_record is not None and last_record.key == record.key:
-                record = last_record  # It may be an earlier request's, which this node had missed.
             status = await self._describe(record)
             if (covered := await report.wait_for_result()) is None:
                 return status
@@ -206,18 +193,27 @@ class Revocations:
         return request
 
     async def reinstate(
-        self, user: User, scope: Scope, generation: int | None = None
+        self,
+        user: User,
+        scope: Scope,
+        generation: int | None = None,
+        outcome: RequestOutcome = UNRECORDED,
     ) -> RevocationStatus:
         """Start a new generation, unless the revoked one differs from `generation`."""
         user.require_role("officer")
         scope = _normalize_scope(scope)
-        current, record = await self._read_scope(scope)
-        if record is None:
-            raise ConflictError(f"{scope} is not revoked")
-        if record.key == current.revocation_key and generation in (None, current.generation):
+
+        async def create_reinstatement() -> Record:
+            current, record = await self._read_scope(scope)
+            if record is None:
+                raise ConflictError(f"{scope} is not revoked")
+            if record.key != current.revocation_key or generation not in (None, current.generation):
+                return record
             target = ScopeGeneration(scope, current.generation + 1)
-            record = self._create_record(target.reinstatement_key, ScopeRecord(target, user.name))
-            await self._resources.ledger.append([record])
+            return self._create_record(target.reinstatement_key, ScopeRecord(target, user.name))
+
+        record = await outcome.commit_record(self._resources.ledger, create_reinstatement)
+        await self._resources.ledger.append([record])
         return await self._describe(record)
 
     async def get_status(self, user: User, scope: Scope) -> RevocationStatus:
@@ -245,20 +241,6 @@ class Revocations:
         permits = await self._resources.ledger.list_open(PERMIT_GROUP)
         covered = await select_covered(self._resources, permits, target)
         return await self._coverage.describe_coverage(target, len(covered))
-
-    async def _pin_target(self, current: ScopeGeneration, idempotency_key: str) -> ScopeGeneration:
-        """Keep a delayed copy of a request from undoing a later reinstatement."""
-        resources, first = self._resources, ScopeGeneration(current.scope, 0)
-        key = f"revocation_request/{compute_digest((current.scope, idempotency_key))}"
-        # No copy can name an earlier generation than 0, so hedged copies need no consensus on it.
-        first_record = resources.create_record(f"{key}/first", first)
-        if current == first:
-            await resources.ledger.append([first_record])
-            return first
-        if await resources.find_record(first_record.key) is not None:
-            return first
-        (chosen,) = await resources.ledger.decide([resources.create_record(key, current)])
-        return decode(chosen.value, ScopeGeneration)
 
     async def _read_scope(self, scope: Scope) -> tuple[ScopeGeneration, Record | None]:
         prefix = get_scope_prefix(scope)

@@ -90,6 +90,12 @@ class ConflictError(ConsentryError):
     code = "conflict"
 
 
+class StaleRequestError(ConflictError):
+    """The request names a state that has changed since. It did not take effect, and never will."""
+
+    code = "stale_request"
+
+
 class UnavailableError(ConsentryError):
     """A retryable failure. The operation may or may not have taken effect."""
 

@@ -8,7 +8,7 @@ id, if any, as their subject.
 | `contract/<contract>`                    | `Signed` contract; topic `contract`          |
 | `review/<contract>/<run>`                | `ReviewRecord`; open until decided           |
 | `endorsement/<contract>/<user>[/<id>]` * | `EndorsementRecord`                          |
-| `review_request/<digest>`                | Result of the checks of an approve or reject |
+| `request/<digest>/<n>`                   | Result of the checks of a user's request     |
 | `decision/<contract>/<n>` *              | `DecisionRecord`; n > 0 is a re-evaluation   |
 | `renewal/<contract>/<id>`                | Scopes being added; open until decided       |
 | `coverage/<contract>/<n>/<digest>`       | `CoverageRecord`; its time is the expiry     |
@@ -31,7 +31,6 @@ id, if any, as their subject.
 | `scope/<kind>/<name>/<n>/1` *            | `ScopeRecord`: generation n was revoked      |
 | `closed/scope/<kind>/<name>/<n>/1` *     | `ScopeRecord`: revocation acknowledged       |
 | `migrated/<revocation key>`              | Empty: copied to the lower-case purpose      |
-| `revocation_request/<digest>[/first]`    | `ScopeGeneration` that the request revokes   |
 | `pending_deletion/<revocation key>`      | `ScopeGeneration`; open until repeated       |
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
@@ -130,6 +129,7 @@ class ScopeRecord(Struct, frozen=True):
     target: ScopeGeneration
     user: str
     reason: str = ""
+    repetition_count: int = 0  # The revocations of the scope that directly precede this one
 
 
 class ReviewRecord(Struct, frozen=True):

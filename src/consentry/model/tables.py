@@ -48,6 +48,8 @@ class LoadRequest(Struct, frozen=True, forbid_unknown_fields=True):
     part_ids: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=LOAD_PARTS_MAX)]
     mode: LoadMode = "append"
     idempotency_key: Name | None = None  # Default: derived from `part_ids`
+    # A replacement fails unless this is the table's snapshot. Empty: unless there is no such table.
+    expected_snapshot_id: Annotated[str, Meta(max_length=256)] | None = None
 
 
 class LoadInfo(Struct, frozen=True):
@@ -62,12 +64,15 @@ class ColumnRequest(Struct, frozen=True, forbid_unknown_fields=True):
     name: Name
     type: Annotated[str, Meta(max_length=TYPE_LENGTH_MAX)]  # A DuckDB type
     request_id: Name | None = None  # A retry with the same id returns the first outcome.
+    expected_snapshot_id: Name | None = None  # Fails if rows were removed or replaced since
 
 
 class DeletionRequest(Struct, frozen=True, forbid_unknown_fields=True):
     where: Annotated[str, Meta(max_length=CONDITION_LENGTH_MAX)]  # A SQL condition on one row
     purge: bool = False  # Also delete the table's old parts and saved steps at once
     request_id: Name | None = None  # A retry with the same id returns the first outcome.
+    # Fails if rows were removed or replaced since this snapshot, or if a later row would be deleted
+    expected_snapshot_id: Name | None = None
 
 
 class TableChange(Struct, frozen=True):

@@ -2,8 +2,10 @@
 
 import asyncio
 import hashlib
+import hmac
 import secrets
 import time
+from base64 import urlsafe_b64encode
 from collections.abc import Iterable, Mapping
 from contextlib import nullcontext
 from itertools import chain
@@ -12,11 +14,13 @@ from pathlib import Path
 import msgspec
 
 from consentry.ledger.interface import Ledger, Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.api import IssuedToken, TokenInfo
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
 from consentry.model.errors import (
     AuthenticationError,
+    ConflictError,
     NotFoundError,
     UnavailableError,
 )
@@ -47,10 +51,23 @@ def get_token_id(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()[:_TOKEN_ID_LENGTH]
 
 
-def _generate_token(
-    user: str, roles: Iterable[Role], created_by: str, created_at: float, valid_seconds: float
+def _generate_secret() -> str:
+    return TOKEN_PREFIX + secrets.token_urlsafe(32)
+
+
+def _derive_secret(credential: str, salt: bytes) -> str:
+    digest = hmac.digest(credential.encode(), salt, "sha256")
+    return TOKEN_PREFIX + urlsafe_b64encode(digest).decode().rstrip("=")
+
+
+def _describe_token(
+    token: str,
+    user: str,
+    roles: Iterable[Role],
+    created_by: str,
+    created_at: float,
+    valid_seconds: float,
 ) -> IssuedToken:
-    token = TOKEN_PREFIX + secrets.token_urlsafe(32)
     info = TokenInfo(
         token_id=get_token_id(token),
         user=user,
@@ -67,7 +84,9 @@ def create_bootstrap_tokens(
 ) -> dict[str, str]:
     """Return a token for each of `users`. The nodes accept them from their next start."""
     issued_tokens = [
-        _generate_token(user, roles, "bootstrap", time.time(), TOKEN_VALID_SECONDS_MAX)
+        _describe_token(
+            _generate_secret(), user, roles, "bootstrap", time.time(), TOKEN_VALID_SECONDS_MAX
+        )
         for user, roles in users.items()
     ]
     for directory in node_directories:
@@ -179,12 +198,32 @@ class TokenStore:
         return msgspec.structs.replace(info, revoked_at=revocation.time)
 
     async def create_token(
-        self, user: str, roles: Iterable[Role], created_by: str, valid_seconds: float
+        self,
+        user: str,
+        roles: Iterable[Role],
+        created_by: str,
+        valid_seconds: float,
+        credential: str | None = None,
+        outcome: RequestOutcome = UNRECORDED,
     ) -> IssuedToken:
-        now = self._environment.get_time()
-        issued = _generate_token(user, roles, created_by, now, valid_seconds)
-        await self._ledger.append(_create_records(issued.info))
-        return issued
+        """The secret derives from the caller's `credential` and a random salt.
+
+        All copies of a request thus return the same secret, although the ledger has only the salt.
+        """
+        key = credential or _generate_secret()
+
+        async def draw_token() -> tuple[bytes, TokenInfo]:
+            salt, now = secrets.token_bytes(32), self._environment.get_time()
+            token = _derive_secret(key, salt)
+            return salt, _describe_token(token, user, roles, created_by, now, valid_seconds).info
+
+        salt, info = await outcome.decide_checks(draw_token, tuple[bytes, TokenInfo])
+        if get_token_id(token := _derive_secret(key, salt)) != info.token_id:
+            raise ConflictError(
+                f"request_id was used with another bearer token, for token_id={info.token_id!r}"
+            )
+        await self._ledger.append(_create_records(info))
+        return IssuedToken(token, info)
 
     async def list_tokens(self, cursor: tuple[float, str] | None, limit: int) -> list[TokenInfo]:
         """Return the tokens before `cursor`, a (created_at, token_id) pair, newest first."""
@@ -199,11 +238,17 @@ class TokenStore:
         )
         return [info for info in infos if info is not None]
 
-    async def revoke_token(self, token_id: str, revoked_by: str) -> TokenInfo:
+    async def revoke_token(
+        self, token_id: str, revoked_by: str, outcome: RequestOutcome = UNRECORDED
+    ) -> TokenInfo:
         """Return once every lease on the token has ended, so that no node accepts it."""
-        info = await self._read_token(token_id)
-        if info is None:
-            raise NotFoundError(f"token_id={token_id!r} does not exist")
+
+        async def find_token() -> TokenInfo:
+            if (info := await self._read_token(token_id)) is None:
+                raise NotFoundError(f"token_id={token_id!r} does not exist")
+            return info
+
+        info = await outcome.decide_checks(find_token, TokenInfo)
         if info.revoked_at is None:
             now = self._environment.get_time()
             await self._ledger.append([_create_event("token_revoked", revoked_by, now, info)])

@@ -10,6 +10,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from consentry.ledger.interface import Ledger, Record
+from consentry.ledger.requests import (
+    UNRECORDED,
+    RequestOutcome,
+    add_audit_listener,
+    publish_missing_records,
+)
 from consentry.ledger.schema import NODE_COUNTS
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
@@ -78,6 +84,7 @@ class RosterStore:
         self._bootstrap = self._current = RosterVersion(0, tuple(environment.roster))
         self._overrides: dict[int, NodeAddress] = {}  # By index of a node of this member
         ledger.add_listener(ROSTER_PREFIX, self._apply_record)
+        add_audit_listener(ledger, ROSTER_PREFIX, _create_events)
         transport.register(RefreshRoster, self._handle_refresh)
 
     def load_local(self) -> None:
@@ -87,6 +94,9 @@ class RosterStore:
             previous_key = get_sequence_key(ROSTER_PREFIX, get_sequence_number(record.key) - 1)
             self._apply_record(self._ledger.get_local(previous_key))
             self._apply_record(record)
+        for version in range(1, self._current.version + 1):  # A crash may have preceded its event.
+            if record := self._ledger.get_local(get_sequence_key(ROSTER_PREFIX, version)):
+                publish_missing_records(self._ledger, _create_events(record))
 
     def get_provisioned_address(self) -> NodeAddress:
         """Return this node's address as of the creation of its directory."""
@@ -108,27 +118,32 @@ class RosterStore:
         await self._refresh()
         return _create_view(self._current)
 
-    async def apply_change(self, user: User, change: RosterChange) -> RosterView:
+    async def apply_change(
+        self, user: User, change: RosterChange, outcome: RequestOutcome = UNRECORDED
+    ) -> RosterView:
         """Record the next version, and return once every reachable node has applied it."""
         user.require_role("admin")
-        base = await self._read_version(change.expected_version)
-        proposal = self._create_version(base, user, change)
-        if proposal.members == base.members and base.version > 0:  # Version 0 differs per node
-            return _create_view(base)
-        key = get_sequence_key(ROSTER_PREFIX, proposal.version)
-        now = self._environment.get_time()
-        (record,) = await self._ledger.decide([Record(key, encode(proposal), now)])
-        chosen = decode(record.value, RosterVersion)
-        event_key = get_sequence_key("event/roster.", chosen.version)
-        event = Record(event_key, encode(chosen.event), record.time, topic=AUDIT_TOPIC)
-        await self._ledger.append([record, event])
+
+        async def create_successor() -> Record:
+            base = await self._read_version(change.expected_version)
+            proposal = self._create_version(base, user, change)
+            last = (await self._ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
+            if last is not None:  # Version 0 differs per node, so it always gets a successor.
+                current = decode(last.value, RosterVersion)
+                if current.members == proposal.members:
+                    return last
+                if current.version != base.version:
+                    raise ConflictError(
+                        f"the roster was changed concurrently to version {current.version}; "
+                        "review it and repeat the change"
+                    )
+            key = get_sequence_key(ROSTER_PREFIX, proposal.version)
+            return Record(key, encode(proposal), self._environment.get_time())
+
+        record = await outcome.commit_record(self._ledger, create_successor)
+        await self._ledger.append([record, *_create_events(record)])
         await self._notify_nodes()
-        if chosen.members != proposal.members:
-            raise ConflictError(
-                f"the roster was changed concurrently to version {chosen.version}; "
-                "review it and repeat the change"
-            )
-        return _create_view(chosen)
+        return _create_view(decode(record.value, RosterVersion))
 
     async def _read_version(self, version: int) -> RosterVersion:
         if version == 0:
@@ -202,6 +217,12 @@ class RosterStore:
             else member
             for member in self._current.members
         )
+
+
+def _create_events(record: Record) -> list[Record]:
+    version = decode(record.value, RosterVersion)
+    key = get_sequence_key("event/roster.", version.version)
+    return [Record(key, encode(version.event), record.time, topic=AUDIT_TOPIC)]
 
 
 def _create_view(version: RosterVersion) -> RosterView:

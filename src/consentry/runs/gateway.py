@@ -3,8 +3,9 @@
 from collections.abc import Sequence
 from functools import partial
 
-from consentry.consent.contracts import Contracts
+from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.contract import ContractDraft, is_recipient
 from consentry.model.drafts import draft_to_document
 from consentry.model.encoding import compute_digest, decode
@@ -56,32 +57,47 @@ class Gateway:
         return await explain_contract(self._resources, entry)
 
     async def submit(
-        self, user: User, draft: ContractDraft, idempotency_key: str, request_id: str | None = None
+        self,
+        user: User,
+        draft: ContractDraft,
+        idempotency_key: str,
+        request_id: str | None = None,
+        outcome: RequestOutcome = UNRECORDED,
     ) -> RunStatus:
         """If a request is refused, no copy of it with the same `request_id` starts a run."""
         user.require_role("analyst")
         digest = compute_digest(draft_to_document(draft))
         return await self._submissions.start_run(
-            Submission(user, idempotency_key, digest, request_id),
+            Submission(user, idempotency_key, digest, request_id, outcome),
             partial(self._drafter.create_contract, user, draft),
         )
 
-    async def start_run(self, user: User, contract_id: str, idempotency_key: str) -> RunStatus:
+    async def start_run(
+        self,
+        user: User,
+        contract_id: str,
+        idempotency_key: str,
+        request_id: str | None = None,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> RunStatus:
         user.require_role("analyst")
         member = self._resources.member
-        entry = await self._contracts.get_contract(contract_id)
-        contract = entry.contract
-        if contract.requester != member or not (
-            contract.requester_user == user.name
-            or is_recipient(f"{member}/{user.name}", contract.recipients)
-        ):
-            raise PermissionDeniedError(
-                f"only the requester or a recipient at {contract.requester} starts a run "
-                f"of contract {contract_id}"
-            )
+
+        async def get_contract() -> SignedContract:
+            entry = await self._contracts.get_contract(contract_id)
+            contract = entry.contract
+            if contract.requester != member or not (
+                contract.requester_user == user.name
+                or is_recipient(f"{member}/{user.name}", contract.recipients)
+            ):
+                raise PermissionDeniedError(
+                    f"only the requester or a recipient at {contract.requester} starts a run "
+                    f"of contract {contract_id}"
+                )
+            return entry
+
         return await self._submissions.start_run(
-            Submission(user, idempotency_key, contract_id),
-            partial(self._contracts.get_contract, contract_id),
+            Submission(user, idempotency_key, contract_id, request_id, outcome), get_contract
         )
 
     async def get_status(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunStatus:
@@ -135,12 +151,16 @@ class Gateway:
             reports = select_newest(reports + received, limit)
         return await add_later_refusals(self._resources, reports), unavailable_members
 
-    async def cancel(self, user: User, run_id: str) -> RunStatus:
+    async def cancel(
+        self, user: User, run_id: str, request_outcome: RequestOutcome = UNRECORDED
+    ) -> RunStatus:
         """Refuse the run unless it already has an outcome, which then stays as it is."""
         resources, member = self._resources, self._resources.member
         if get_requester(run_id) != member:
             raise PermissionDeniedError(f"run {run_id!r} was not submitted at {member}")
-        run = await self._coordinator.get_run(run_id)
+        run = await request_outcome.decide_checks(
+            partial(self._coordinator.get_run, run_id), RunRecord
+        )
         if run.user != user.name:
             user.require_role("officer")
         refusal = RefusedError(

@@ -14,6 +14,7 @@ from msgspec import Struct
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
 from consentry.model.identity import User
@@ -33,6 +34,7 @@ class Submission(Struct, frozen=True):
     idempotency_key: str
     request_digest: str
     request_id: str | None = None  # Equal in the copies of one request
+    outcome: RequestOutcome = UNRECORDED
 
 
 class Submissions:
@@ -78,6 +80,7 @@ class Submissions:
                         )
                         await self._pacer.wait_for_turn(submission.user.name)
                         proposal = await _create_proposal(submission, get_contract)
+                    await submission.outcome.check_token()
                     record, is_new = await self._decide_run(
                         submission, run_id, proposal, get_time() - started_at
                     )

@@ -1,15 +1,17 @@
 """The member's catalog: one sequence of versions, each of which names every table's snapshot."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
 
 from consentry.ledger.interface import Ledger, Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError
+from consentry.model.part_files import CorruptPartError
 from consentry.model.records import (
     AUDIT_TOPIC,
     EventRecord,
@@ -38,6 +40,7 @@ class VersionedCatalog:
         self._last_version = CatalogVersion()
         self._snapshots: LruCache[str, Snapshot] = LruCache(_SNAPSHOT_CACHE_SIZE)
         self._lock = asyncio.Lock()  # Changes at one node take turns instead of competing
+        add_audit_listener(ledger, CATALOG_PREFIX, _create_events)
 
     async def read_current(self) -> CatalogVersion:
         """Return a version that is no older than any acknowledged change."""
@@ -52,12 +55,16 @@ class VersionedCatalog:
 
     async def list_versions_since(self, time: float) -> list[CatalogVersion]:
         """Return the versions that have been current since `time`."""
-        versions = [await self.read_version_at(time)]
-        cursor = (time, "")
+        first = await self.read_version_at(time)
+        return [first] + [version async for version in self.iter_versions(time)]
+
+    async def iter_versions(self, start_time: float = 0.0) -> AsyncIterator[CatalogVersion]:
+        """Yield the versions that were created since `start_time`, oldest first."""
+        cursor = (start_time, "")
         while records := await self._ledger.list_records(CATALOG_TOPIC, cursor=cursor):
-            versions += (decode_value(record, CatalogVersion) for record in records)
+            for record in records:
+                yield decode_value(record, CatalogVersion)
             cursor = (records[-1].time, records[-1].key)
-        return versions
 
     async def read_snapshots(self, snapshot_ids: Iterable[str]) -> list[Snapshot]:
         return list(await asyncio.gather(*map(self.read_snapshot, snapshot_ids)))
@@ -81,31 +88,45 @@ class VersionedCatalog:
         self,
         change_id: str,
         create_successor: Callable[[CatalogVersion], Awaitable[CatalogVersion]],
+        outcome: RequestOutcome = UNRECORDED,
+        check_repetition: Callable[[dict[str, Any]], Awaitable[None]] | None = None,
+        other_ids: Sequence[str] = (),
     ) -> dict[str, Any]:
         """Commit `create_successor(current)` as the next version, and return its event's details.
 
         `create_successor` is called again whenever another change wins. A change with an event
-        takes effect once per `change_id`: a repetition returns the details of the first.
+        takes effect once per `change_id`, and not if it is recorded under one of `other_ids`. A
+        later request returns the details of the first, unless `check_repetition` refuses them.
         """
-        event_key = EVENT_PREFIX + change_id
-        async with self._lock:
-            record = await self._read_last_record()
+        event_keys = [EVENT_PREFIX + item for item in (change_id, *other_ids)]
+
+        async def create_record(current: CatalogVersion) -> Record:
+            events = await self._ledger.read(event_keys)
+            for event in filter(None, map(events.get, event_keys)):
+                details = decode(event.value, EventRecord).details
+                if check_repetition is not None:
+                    await check_repetition(details)
+                key = get_sequence_key(CATALOG_PREFIX, details["catalog_version"])
+                return (await self._ledger.read([key]))[key]
+            successor = await create_successor(current)
+            successor = replace(successor, number=current.number + 1, change_id=change_id)
+            key = get_sequence_key(CATALOG_PREFIX, successor.number)
+            return Record(key, encode(successor), self._environment.get_time(), topic=CATALOG_TOPIC)
+
+        async def check_change() -> Record:
             while True:
                 # Every proposer publishes version n before it proposes n + 1. After this, the
                 # events of all versions up to `current` are therefore visible to a majority read.
-                current = await self._publish(record)
-                if current.change_id == change_id:
-                    return _get_details(current)
-                if event_record := (await self._ledger.read([event_key])).get(event_key):
-                    details = decode(event_record.value, EventRecord).details
-                    if details["catalog_version"] <= current.number:
-                        return details
-                successor = await create_successor(current)
-                successor = replace(successor, number=current.number + 1, change_id=change_id)
-                key = get_sequence_key(CATALOG_PREFIX, successor.number)
-                now = self._environment.get_time()
-                proposal = Record(key, encode(successor), now, topic=CATALOG_TOPIC)
-                [record] = await self._ledger.decide([proposal])
+                current = await self.publish_current()
+                try:
+                    return await create_record(current)
+                except (NotFoundError, CorruptPartError):  # A purge may have deleted a part since.
+                    if (await self.read_current()).number == current.number:
+                        raise
+
+        async with self._lock:
+            record = await outcome.commit_record(self._ledger, check_change)
+            return _get_details(await self._publish(record))
 
     async def publish_current(self) -> CatalogVersion:
         """Return the current version, and store its event in case its proposer crashed."""
@@ -114,14 +135,7 @@ class VersionedCatalog:
     async def _publish(self, record: Record | None) -> CatalogVersion:
         version = self._decode_version(record)
         if record is not None:
-            records = [record]
-            if version.event is not None:
-                value = encode(replace(version.event, details=_get_details(version)))
-                key = EVENT_PREFIX + version.change_id
-                records.append(Record(key, value, record.time, topic=AUDIT_TOPIC))
-                term = f"table={version.event.details['table']}"
-                records.append(Record(**get_audit_index_fields(term, record.time)))
-            await self._ledger.append(records)
+            await self._ledger.append([record, *_create_events(record)])
         return version
 
     async def _read_last_record(self) -> Record | None:
@@ -133,6 +147,18 @@ class VersionedCatalog:
         if record.key != self._last_key:
             self._last_version, self._last_key = decode_value(record, CatalogVersion), record.key
         return self._last_version
+
+
+def _create_events(record: Record) -> list[Record]:
+    version = decode_value(record, CatalogVersion)
+    if version.event is None:
+        return []
+    value = encode(replace(version.event, details=_get_details(version)))
+    term = f"table={version.event.details['table']}"
+    return [
+        Record(EVENT_PREFIX + version.change_id, value, record.time, topic=AUDIT_TOPIC),
+        Record(**get_audit_index_fields(term, record.time)),
+    ]
 
 
 def _get_details(version: CatalogVersion) -> dict[str, Any]:

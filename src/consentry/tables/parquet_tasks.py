@@ -1,5 +1,7 @@
 """Reads and merges table parts. This module runs in engine workers, never in the node process."""
 
+from collections.abc import Sequence
+
 import duckdb
 import pyarrow
 
@@ -55,6 +57,29 @@ def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output
             f"COPY (FROM {format_relation(parts, columns)}) TO $output_path ({PART_FORMAT_SQL})",
             {"output_path": output_path},
         )
+
+
+def contains_rows(
+    parts: tuple[PartFile, ...], columns: tuple[Column, ...], slices: tuple[tuple[int, int], ...]
+) -> bool:
+    """Return whether the first `parts` contain all rows of the others, each at least as often.
+
+    Each of the first parts has one of `slices`, which are (offset, row count) pairs.
+    """
+
+    def format_digests(files: Sequence[PartFile], limit: str = "") -> str:
+        rows = f"(FROM {format_relation(files, columns)} {limit})"
+        return f"SELECT md5_number(row(*COLUMNS(*))::VARCHAR) AS digest FROM {rows}"
+
+    stored = " UNION ALL ".join(
+        format_digests([part], f"LIMIT {row_count} OFFSET {offset}")
+        for part, (offset, row_count) in zip(parts, slices, strict=False)
+    )
+    with mount_parts(parts), open_cursor() as cursor:
+        return not cursor.execute(
+            f"WITH uploaded AS ({format_digests(parts[len(slices) :])}) FROM uploaded "
+            f"EXCEPT ALL FROM ({stored}) SEMI JOIN uploaded USING (digest) LIMIT 1"
+        ).fetchall()
 
 
 def _check_values(path: str) -> None:

@@ -38,6 +38,14 @@ class RowRemover:
         self._match_counts: dict[Part, int] = {}
         self._outcomes: dict[tuple[Part, _Segments], _PartOutcome] = {}
 
+    def discard_uploads(self, cutoff_time: float) -> None:
+        """Have the parts written again that a purge or retention may have deleted."""
+        self._outcomes = {
+            key: outcome
+            for key, outcome in self._outcomes.items()
+            if outcome.upload is None or outcome.upload.uploaded_at > cutoff_time
+        }
+
     async def remove_matches(self, snapshot: Snapshot, condition: str) -> Removal:
         columns = snapshot.table.columns
 

@@ -2,12 +2,13 @@
 
 from collections.abc import AsyncIterable, Sequence
 from contextlib import AbstractContextManager
-from typing import Any
+from functools import partial
 
 from msgspec.structs import replace
 
 from consentry.engine.interface import Engine
 from consentry.ledger.interface import Ledger
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
 from consentry.model.environment import Environment
 from consentry.model.errors import (
@@ -35,9 +36,10 @@ from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.layout import find_merge_start
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
+from consentry.tables.repeated_loads import RepeatedLoads
 from consentry.tables.replica import LostBlobError
 from consentry.tables.retention import check_upload_times, delete_expired_parts
-from consentry.tables.upkeep import TableUpkeep
+from consentry.tables.upkeep import TableUpkeep, create_stale_error
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
 TABLE_COUNT_MAX = 1000
@@ -52,6 +54,7 @@ class TableStore:
         self._blobs = blobs
         self._catalog = VersionedCatalog(environment, ledger)
         self._parts = PartStore(environment, ledger, blobs, engine)
+        self._repeated_loads = RepeatedLoads(self._catalog, self._parts)
         self.upkeep = TableUpkeep(environment, self._catalog, self._parts, engine)
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
         self._tasks = TaskSet()
@@ -97,7 +100,9 @@ class TableStore:
         part = (await self._parts.receive(chunks)).part
         return UploadedPart(part.blob.blob_id, part.row_count)
 
-    async def load_table(self, user: User, name: str, request: LoadRequest) -> TableInfo:
+    async def load_table(
+        self, user: User, name: str, request: LoadRequest, outcome: RequestOutcome = UNRECORDED
+    ) -> TableInfo:
         """Make the parts of `request` visible atomically, once per idempotency key."""
         user.require_role("admin")
         name = normalize_table_name(name)
@@ -110,38 +115,33 @@ class TableStore:
             "mode": request.mode,
             "row_count": sum(upload.part.row_count for upload in uploads),
             "content_digest": compute_digest(checksums),
+            "idempotency_key": request.idempotency_key,
         }
-        created_ids = set()
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            is_current = request.expected_snapshot_id in (None, current.snapshot_ids.get(name, ""))
+            if request.mode == "replace" and not is_current:
+                raise create_stale_error(name, request.expected_snapshot_id)
             check_upload_times(current, uploads, self._environment.get_time())
             if len(current.snapshot_ids.keys() | {name}) > TABLE_COUNT_MAX:
                 raise InvalidRequestError(f"a member has at most {TABLE_COUNT_MAX} tables")
             snapshot_id = await self._create_snapshot(user, current, name, request.mode, uploads)
-            created_ids.add(snapshot_id)
             return replace(
                 current,
                 snapshot_ids={**current.snapshot_ids, name: snapshot_id},
                 event=EventRecord("table_load", user.name, {**details, "snapshot_id": snapshot_id}),
             )
 
-        idempotency_key = request.idempotency_key or (name, request.mode, request.part_ids)
-        change_id = compute_digest(("table_load", user.name, idempotency_key))
-        recorded = await self._catalog.commit_change(change_id, create_successor)
-        if not details.items() <= recorded.items():
-            raise ConflictError(
-                f"idempotency_key={request.idempotency_key!r} was used for another load: "
-                f"{recorded['mode']} of {recorded['row_count']} rows to {recorded['table']!r}"
-            )
-        if recorded["snapshot_id"] not in created_ids and not await self._has_rows_of(recorded):
-            raise ConflictError(
-                f"idempotency_key={request.idempotency_key!r} was used for this load before table "
-                f"{name!r} was replaced or dropped, or rows were removed from it. Nothing was "
-                "loaded now; use a new key to load the rows again"
-            )
+        change_id, *other_ids = await self._repeated_loads.list_change_ids(name, request)
+        check_repetition = partial(self._repeated_loads.check_repetition, details, uploads)
+        recorded = await self._catalog.commit_change(
+            change_id, create_successor, outcome, check_repetition, other_ids
+        )
         return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
 
-    async def drop_table(self, user: User, name: str, snapshot_id: str) -> None:
+    async def drop_table(
+        self, user: User, name: str, snapshot_id: str, outcome: RequestOutcome = UNRECORDED
+    ) -> None:
         """Remove the table from the catalog if `snapshot_id` is its current snapshot."""
         user.require_role("admin")
         name = normalize_table_name(name)
@@ -155,21 +155,10 @@ class TableStore:
             return replace(current, snapshot_ids=snapshot_ids, event=event)
 
         change_id = compute_digest(("table_drop", name, snapshot_id))
-        await self._catalog.commit_change(change_id, create_successor)
+        await self._catalog.commit_change(change_id, create_successor, outcome)
 
     async def apply_retention(self) -> None:
         await delete_expired_parts(self._environment, self._catalog, self._parts)
-
-    async def _has_rows_of(self, load_details: dict[str, Any]) -> bool:
-        """Return whether the table is known to still have every row of a recorded load."""
-        snapshot_id = (await self._catalog.read_current()).snapshot_ids.get(load_details["table"])
-        if snapshot_id is None:
-            return False
-        snapshot = await self._catalog.read_snapshot(snapshot_id)
-        return (
-            load_details["catalog_version"] >= snapshot.removal_version
-            or LoadSpan(load_details["snapshot_id"], load_details["row_count"]) in snapshot.loads
-        )
 
     async def _create_snapshot(
         self,

@@ -1,15 +1,23 @@
 """Changes a table without reloading it. Each change is one audited version of the catalog."""
 
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
 
 from consentry.engine.interface import Engine
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
 from consentry.model.environment import Environment
-from consentry.model.errors import ConflictError, NotFoundError
+from consentry.model.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    StaleRequestError,
+)
 from consentry.model.identity import User
+from consentry.model.part_files import CorruptPartError
 from consentry.model.plan import Column
 from consentry.model.records import EventRecord
 from consentry.model.storage import TableInfo
@@ -22,6 +30,7 @@ from consentry.model.tables import (
     normalize_table_name,
 )
 from consentry.model.tasks import gather_or_cancel
+from consentry.runtime.cache import LruCache
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, Part, Purge, Snapshot
@@ -29,6 +38,7 @@ from consentry.tables.removal import Removal, RowRemover
 from consentry.tables.retention import check_upload_times, plan_purge
 
 _TASK_MODULE = "consentry.tables.upkeep_tasks"
+_STALE_REMOVER_COUNT_MAX = 8
 
 # Receives the current version and the table's snapshot, and returns their successors.
 _Edit = Callable[[CatalogVersion, Snapshot], Awaitable[tuple[CatalogVersion, Snapshot]]]
@@ -42,6 +52,10 @@ class TableUpkeep:
         self._catalog = catalog
         self._parts = parts
         self._engine = engine
+        # By table and condition. A client's next try reuses the parts of its stale deletion.
+        self._stale_removers: LruCache[tuple[str, str], RowRemover] = LruCache(
+            _STALE_REMOVER_COUNT_MAX
+        )
 
     async def list_loads(self, name: str) -> list[LoadInfo]:
         """Return the table's recent loads that have not been undone, newest first."""
@@ -58,7 +72,14 @@ class TableUpkeep:
             for load, original in zip(snapshot.loads, originals, strict=True)
         ][::-1]
 
-    async def undo_load(self, user: User, name: str, load_id: str) -> TableChange:
+    async def undo_load(
+        self,
+        user: User,
+        name: str,
+        load_id: str,
+        expected_snapshot_id: str | None = None,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> TableChange:
         """Remove the rows of an append, or restore the contents that a load replaced."""
         user.require_role("admin")
         remover = RowRemover(self._parts)
@@ -71,6 +92,7 @@ class TableUpkeep:
                 )
             original = await self._catalog.read_snapshot(load_id)
             if original.replaced_snapshot_id is None:
+                remover.discard_uploads(version.collected_until)
                 removal = await remover.remove_load(base, load_id)
                 return version, self._apply_removal(user, version, base, removal)
             _check_restorable(version, base, original.table)
@@ -81,12 +103,21 @@ class TableUpkeep:
 
         change_id = compute_digest(("table_undo", name.lower(), load_id))
         base, snapshot = await self._commit(
-            user, name, "table_undo", change_id, edit, load_id=load_id
+            user,
+            name,
+            "table_undo",
+            change_id,
+            edit,
+            expected_snapshot_id,
+            outcome,
+            load_id=load_id,
         )
         row_count = next(load.row_count for load in base.loads if load.load_id == load_id)
         return TableChange(snapshot.table, row_count)
 
-    async def add_column(self, user: User, name: str, request: ColumnRequest) -> TableInfo:
+    async def add_column(
+        self, user: User, name: str, request: ColumnRequest, outcome: RequestOutcome = UNRECORDED
+    ) -> TableInfo:
         """Add a column that is NULL in the existing rows. No part is read or written."""
         user.require_role("admin")
         sql_type = await self._engine.run_task(f"{_TASK_MODULE}:resolve_type", (request.type,), str)
@@ -102,24 +133,41 @@ class TableUpkeep:
 
         change_id = self._get_change_id("table_add_column", user, request.request_id)
         _, snapshot = await self._commit(
-            user, name, "table_add_column", change_id, edit, column=request.name, type=sql_type
+            user,
+            name,
+            "table_add_column",
+            change_id,
+            edit,
+            request.expected_snapshot_id,
+            outcome,
+            column=request.name,
+            type=sql_type,
         )
         return snapshot.table
 
     async def delete_rows(
-        self, user: User, name: str, request: DeletionRequest
+        self, user: User, name: str, request: DeletionRequest, outcome: RequestOutcome = UNRECORDED
     ) -> tuple[TableChange, Sequence[str]]:
         """Return the change, and the ids of the snapshots that a purge has made incomplete."""
         user.require_role("admin")
-        remover = RowRemover(self._parts)
+        remover_key = name, request.where
+        remover = self._stale_removers.get(remover_key) or RowRemover(self._parts)
+        self._stale_removers.discard(remover_key)
+        checked_columns = None
 
         async def remove_rows(base: Snapshot) -> Removal:
-            arguments = (base.table.columns, request.where)
-            await self._engine.run_task(f"{_TASK_MODULE}:check_condition", arguments, type(None))
+            nonlocal checked_columns
+            if base.table.columns != checked_columns:
+                arguments = (base.table.columns, request.where)
+                await self._engine.run_task(
+                    f"{_TASK_MODULE}:check_condition", arguments, type(None)
+                )
+                checked_columns = base.table.columns
             return await remover.remove_matches(base, request.where)
 
         async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
-            removal = first_removal if base == first_base else await remove_rows(base)
+            remover.discard_uploads(version.collected_until)
+            removal = await remove_rows(base)
             snapshot = replace(self._apply_removal(user, version, base, removal), is_edited=True)
             if not request.purge:
                 return version, snapshot
@@ -128,19 +176,42 @@ class TableUpkeep:
             return version, replace(snapshot, purge=purge)
 
         # The parts are written before the change takes its turn, so that loads continue meanwhile.
-        first_base = await self._read_table(await self._catalog.read_current(), name)
-        first_removal = await remove_rows(first_base)
+        # Only `edit` refuses: here, another copy of this request may have purged the parts.
+        with suppress(InvalidRequestError, NotFoundError, CorruptPartError, StaleRequestError):
+            first_base = await self._read_table(await self._catalog.read_current(), name)
+            await self._check_base(request.expected_snapshot_id, first_base, first_base)
+            await remove_rows(first_base)
         change_id = self._get_change_id("table_delete", user, request.request_id)
-        base, snapshot = await self._commit(
-            user, name, "table_delete", change_id, edit, where=request.where, purge=request.purge
-        )
+        try:
+            base, snapshot = await self._commit(
+                user,
+                name,
+                "table_delete",
+                change_id,
+                edit,
+                request.expected_snapshot_id,
+                outcome,
+                where=request.where,
+                purge=request.purge,
+            )
+        except StaleRequestError:
+            self._stale_removers.put(remover_key, remover)
+            raise
         purge = snapshot.purge or Purge()
         await gather_or_cancel(map(self._parts.delete, purge.parts))
         row_count = base.table.row_count - snapshot.table.row_count
         return TableChange(snapshot.table, row_count, len(purge.parts)), purge.snapshot_ids
 
     async def _commit(
-        self, user: User, name: str, kind: str, change_id: str, edit: _Edit, **arguments: Any
+        self,
+        user: User,
+        name: str,
+        kind: str,
+        change_id: str,
+        edit: _Edit,
+        expected_snapshot_id: str | None,
+        outcome: RequestOutcome,
+        **arguments: Any,
     ) -> tuple[Snapshot, Snapshot]:
         """Apply `edit` once per `change_id`, and return the snapshots before and after it."""
         name = normalize_table_name(name)
@@ -148,7 +219,9 @@ class TableUpkeep:
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
             base = await self._read_table(current, name)
+            await self._check_base(expected_snapshot_id, base, base)
             version, snapshot = await edit(current, base)
+            await self._check_base(expected_snapshot_id, base, snapshot)
             await self._catalog.write_snapshot(snapshot)
             details = {
                 **request_details,
@@ -163,12 +236,33 @@ class TableUpkeep:
                 event=EventRecord(kind, user.name, details),
             )
 
-        recorded = await self._catalog.commit_change(change_id, create_successor)
+        recorded = await self._catalog.commit_change(change_id, create_successor, outcome)
         if not request_details.items() <= recorded.items():
             raise ConflictError(f"request_id was used for another change of {recorded['table']!r}")
         snapshot_ids = (recorded["previous_snapshot_id"], recorded["snapshot_id"])
         base, snapshot = await self._catalog.read_snapshots(snapshot_ids)
         return base, snapshot
+
+    async def _check_base(
+        self, expected_snapshot_id: str | None, base: Snapshot, successor: Snapshot
+    ) -> None:
+        """Raise `StaleRequestError` if `successor` could undo a change made after its request.
+
+        Since the expected snapshot, `base` may only have gained columns and appends, and
+        `successor` must keep all rows of those appends.
+        """
+        if expected_snapshot_id is None or expected_snapshot_id == base.table.snapshot_id:
+            return
+        expected = await self._catalog.read_snapshot(expected_snapshot_id)
+        later_ids = {load.load_id for load in base.loads} - {
+            load.load_id for load in expected.loads
+        }
+        kept_count = sum(load.row_count for load in successor.loads if load.load_id in later_ids)
+        if (
+            base.removal_version != expected.removal_version
+            or kept_count != base.table.row_count - expected.table.row_count
+        ):
+            raise create_stale_error(base.table.name, expected_snapshot_id)
 
     async def _read_table(self, version: CatalogVersion, name: str) -> Snapshot:
         snapshot_id = version.snapshot_ids.get(normalize_table_name(name))
@@ -204,6 +298,12 @@ class TableUpkeep:
         return replace(
             base, table=table, parts=parts, replaced_snapshot_id=None, purge=None, **changes
         )
+
+
+def create_stale_error(name: str, expected_snapshot_id: str | None) -> StaleRequestError:
+    return StaleRequestError(
+        f"table {name!r} has changed since {expected_snapshot_id=}, so this request had no effect"
+    )
 
 
 def _check_restorable(version: CatalogVersion, current: Snapshot, replacement: TableInfo) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from consentry.ledger.requests import RecordedOutcome
 from consentry.model.errors import (
     ConflictError,
     RevocationPendingError,
@@ -11,6 +12,13 @@ from consentry.model.errors import (
 )
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT, create_chunk, get_result_id
 from tests.simulation.loop import NO_PROCESS
+
+
+def create_outcome(machine, request_id):
+    """Return the outcome of one copy of a request whose token stays valid."""
+    return RecordedOutcome(
+        machine.environment, machine.ledger, request_id, lambda: asyncio.sleep(0)
+    )
 
 
 async def call_any_node(world, member, operation, timeout_seconds=2.0):

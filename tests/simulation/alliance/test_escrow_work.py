@@ -64,6 +64,7 @@ def test_escrow_checks_the_sql_of_a_requester_that_is_its_only_approver(altered_
     async def run_scenario():
         async with start_workload(0) as workload:
             world, conditions = workload.world, Conditions()
+            workload.may_reject = False
             world.checker.dishonest_member = REQUESTER
             [machine] = world.list_machines(REQUESTER)
             if altered_part == "plan":

@@ -14,6 +14,7 @@ from consentry.consent.messages import FenceAttempts, StopAttempts
 from consentry.consent.open_permits import PERMIT_GROUP, decode_permit
 from consentry.model.errors import RevocationPendingError, UnavailableError
 from consentry.model.records import ScopeGeneration
+from tests.simulation.alliance.clients import create_outcome
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.simulation.alliance.test_delegation import count_requests, submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
@@ -143,7 +144,10 @@ def test_delayed_copy_at_a_lagging_node_undoes_no_reinstatement(generation):
 
             async def call(machine, method, *arguments):
                 operation = getattr(machine.services.revocations, method)
-                return await machine.process.create_task(operation(OFFICER, SCOPE, *arguments))
+                options = {"outcome": create_outcome(machine, "key")} if method == "revoke" else {}
+                return await machine.process.create_task(
+                    operation(OFFICER, SCOPE, *arguments, **options)
+                )
 
             if generation:
                 await officer.reinstate(SCOPE, await officer.revoke(SCOPE))
@@ -177,7 +181,6 @@ def test_lagging_node_does_not_report_an_earlier_generation_as_recorded():
                 await first.process.create_task(operation(OFFICER, SCOPE))
             network.cut_links.clear()
             network.report_change()
-            # Only the speculative revocation of generation 0 reaches a majority.
             with mock.patch.object(lagging.ledger, "read_last", side_effect=UnavailableError("")):
                 call = lagging.services.revocations.revoke(OFFICER, SCOPE, "", 0.5)
                 with pytest.raises(RevocationPendingError) as error_info:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 from consentry.model.contract import Conditions
 from consentry.model.errors import (
@@ -12,7 +13,7 @@ from consentry.model.errors import (
     RefusedError,
 )
 from consentry.model.identity import User
-from tests.simulation.alliance.clients import ClientConnection, call_any_node
+from tests.simulation.alliance.clients import ClientConnection, call_any_node, create_outcome
 from tests.simulation.alliance.consents import NEVER, RULE_NAME, create_policy
 
 ANALYST = User("analyst", frozenset({"analyst"}))
@@ -25,10 +26,21 @@ class Officer:
         self._member = member
         self._consents = world.checker.consents[member]
         self._policy_lock = asyncio.Lock()
+        self._request_ids = itertools.count()
 
     def _call(self, operation, timeout_seconds=2.0):
         return call_any_node(
             self._world, self._member, lambda machine: operation(machine.services), timeout_seconds
+        )
+
+    def _send_change(self, operation, timeout_seconds=2.0):
+        """Call `operation(services, outcome)` as the copies of one request."""
+        request_id = next(self._request_ids)
+        return call_any_node(
+            self._world,
+            self._member,
+            lambda machine: operation(machine.services, create_outcome(machine, request_id)),
+            timeout_seconds,
         )
 
     async def apply_policy(self, terms):
@@ -38,7 +50,11 @@ class Officer:
             policies.append([terms, NEVER])
             self._consents.policy_start_steps.append(self._world.loop.step_count)
             self._world.loop.trace(self._member, "applies", terms)
-            await self._call(lambda node: node.policies.apply_policy(OFFICER, policy, version))
+            await self._send_change(
+                lambda node, outcome: node.policies.apply_policy(
+                    OFFICER, policy, version, None, outcome
+                )
+            )
             policies[version][1] = self._world.loop.step_count
 
     async def get_state(self, contract_id):
@@ -67,7 +83,11 @@ class Officer:
         review, conditions = self._consents.reviews[contract_id], Conditions(max_result_rows)
         review.is_approval_requested = True
         with contextlib.suppress(ConflictError, NotFoundError, RefusedError):
-            await self._call(lambda node: node.reviews.approve(OFFICER, contract_id, conditions))
+            await self._send_change(
+                lambda node, outcome: node.reviews.approve(
+                    OFFICER, contract_id, conditions, outcome
+                )
+            )
             review.is_approved = True
             review.max_result_rows = max_result_rows or review.max_result_rows
             self._check_review(review)
@@ -76,7 +96,9 @@ class Officer:
         review = self._consents.reviews[contract_id]
         review.is_rejection_requested = True
         with contextlib.suppress(ConflictError, NotFoundError):
-            await self._call(lambda node: node.reviews.reject(OFFICER, contract_id, "no"))
+            await self._send_change(
+                lambda node, outcome: node.reviews.reject(OFFICER, contract_id, "no", outcome)
+            )
             review.is_rejected = True
             is_signed = contract_id in self._consents.approvals
             self._world.require(not is_signed, "P3", "a signed approval was later rejected")
@@ -88,14 +110,16 @@ class Officer:
         world.loop.trace(self._member, "revokes", scope)
         world.counts["revocations"] += 1
 
-        async def revoke_at_node(node):
-            status = await node.revocations.revoke(OFFICER, scope, "", 3.0, is_in_advance=True)
+        async def revoke_at_node(node, outcome):
+            status = await node.revocations.revoke(
+                OFFICER, scope, "", 3.0, is_in_advance=True, outcome=outcome
+            )
             world.loop.trace(self._member, "acknowledges", scope, status.generation)
             generation = self._consents.generations[scope, status.generation]
             generation.acknowledged_step = min(generation.acknowledged_step, world.loop.step_count)
             return status.generation
 
-        return await self._call(revoke_at_node, 4.0)
+        return await self._send_change(revoke_at_node, 4.0)
 
     async def reinstate(self, scope, number):
         self._world.loop.trace(self._member, "reinstates", scope, number)
@@ -104,7 +128,9 @@ class Officer:
         if generation.approvals is None:
             generation.approvals = dict(self._consents.approvals)
             generation.reinstatement_step = self._world.loop.step_count
-        await self._call(lambda node: node.revocations.reinstate(OFFICER, scope, number))
+        await self._send_change(
+            lambda node, outcome: node.revocations.reinstate(OFFICER, scope, number, outcome)
+        )
 
     async def verify_durability(self):
         require = self._world.require

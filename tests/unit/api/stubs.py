@@ -69,6 +69,9 @@ class StubLedger:
         for record in records:
             self.records.setdefault(record.key, record)
 
+    async def decide(self, records):
+        return [self.records.setdefault(record.key, record) for record in records]
+
 
 class StubFetch:
     def __init__(self, member, node, fetch_id, reset_client):
@@ -159,7 +162,7 @@ class StubNode:
             self._thread.join()
             self.loop.close()
 
-    async def submit(self, user, draft, idempotency_key, request_id):
+    async def submit(self, user, draft, idempotency_key, request_id, outcome):
         self.submit_count += 1
         await self.member.before_submit(self)
         self.member.drafts[idempotency_key] = draft

@@ -2,11 +2,11 @@
 
 import asyncio
 import io
-import secrets
 from collections import deque
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING
+from contextlib import suppress
+from typing import TYPE_CHECKING, TypeVar
 
 import aiohttp
 
@@ -17,7 +17,7 @@ from consentry.client.loading.options import (
     ProgressCallback,
 )
 from consentry.client.session import ClientBase, quote
-from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.errors import InvalidRequestError, NotFoundError, StaleRequestError
 from consentry.model.storage import TableInfo
 from consentry.model.tables import (
     PARQUET_MEDIA_TYPE,
@@ -38,6 +38,9 @@ UPLOADS_IN_FLIGHT_MAX = 3
 # Each upload may take the session's timeout plus the time to send it at this rate.
 UPLOAD_RATE_MIN_BYTES_PER_SECOND = 100_000
 REMOVAL_TIMEOUT_SECONDS = 3600.0  # The node may have to write every part of the table again.
+STALE_RETRY_COUNT_MAX = 100
+
+ResultT = TypeVar("ResultT")
 
 
 class TableMethods(ClientBase):
@@ -86,9 +89,15 @@ class TableMethods(ClientBase):
             yield from iter_parts(data, mapping, csv or CsvOptions(), table, report_progress)
 
         part_ids = await self._upload_parts(iter_encoded_parts(), report_progress)
-        request = LoadRequest(part_ids, mode, idempotency_key or secrets.token_hex(16))
         path = f"/v1/tables/{name}/loads"
-        return await self._session.request("POST", path, TableInfo, body=request)
+
+        async def commit_load(snapshot_id: str | None) -> TableInfo:
+            request = LoadRequest(part_ids, mode, idempotency_key or None, snapshot_id)
+            return await self._session.request("POST", path, TableInfo, body=request)
+
+        if mode == "append":
+            return await commit_load(None)
+        return await self._change_table(name, commit_load, may_create=True)
 
     async def list_loads(self, name: str) -> list[LoadInfo]:
         """Return the table's recent loads that have not been undone, newest first."""
@@ -105,13 +114,25 @@ class TableMethods(ClientBase):
                 raise NotFoundError(f"table {name!r} has no load that can be undone")
             load_id = loads[0].load_id
         path = f"/v1/tables/{normalize_table_name(name)}/loads/{quote(load_id)}"
-        return await self._session.request("DELETE", path, TableChange)
+        return await self._change_table(
+            name,
+            lambda snapshot_id: self._session.request(
+                "DELETE", path, TableChange, query={"expected_snapshot_id": snapshot_id}
+            ),
+        )
 
     async def add_column(self, name: str, column: str, type: str) -> TableInfo:
         """Add a column of a DuckDB type. It is NULL in the existing rows."""
         path = f"/v1/tables/{normalize_table_name(name)}/columns"
-        request = ColumnRequest(column, type, secrets.token_hex(16))
-        return await self._session.request("POST", path, TableInfo, body=request)
+        return await self._change_table(
+            name,
+            lambda snapshot_id: self._session.request(
+                "POST",
+                path,
+                TableInfo,
+                body=ColumnRequest(column, type, expected_snapshot_id=snapshot_id),
+            ),
+        )
 
     async def delete_rows(
         self,
@@ -127,13 +148,15 @@ class TableMethods(ClientBase):
         `purge`, those files and the saved steps that hold the rows are deleted at once, such runs
         are refused, and the outcome lists the stored results that may hold the rows.
         """
-        table = await self._get_table(name)  # Reports an outage within the usual timeout
-        return await self._session.request(
-            "POST",
-            f"/v1/tables/{table.name}/deletions",
-            TableChange,
-            body=DeletionRequest(where, purge, secrets.token_hex(16)),
-            timeout_seconds=timeout_seconds,
+        return await self._change_table(
+            name,
+            lambda snapshot_id: self._session.request(
+                "POST",
+                f"/v1/tables/{normalize_table_name(name)}/deletions",
+                TableChange,
+                body=DeletionRequest(where, purge, expected_snapshot_id=snapshot_id),
+                timeout_seconds=timeout_seconds,
+            ),
         )
 
     async def drop_table(self, name: str) -> None:
@@ -141,6 +164,23 @@ class TableMethods(ClientBase):
         table = await self._get_table(name)
         query = {"snapshot_id": table.snapshot_id}
         await self._session.request("DELETE", f"/v1/tables/{table.name}", type(None), query=query)
+
+    async def _change_table(
+        self, name: str, send: Callable[[str], Awaitable[ResultT]], *, may_create: bool = False
+    ) -> ResultT:
+        """Call `send` with the table's snapshot id, and again if another change comes first.
+
+        A copy that outlives this call names an old snapshot, so it cannot undo a later change.
+        """
+
+        async def send_current() -> ResultT:
+            table = await (self._find_table if may_create else self._get_table)(name)
+            return await send(table.snapshot_id if table else "")
+
+        for _ in range(STALE_RETRY_COUNT_MAX):
+            with suppress(StaleRequestError):
+                return await send_current()
+        return await send_current()
 
     async def _get_table(self, name: str) -> TableInfo:
         table = await self._find_table(normalize_table_name(name))

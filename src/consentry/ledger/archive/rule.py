@@ -15,7 +15,7 @@ AGE_SECONDS_MIN = 30 * 86400.0
 _KINDS = frozenset(
     """
     contract plan review endorsement decision coverage origin slot
-    run proposed_outcome recipient receipt
+    run proposed_outcome recipient receipt request
     permit permit_set release target_size fence audit_index
     computed placement failure delivered result result_origin blob deletion issued_receipt
     """.split()  # noqa: SIM905

@@ -5,22 +5,25 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from consentry.ledger.requests import RecordedOutcome
 from consentry.model import errors
-from consentry.model.api import ErrorResponse
+from consentry.model.api import ApproveRequest, ErrorResponse, RejectRequest, RevokeRequest
 from consentry.model.contract import ContractDraft
 from consentry.model.conversion import convert_document, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document
 from consentry.model.drafts import parse_draft
 from consentry.model.identity import User
 from consentry.model.rate_limit import RateLimiter
+from consentry.model.tables import ColumnRequest, DeletionRequest
 from consentry.node.api.authenticator import Authenticator
-from consentry.node.api.routing import JSON_MEDIA_TYPE, Call, Route
+from consentry.node.api.routing import JSON_MEDIA_TYPE, REQUEST_ID, Call, Route
 from consentry.node.context import NodeContext
 from consentry.node.metrics import Metrics
 from consentry.policy.document import Policy, parse_policy
@@ -49,6 +52,13 @@ _ERROR_HEADERS = {
     429: {"Retry-After": "1"},
     503: {"Retry-After": "1"},
 }
+
+# These do not say that the request was refused. A caller without a valid token stores nothing.
+_UNDECIDED_ERRORS = (
+    errors.UnavailableError,
+    errors.RevocationPendingError,
+    errors.AuthenticationError,
+)
 
 _DOCUMENT_PARSERS: dict[type, Callable[[bytes], object]] = {
     ContractDraft: parse_draft,
@@ -85,13 +95,9 @@ class RouteDispatcher:
                 f"node {self._context.environment.node} is recovering its ledger"
             )
         user = _ANONYMOUS if route.is_public else await self._authorize(route, request)
-        call = Call(self._context, user, request, self._authenticator, self._metrics)
         self._open_request_counts[user.name] += 1
         try:
-            arguments = _decode_parameters(route, request)
-            if route.body_type is not None:
-                arguments["body"] = await _decode_body(route.body_type, request)
-            result = await route.handler(call, **arguments)
+            result = await self._call_handler(route, request, user)
         finally:
             self._open_request_counts[user.name] -= 1
         if isinstance(result, web.StreamResponse):
@@ -99,6 +105,33 @@ class RouteDispatcher:
         if result is None:
             return web.Response(status=204)
         return _create_json_response(result, 200)
+
+    async def _call_handler(self, route: Route, request: web.Request, user: User) -> object:
+        context = self._context
+        authenticate = partial(
+            self._authenticator.authenticate, request, needs_quorum=route.needs_ledger
+        )
+        arguments, content = _decode_parameters(route, request), b""
+        request_id = arguments.pop(REQUEST_ID, None)
+        if route.body_type is not None:
+            content = await request.read() or b"{}"
+            await authenticate()  # The client decides how long after the headers the body arrives.
+            arguments["body"] = _decode_body(route.body_type, content)
+        request_key = _get_body_key(arguments.get("body")) or request_id
+        identity = (
+            request_key or context.environment.create_id(),
+            user.name,
+            route.handler.__name__,
+            _select_identifying_arguments(arguments, content),
+        )
+        outcome = RecordedOutcome(context.environment, context.ledger, identity, authenticate)
+        call = Call(context, user, request, self._authenticator, self._metrics, request_id, outcome)
+        try:
+            return await route.handler(call, **arguments)
+        except errors.ConsentryError as error:
+            if route.decides_outcome and request_key and not isinstance(error, _UNDECIDED_ERRORS):
+                await outcome.confirm_error(error)
+            raise
 
     async def _authorize(self, route: Route, request: web.Request) -> User:
         user = await self._authenticator.authenticate(request, needs_quorum=route.needs_ledger)
@@ -135,8 +168,22 @@ def _decode_parameters(route: Route, request: web.Request) -> dict[str, Any]:
     return arguments
 
 
-async def _decode_body(body_type: type[Any], request: web.Request) -> object:
-    data = await request.read() or b"{}"
+def _get_body_key(body: object) -> str | None:
+    """Return the field of `body` that takes the place of the query parameter `request_id`."""
+    if isinstance(body, ApproveRequest | RejectRequest | RevokeRequest):
+        return body.idempotency_key
+    return body.request_id if isinstance(body, ColumnRequest | DeletionRequest) else None
+
+
+def _select_identifying_arguments(arguments: dict[str, Any], content: bytes) -> dict[str, Any]:
+    """Return what tells apart two requests to which a caller has given the same id."""
+    body = arguments.get("body")
+    if isinstance(body, RevokeRequest):  # Each copy waits for the time that remains.
+        body = msgspec.structs.replace(body, wait_seconds=0)
+    return {**arguments, "body": content if type(body) in _DOCUMENT_PARSERS else body}
+
+
+def _decode_body(body_type: type[Any], data: bytes) -> object:
     if parse_document := _DOCUMENT_PARSERS.get(body_type):
         return parse_document(data)
     body = convert_document(load_document(data), body_type)

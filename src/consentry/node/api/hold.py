@@ -19,4 +19,4 @@ async def end_hold(call: Call, body: EndHoldRequest) -> HoldStatus:
     The hold ends once the policy's `required_officers` have confirmed the same policy version.
     Contracts from before the hold stay void.
     """
-    return await call.context.services.hold.end_hold(call.user, body)
+    return await call.context.services.hold.end_hold(call.user, body, call.outcome)

@@ -37,14 +37,14 @@ async def apply_policy(
     source = _VERSION_COMMENT.sub("", (await call.request.read()).decode("utf-8-sig"))
     text = None if source.lstrip().startswith("{") else source  # JSON has no comments to keep
     policies = call.context.services.policies
-    applied = await policies.apply_policy(call.user, body, expected_version, text)
+    applied = await policies.apply_policy(call.user, body, expected_version, text, call.outcome)
     await call.context.services.catalog.announce_change()
     if applied.version > 1:  # The loss of the first version leaves a policy that permits nothing.
         await call.context.services.witnesses.publish()
     return _describe_version(applied)
 
 
-@router.route("POST", "/v1/policy/preview", roles=("officer", "auditor"))
+@router.route("POST", "/v1/policy/preview", roles=("officer", "auditor"), decides_outcome=False)
 async def preview_policy(call: Call, body: Policy) -> PolicyPreview:
     """Return the contracts that a policy would approve, reject and end, without applying it."""
     return await call.context.services.policy_previews.preview_policy(body)

@@ -48,6 +48,7 @@ async def fetch_result(
     fetch, started_at = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds)
     connection.add_fetch(fetch)
     try:
+        await call.outcome.check_token()  # Obtaining the permits may have taken any time.
         chunk = await fetch.read_chunk()
     except BaseException:
         fetch.close()
@@ -101,7 +102,9 @@ async def _open_fetch(
         raise UnavailableError(str(error)) from None
 
 
-@router.route("POST", "/v1/fetches/{fetch_id}/receipt", is_rate_limited=False)
+@router.route(
+    "POST", "/v1/fetches/{fetch_id}/receipt", is_rate_limited=False, decides_outcome=False
+)
 async def confirm_receipt(call: Call, fetch_id: FetchId) -> None:
     """Report that the client has read the whole response, or has closed its connection.
 

@@ -42,7 +42,7 @@ async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -
     contract_id = await resolve_contract_id(call, contract_id)
     check_conditions("conditions", body.conditions)
     return await call.context.services.reviews.approve(
-        call.user, contract_id, body.conditions, body.idempotency_key
+        call.user, contract_id, body.conditions, call.outcome
     )
 
 
@@ -51,7 +51,7 @@ async def reject_contract(call: Call, contract_id: str, body: RejectRequest) -> 
     """Reject a contract. The requester sees `reason`."""
     contract_id = await resolve_contract_id(call, contract_id)
     return await call.context.services.reviews.reject(
-        call.user, contract_id, body.reason, body.idempotency_key
+        call.user, contract_id, body.reason, call.outcome
     )
 
 

@@ -22,8 +22,9 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
         await _create_scope(call, body.kind, body.name),
         body.reason,
         body.wait_seconds,
-        body.idempotency_key,
+        body.idempotency_key or call.request_id,
         is_in_advance=body.in_advance,
+        outcome=call.outcome,
     )
     return await _announce_change(call, status)
 
@@ -52,7 +53,7 @@ async def preview_revocation(call: Call, kind: ScopeKind, name: Name) -> Revocat
 async def reinstate_scope(call: Call, body: ReinstateRequest) -> RevocationStatus:
     """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
     status = await call.context.services.revocations.reinstate(
-        call.user, Scope(body.kind, body.name), body.generation
+        call.user, Scope(body.kind, body.name), body.generation, call.outcome
     )
     return await _announce_change(call, status)
 

@@ -17,7 +17,7 @@ async def get_roster(call: Call) -> RosterView:
 @router.route("POST", "/v1/roster", roles=("admin",))
 async def change_roster(call: Call, body: RosterChange) -> RosterView:
     """Add, update or remove members. The change is audited and needs no restart."""
-    roster = await call.context.roster_store.apply_change(call.user, body)
+    roster = await call.context.roster_store.apply_change(call.user, body, call.outcome)
     if not body.remove:
         return roster
     permits = await call.context.services.removals.close_permits(roster.version, body.remove)
@@ -25,7 +25,7 @@ async def change_roster(call: Call, body: RosterChange) -> RosterView:
     return replace(roster, unconfirmed_permits=permits)
 
 
-@router.route("POST", "/v1/recovery", roles=("admin",), needs_ledger=False)
+@router.route("POST", "/v1/recovery", roles=("admin",), needs_ledger=False, decides_outcome=False)
 async def end_recovery_wait(call: Call, body: RecoveryOverride) -> None:
     """Finish recovery without the unreachable nodes, void all approvals, and start a hold."""
     await call.context.ledger.end_recovery_wait(call.user.name, body.reason)

@@ -8,7 +8,8 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from consentry.model.api import PAGE_SIZE_MAX, Page
+from consentry.ledger.requests import RequestOutcome
+from consentry.model.api import PAGE_SIZE_MAX, Name, Page
 from consentry.model.errors import InvalidRequestError
 from consentry.model.identity import Role, User
 
@@ -21,6 +22,7 @@ ItemT = TypeVar("ItemT")
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
 
 JSON_MEDIA_TYPE = "application/json"
+REQUEST_ID = "request_id"  # A query parameter of every method but GET
 
 Limit = Annotated[int, msgspec.Meta(ge=1, le=PAGE_SIZE_MAX)]
 
@@ -34,6 +36,8 @@ class Call:
     request: web.Request
     authenticator: "Authenticator"
     metrics: "Metrics"
+    request_id: str | None  # Equal in the copies of one request
+    outcome: RequestOutcome
 
 
 @dataclass(frozen=True)
@@ -45,6 +49,7 @@ class Route:
     is_public: bool
     needs_ledger: bool
     is_rate_limited: bool
+    decides_outcome: bool  # Whether the handler passes its checks through `Call.outcome`
     has_open_query: bool  # Whether undeclared query parameters are ignored instead of refused
     request_media_type: str
     response_media_type: str
@@ -66,6 +71,7 @@ class Router:
         is_public: bool = False,
         needs_ledger: bool = True,
         is_rate_limited: bool = True,
+        decides_outcome: bool = True,
         has_open_query: bool = False,
         request_media_type: str = JSON_MEDIA_TYPE,
         response_media_type: str = JSON_MEDIA_TYPE,
@@ -75,12 +81,19 @@ class Router:
         Its parameter `body` receives the JSON or YAML body, parameters named in `path` receive
         path segments, and the others receive query parameters. Without `needs_ledger`, the route
         is also served while the node recovers or has no quorum.
+
+        Unless `method` is GET or `decides_outcome` is false, the handler must write only what
+        `Call.outcome` has decided.
         """
 
         def register(handler: HandlerT) -> HandlerT:
             signature = inspect.signature(handler, eval_str=True)
             parameters = dict(list(signature.parameters.items())[1:])
             body = parameters.pop("body", None)
+            if method != "GET":
+                parameters[REQUEST_ID] = inspect.Parameter(
+                    REQUEST_ID, inspect.Parameter.KEYWORD_ONLY, default=None, annotation=Name | None
+                )
             self.routes.append(
                 Route(
                     method,
@@ -90,6 +103,7 @@ class Router:
                     is_public,
                     needs_ledger,
                     is_rate_limited,
+                    decides_outcome and method != "GET",
                     has_open_query,
                     request_media_type,
                     response_media_type,

@@ -5,6 +5,7 @@ from typing import Any
 from consentry.model.api import Name, Page, WaitSeconds
 from consentry.model.contract import ContractDraft
 from consentry.model.drafts import draft_to_document
+from consentry.model.encoding import compute_digest
 from consentry.model.repetition import DraftForm, create_form, restore_draft
 from consentry.model.storage import Catalog
 from consentry.model.views import Explanation, RunStatus
@@ -25,7 +26,7 @@ async def list_catalogs(call: Call, members: str | None = None) -> list[Catalog]
     )
 
 
-@router.route("POST", "/v1/explanations")
+@router.route("POST", "/v1/explanations", decides_outcome=False)
 async def explain_contract(call: Call, body: ContractDraft) -> Explanation:
     """Return a contract's flows, approvers and expected decisions without proposing it."""
     return await call.context.services.gateway.explain(call.user, body)
@@ -39,18 +40,18 @@ async def get_draft(call: Call, contract_id: str) -> dict[str, Any]:
     return draft_to_document(restore_draft(info.contract))
 
 
-@router.route("POST", "/v1/draft-forms")
+@router.route("POST", "/v1/draft-forms", decides_outcome=False)
 async def create_draft_form(call: Call, body: ContractDraft) -> DraftForm:
     """Split a contract document into the fields of the console's editor. Stores nothing."""
     return create_form(body)
 
 
-@router.route("POST", "/v1/runs")
+# `Submissions` decides the outcome of these two operations under the key of the run itself.
+@router.route("POST", "/v1/runs", decides_outcome=False)
 async def submit_contract(
     call: Call,
     body: ContractDraft,
     idempotency_key: Name | None = None,
-    request_id: Name | None = None,
     wait_seconds: WaitSeconds = 0,
 ) -> RunStatus:
     """Propose a contract and start its first run.
@@ -60,17 +61,21 @@ async def submit_contract(
     refused.
     """
     gateway = call.context.services.gateway
-    status = await gateway.submit(call.user, body, _get_key(call, idempotency_key), request_id)
+    key = _get_key(call, idempotency_key, await call.request.read())
+    status = await gateway.submit(call.user, body, key, call.request_id, call.outcome)
     if wait_seconds:
         return await gateway.get_status(call.user, status.run_id, wait_seconds)
     return status
 
 
-@router.route("POST", "/v1/contracts/{contract_id}/runs")
+@router.route("POST", "/v1/contracts/{contract_id}/runs", decides_outcome=False)
 async def start_run(call: Call, contract_id: str, idempotency_key: Name | None = None) -> RunStatus:
     """Start another run of a contract, within its `max_runs`."""
-    key, contract_id = _get_key(call, idempotency_key), await resolve_contract_id(call, contract_id)
-    return await call.context.services.gateway.start_run(call.user, contract_id, key)
+    key = _get_key(call, idempotency_key, contract_id)
+    contract_id = await resolve_contract_id(call, contract_id)
+    return await call.context.services.gateway.start_run(
+        call.user, contract_id, key, call.request_id, call.outcome
+    )
 
 
 @router.route("GET", "/v1/runs")
@@ -101,8 +106,10 @@ async def get_run(call: Call, run_id: str, wait_seconds: WaitSeconds | None = No
 @router.route("POST", "/v1/runs/{run_id}/cancel")
 async def cancel_run(call: Call, run_id: str) -> RunStatus:
     """Cancel a run."""
-    return await call.context.services.gateway.cancel(call.user, run_id)
+    return await call.context.services.gateway.cancel(call.user, run_id, call.outcome)
 
 
-def _get_key(call: Call, idempotency_key: str | None) -> str:
-    return idempotency_key or call.context.environment.create_id()
+def _get_key(call: Call, idempotency_key: str | None, argument: bytes | str) -> str:
+    """Return `idempotency_key`, or else a key that only the copies of this request have."""
+    request_id = call.request_id or call.context.environment.create_id()
+    return idempotency_key or compute_digest((request_id, argument))

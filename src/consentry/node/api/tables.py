@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
+from consentry.model.api import Name
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.storage import TableInfo
 from consentry.model.tables import (
@@ -41,7 +42,7 @@ async def upload_part(call: Call) -> UploadedPart:
 @router.route("POST", "/v1/tables/{name}/loads", roles=("admin",))
 async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
     """Atomically append uploaded parts to a table, or replace its contents with them."""
-    table = await call.context.tables.load_table(call.user, name, body)
+    table = await call.context.tables.load_table(call.user, name, body, call.outcome)
     await call.context.services.catalog.announce_change()
     return table
 
@@ -53,9 +54,13 @@ async def list_loads(call: Call, name: str) -> list[LoadInfo]:
 
 
 @router.route("DELETE", "/v1/tables/{name}/loads/{load_id}", roles=("admin",))
-async def undo_load(call: Call, name: str, load_id: str) -> TableChange:
+async def undo_load(
+    call: Call, name: str, load_id: str, expected_snapshot_id: Name | None = None
+) -> TableChange:
     """Atomically remove the rows of an append, or restore the contents that a load replaced."""
-    change = await call.context.tables.upkeep.undo_load(call.user, name, load_id)
+    change = await call.context.tables.upkeep.undo_load(
+        call.user, name, load_id, expected_snapshot_id, call.outcome
+    )
     await call.context.services.catalog.announce_change()
     return change
 
@@ -63,7 +68,7 @@ async def undo_load(call: Call, name: str, load_id: str) -> TableChange:
 @router.route("POST", "/v1/tables/{name}/columns", roles=("admin",))
 async def add_column(call: Call, name: str, body: ColumnRequest) -> TableInfo:
     """Add a column that is NULL in the existing rows."""
-    table = await call.context.tables.upkeep.add_column(call.user, name, body)
+    table = await call.context.tables.upkeep.add_column(call.user, name, body, call.outcome)
     await call.context.services.catalog.announce_change()
     return table
 
@@ -75,7 +80,9 @@ async def delete_rows(call: Call, name: str, body: DeletionRequest) -> TableChan
     With `purge`, also delete the table's old parts and saved steps, and list the stored results
     that may hold the rows. Runs that have pinned those parts are stopped and refused.
     """
-    change, snapshot_ids = await call.context.tables.upkeep.delete_rows(call.user, name, body)
+    change, snapshot_ids = await call.context.tables.upkeep.delete_rows(
+        call.user, name, body, call.outcome
+    )
     await call.context.services.witnesses.publish()  # A rollback would bring the rows back.
     return await call.context.services.erasures.complete_purge(change, snapshot_ids)
 
@@ -83,7 +90,7 @@ async def delete_rows(call: Call, name: str, body: DeletionRequest) -> TableChan
 @router.route("DELETE", "/v1/tables/{name}", roles=("admin",))
 async def drop_table(call: Call, name: str, snapshot_id: str) -> None:
     """Remove a table from the catalog, provided that `snapshot_id` is its current snapshot."""
-    await call.context.tables.drop_table(call.user, name, snapshot_id)
+    await call.context.tables.drop_table(call.user, name, snapshot_id, call.outcome)
     await call.context.services.catalog.announce_change()
 
 

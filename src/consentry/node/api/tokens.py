@@ -33,7 +33,14 @@ async def create_token(call: Call, body: TokenRequest) -> IssuedToken:
             f"{TOKEN_VALID_SECONDS_MAX / 86400:.0f}d"
         )
     tokens = call.authenticator.tokens
-    return await tokens.create_token(body.user, body.roles, call.user.name, valid_seconds)
+    return await tokens.create_token(
+        body.user,
+        body.roles,
+        call.user.name,
+        valid_seconds,
+        get_bearer_token(call.request),
+        call.outcome,
+    )
 
 
 @router.route("GET", "/v1/tokens", roles=("admin", "auditor"))
@@ -46,7 +53,7 @@ async def list_tokens(call: Call, cursor: str | None = None, limit: Limit = 100)
 @router.route("DELETE", "/v1/tokens/{token_id}", roles=("admin",), is_rate_limited=False)
 async def revoke_token(call: Call, token_id: str) -> TokenInfo:
     """Revoke an API token. The response takes two seconds, after which no node accepts it."""
-    info = await call.authenticator.tokens.revoke_token(token_id, call.user.name)
+    info = await call.authenticator.tokens.revoke_token(token_id, call.user.name, call.outcome)
     await call.context.services.witnesses.publish()
     return info
 
@@ -55,4 +62,4 @@ async def revoke_token(call: Call, token_id: str) -> TokenInfo:
 async def sign_out(call: Call) -> TokenInfo:
     """Revoke the API token that this request carries."""
     token_id = get_token_id(get_bearer_token(call.request))
-    return await call.authenticator.tokens.revoke_token(token_id, call.user.name)
+    return await call.authenticator.tokens.revoke_token(token_id, call.user.name, call.outcome)

@@ -36,8 +36,12 @@ function openReinstatementDialog({ scope: [kind, name], generation }, onChange) 
       `New contracts that involve ${kind} ${name} can be approved again. The approvals that were revoked stay revoked.`,
     ),
     submitLabel: "Reinstate",
-    submit: () =>
-      callApi("POST", "reinstatements", { body: { kind, name, generation } }).then(onChange),
+    submit: async () => {
+      const status = await callApi("POST", "reinstatements", { body: { kind, name, generation } });
+      onChange();
+      if (status.state !== "reinstated")
+        throw new Error(`It stays revoked: ${status.user} has revoked it again.`);
+    },
   });
 }
 

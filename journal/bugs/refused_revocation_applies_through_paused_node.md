@@ -1,0 +1,10 @@
+# A refused revocation was applied by a paused node
+
+- **Found by:** a model-run test of races between requests and faults.
+- **Symptom:** After "nothing was revoked", a table that was loaded later became revoked.
+- **Cause:** The refusal was not recorded.
+- **Fix:** The copies of a request agree on the result of its checks before any of them writes (`ledger/requests.py`).
+  The write of generation 0 ahead of any read is gone.
+- **Cost:** One more Paxos round and one more ledger record per request; time not measured.
+- **Test:** `tests/integration/api/test_request_outcomes.py::test_copies_of_a_request_have_one_outcome`
+- **Failed attempts:** None.

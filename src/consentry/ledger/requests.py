@@ -1,0 +1,129 @@
+"""One outcome for all copies of a request that changes state.
+
+A client repeats a request at another node when the first is silent, and a paused node may execute
+its copy at any later time. So every operation has two phases:
+
+1. Its *checks* read the state, and either refuse or return what to write. They change nothing that
+   users see. The copies choose one result of the checks, under a write-once key.
+2. Its *write* depends only on the chosen result, and has the same effect however often it runs.
+
+A refused request therefore never takes effect, and an accepted one does so at most once.
+"""
+
+import itertools
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from consentry.ledger.interface import Ledger, Record
+from consentry.model.encoding import compute_digest, decode, encode
+from consentry.model.environment import Environment
+from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
+from consentry.model.records import get_sequence_key
+
+ResultT = TypeVar("ResultT")
+
+
+class RequestOutcome:
+    """The outcome of a call that has neither copies nor a token, such as a node's own upkeep."""
+
+    async def check_token(self) -> None:
+        """Raise `AuthenticationError` if the caller's token has been revoked or has expired."""
+
+    async def decide_checks(
+        self, checks: Callable[[], Awaitable[ResultT]], result_type: type[ResultT], index: int = 0
+    ) -> ResultT:
+        """Return or raise the result of `checks` that all copies use for their try `index`."""
+        return await checks()
+
+    async def commit_record(
+        self, ledger: Ledger, checks: Callable[[], Awaitable[Record]]
+    ) -> Record:
+        """Decide the record that `checks` returns. They run again if another record takes its key.
+
+        `checks` returns an existing record if there is nothing to change. The caller appends the
+        result, which is otherwise stored only in the background.
+        """
+        indexes = itertools.count()
+        while True:
+            proposal = await self.decide_checks(checks, Record, next(indexes))
+            chosen = await ledger.decide([proposal])
+            if chosen == [proposal]:
+                return proposal
+            await ledger.append(chosen)
+
+
+UNRECORDED = RequestOutcome()
+
+
+class RecordedOutcome(RequestOutcome):
+    """The outcome of a user's request. `identity` is equal only in copies of that request."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        ledger: Ledger,
+        identity: object,
+        authenticate: Callable[[], Awaitable[object]],
+    ) -> None:
+        self._environment = environment
+        self._ledger = ledger
+        self._identity = identity
+        self._authenticate = authenticate
+        self._is_decided = False
+
+    async def check_token(self) -> None:
+        await self._authenticate()
+
+    async def decide_checks(
+        self, checks: Callable[[], Awaitable[ResultT]], result_type: type[ResultT], index: int = 0
+    ) -> ResultT:
+        key = get_sequence_key(f"request/{compute_digest(self._identity)}/", index)
+        if (record := self._ledger.get_local(key)) is None:
+            proposal: tuple[bytes, ErrorInfo | None]
+            try:
+                proposal = encode(await checks()), None
+            except UnavailableError:
+                raise
+            except ConsentryError as error:
+                proposal = b"", error.to_info()
+            now = self._environment.get_time()
+            (record,) = await self._ledger.decide([Record(key, encode(proposal), now)])
+        self._is_decided = True
+        result, refusal = decode(record.value, tuple[bytes, ErrorInfo | None])
+        if refusal is not None:
+            raise ConsentryError.from_info(refusal)
+        await self.check_token()  # The checks, or a pause, may have taken any time.
+        return decode(result, result_type)
+
+    async def confirm_error(self, error: ConsentryError) -> None:
+        """Return or raise a final error only if no copy can act against it.
+
+        An error that precedes the checks is decided in their place.
+        """
+
+        async def raise_error() -> object:
+            raise error
+
+        if not self._is_decided:
+            await self.decide_checks(raise_error, object)
+            raise UnavailableError(f"another node accepted this request, but at this one: {error}")
+
+
+def add_audit_listener(
+    ledger: Ledger, prefix: str, create_events: Callable[[Record], list[Record]]
+) -> None:
+    """Store the audit records of each change under `prefix`, even if its coordinator has crashed.
+
+    `create_events` depends only on the change's record, so all nodes derive the same records.
+    """
+    ledger.add_listener(
+        prefix, lambda record: publish_missing_records(ledger, create_events(record))
+    )
+
+
+def publish_missing_records(ledger: Ledger, records: list[Record]) -> None:
+    missing = [record for record in records if ledger.get_local(record.key) is None]
+    if missing:
+        with suppress(UnavailableError):  # The node is recovering, or cannot write.
+            ledger.publish(missing)

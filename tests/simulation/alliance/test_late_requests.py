@@ -1,0 +1,171 @@
+"""A late copy of an officer's request neither overrides a refusal nor undoes a later change."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from consentry.consent.audit_records import create_audit_record
+from consentry.consent.older_attempts import StopOlderAttempts
+from consentry.ledger.requests import RecordedOutcome
+from consentry.model.errors import ConflictError
+from consentry.model.holds import EndHoldRequest
+from consentry.model.identity import User
+from consentry.model.records import AUDIT_TOPIC
+from tests.simulation.alliance.clients import create_outcome
+from tests.simulation.alliance.consents import create_policy
+from tests.simulation.alliance.restores import end_hold, get_hold, roll_back, take_snapshot
+from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.simulation.alliance.users import OFFICER
+from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+
+OWNER = OWNERS[0]
+SECOND_OFFICER = User("officer_2", frozenset({"officer"}))
+STRICT_POLICY = replace(INITIAL_POLICY, purposes=())
+
+
+async def get_error(task):
+    await asyncio.wait([task])
+    return task.exception()
+
+
+async def delay_accepted_reinstatement():
+    async with start_workload(0, [OWNER]) as workload:
+        first, second, _ = workload.world.list_machines(OWNER)
+        generation = await workload.officers[OWNER].revoke(SCOPE)
+        outcome = RecordedOutcome(first.environment, first.ledger, "id", lambda: asyncio.sleep(10))
+        reinstatement = first.process.create_task(
+            first.services.revocations.reinstate(OFFICER, SCOPE, generation, outcome)
+        )
+        await asyncio.sleep(1)
+        await workload.officers[OWNER].revoke(SCOPE)
+        await reinstatement
+        for operation in (
+            lambda: second.services.revocations.get_status(OFFICER, SCOPE),
+            lambda: second.services.revocations.reinstate(OFFICER, SCOPE, generation),
+        ):
+            assert (await second.process.create_task(operation())).state == "acknowledged"
+
+
+async def delay_copy_of_redundant_reinstatement():
+    async with start_workload(0, [OWNER]) as workload:
+        officer = workload.officers[OWNER]
+        await officer.reinstate(SCOPE, await officer.revoke(SCOPE))
+        for machine in workload.world.list_machines(OWNER)[:2]:
+            revocations = machine.services.revocations
+            await machine.process.create_task(
+                revocations.reinstate(OFFICER, SCOPE, 1, create_outcome(machine, "id"))
+            )
+            if machine.node.index == 0:
+                await officer.revoke(SCOPE)
+        status = await machine.process.create_task(revocations.get_status(OFFICER, SCOPE))
+        assert status.state == "acknowledged"
+
+
+async def delay_copy_of_refused_hold_end():
+    async with start_workload(0, [OWNER]) as workload:
+        world = workload.world
+        snapshot = take_snapshot(world, OWNER)
+        first, second, _ = snapshot
+        await first.process.create_task(first.services.witnesses.publish())
+        roll_back(snapshot)
+        delay_requests(workload, StopOlderAttempts)
+        status = await get_hold(world, OWNER)
+        await asyncio.sleep(1)
+        request = EndHoldRequest(status.hold_id, status.policy_version)
+
+        def send_copy(machine):
+            return machine.process.create_task(
+                machine.services.hold.end_hold(OFFICER, request, create_outcome(machine, "id"))
+            )
+
+        late_copy = send_copy(first)
+        await asyncio.sleep(0.3)  # It waits for the peers.
+        first.pause()
+        await workload.officers[OWNER].apply_policy(STRICT_POLICY)
+        assert isinstance(await get_error(send_copy(second)), ConflictError)
+        first.resume()
+        assert isinstance(await get_error(late_copy), ConflictError)
+        await asyncio.sleep(10)
+        assert (await get_hold(world, OWNER)).is_held
+        delay_requests(workload)
+        await end_hold(world, OWNER)
+
+
+MUTATIONS = {
+    delay_accepted_reinstatement: Edit(
+        "consent.revocations:Revocations._start_request",
+        "target = ScopeGeneration(scope, target.generation + 1)",
+        "return last_record",
+    ),
+    delay_copy_of_redundant_reinstatement: Edit(
+        "ledger.requests:RecordedOutcome.decide_checks",
+        "self._identity",
+        "self._environment.create_id()",
+    ),
+    delay_copy_of_refused_hold_end: Edit(
+        "consent.hold_confirmations:HoldConfirmations.end_hold",
+        "await outcome.decide_checks(check_request, HoldStatus)",
+        "await self._check_status(request); await self._older_attempts.announce_hold()",
+    ),
+}
+
+
+@pytest.mark.parametrize("scenario", MUTATIONS)
+def test_late_copy_has_no_effect(scenario):
+    run_simulation(scenario())
+
+
+@pytest.mark.parametrize("scenario", MUTATIONS)
+def test_removed_rule_is_detected(scenario):
+    with apply_mutation([MUTATIONS[scenario]]), pytest.raises(AssertionError):
+        run_simulation(scenario())
+
+
+def test_each_of_several_revocations_of_a_scope_is_audited():
+    async def run_scenario():
+        async with start_workload(0, [OWNER]) as workload:
+            machines = workload.world.list_machines(OWNER)
+
+            def revoke_scope(machine, user, reason):
+                return machine.process.create_task(
+                    machine.services.revocations.revoke(user, SCOPE, reason)
+                )
+
+            await asyncio.gather(
+                revoke_scope(machines[0], OFFICER, "first"),
+                revoke_scope(machines[1], SECOND_OFFICER, "concurrent"),
+            )
+            await revoke_scope(machines[2], SECOND_OFFICER, "later")
+            records = await machines[0].process.create_task(
+                machines[0].ledger.list_records(AUDIT_TOPIC, key_prefix="scope/")
+            )
+            audited = [create_audit_record(record, None) for record in records]
+            assert {(item.user, item.details["reason"]) for item in audited} == {
+                ("officer", "first"),
+                ("officer_2", "concurrent"),
+                ("officer_2", "later"),
+            }
+
+    run_simulation(run_scenario())
+
+
+def test_outdated_policy_request_succeeds_only_while_its_policy_is_in_force():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [machine], officer = workload.world.list_machines(OWNER), workload.officers[OWNER]
+
+            def repeat_request():
+                policy = create_policy(STRICT_POLICY)
+                return machine.process.create_task(
+                    machine.services.policies.apply_policy(SECOND_OFFICER, policy, 1)
+                )
+
+            await officer.apply_policy(STRICT_POLICY)
+            assert (await repeat_request()).version == 2
+            await officer.apply_policy(INITIAL_POLICY)
+            assert isinstance(await get_error(repeat_request()), ConflictError)
+
+    run_simulation(run_scenario())

@@ -1,0 +1,194 @@
+"""Copies and repetitions of table changes, and the audit records of interrupted changes."""
+
+import asyncio
+
+import pyarrow as pa
+import pytest
+
+from consentry.ledger.interface import Record
+from consentry.ledger.requests import RecordedOutcome
+from consentry.model.encoding import compute_digest, encode
+from consentry.model.errors import AuthenticationError, ConflictError, StaleRequestError
+from consentry.model.identity import User
+from consentry.model.records import AUDIT_TOPIC, EventRecord, RosterVersion
+from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
+from consentry.node.roster_store import RosterStore
+from consentry.tables import store
+from tests.simulation.alliance.clients import create_outcome
+from tests.simulation.tables.cluster import ADMIN
+from tests.simulation.tables.test_upkeep import delete_rows
+
+NAME = "transfers"
+SECOND_ADMIN = User("admin_2", frozenset({"admin"}))
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_late_replacement_does_not_remove_a_later_load(simulate, is_accepted):
+    async def run_scenario(machines):
+        late, other, _ = machines
+        base = await other.load({"id": [1]})
+        request = LoadRequest((await late.upload({"id": [0]}),), "replace", None, base.snapshot_id)
+        outcome = RecordedOutcome(late.environment, late.ledger, "id", lambda: asyncio.sleep(5))
+        replacement = late.tables.load_table(ADMIN, NAME, request, outcome)
+        if is_accepted:
+            replacement = asyncio.ensure_future(replacement)
+            await asyncio.sleep(1)
+        await other.load({"id": [2]})
+        with pytest.raises(StaleRequestError):
+            await replacement
+        assert await other.read_values() == [1, 2]
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_late_edit_passes_later_appends_only_if_it_keeps_their_rows(simulate):
+    async def run_scenario(machines):
+        machine = machines[0]
+        base_id = (await machine.load({"id": [1, 2]})).snapshot_id
+        await machine.load({"id": [2, 3]})
+        with pytest.raises(StaleRequestError):
+            await delete_rows(machine, "id = 2", expected_snapshot_id=base_id)
+        await delete_rows(machine, "id = 1", expected_snapshot_id=base_id)
+        assert await machine.read_values() == [2, 2, 3]
+
+        base_id = (await machine.load({"id": [4]}, "replace")).snapshot_id
+        later = await machine.load({"id": [5]}, "replace")
+        upkeep = machine.tables.upkeep
+        with pytest.raises(StaleRequestError):
+            await delete_rows(machine, "true", expected_snapshot_id=base_id)
+        with pytest.raises(StaleRequestError):
+            await upkeep.add_column(ADMIN, NAME, ColumnRequest("note", "DATE", None, base_id))
+        await upkeep.undo_load(ADMIN, NAME, later.snapshot_id)
+        with pytest.raises(StaleRequestError):
+            await upkeep.undo_load(ADMIN, NAME, base_id, base_id)
+        assert await machine.read_values() == [4]
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_change_is_not_written_if_its_token_was_revoked_during_the_checks(simulate):
+    async def refuse_token():
+        raise AuthenticationError("the token was revoked")
+
+    async def run_scenario(machines):
+        [machine] = machines
+        await machine.load({"id": [1]})
+        outcome = RecordedOutcome(machine.environment, machine.ledger, "id", refuse_token)
+        with pytest.raises(AuthenticationError):
+            await machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest("true"), outcome)
+        assert await machine.read_values() == [1]
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_copy_of_a_committed_load_succeeds_after_a_deletion(simulate):
+    async def run_scenario(machines):
+        request = LoadRequest((await machines[0].upload({"id": [1, 2]}),))
+        tables = []
+        for machine in machines[:2]:
+            outcome = create_outcome(machine, "id")
+            tables.append(await machine.tables.load_table(ADMIN, NAME, request, outcome))
+            await delete_rows(machine, "id = 1")
+        assert tables[0] == tables[1]
+        assert await machines[2].read_values() == [2]
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_copy_of_a_purge_succeeds_although_the_other_copy_deleted_its_input(simulate):
+    async def run_scenario(machines):
+        slow, fast, _ = machines
+        await fast.load({"id": [1, 2]})
+        get_part_files = slow.blobs.get_part_files
+
+        async def get_part_files_late(blobs):
+            await asyncio.sleep(5)
+            return await get_part_files(blobs)
+
+        slow.blobs.get_part_files = get_part_files_late
+        request = DeletionRequest("id = 1", True, "id")
+        first, second = await asyncio.gather(
+            *(
+                machine.tables.upkeep.delete_rows(
+                    ADMIN, NAME, request, create_outcome(machine, "id")
+                )
+                for machine in (slow, fast)
+            )
+        )
+        assert first == second
+        assert (first[0].removed_row_count, first[0].purged_part_count) == (1, 1)
+
+    simulate(run_scenario, node_count=3)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_key_is_shared_by_admins_and_independent_of_the_encoding(simulate, is_legacy):
+    async def run_scenario(machines):
+        catalog = machines[0].tables._catalog
+        commit_change = catalog.commit_change
+
+        async def commit_legacy_change(change_id, create_successor, *arguments):
+            async def create_legacy_successor(current):
+                successor = await create_successor(current)
+                del successor.event.details["idempotency_key"]
+                return successor
+
+            legacy_id = compute_digest(("table_load", ADMIN.name, "key"))
+            return await commit_change(legacy_id, create_legacy_successor)
+
+        async def repeat_load(rows):
+            request = LoadRequest((await machines[1].upload(rows),), "append", "key")
+            return await machines[1].tables.load_table(SECOND_ADMIN, NAME, request)
+
+        if is_legacy:
+            catalog.commit_change = commit_legacy_change
+        rows = {"id": [1, 1, 2], "note": pa.nulls(3)}
+        first = await machines[0].load(rows, idempotency_key="key")
+        await machines[2].load({"id": [2, 3], "note": [None, "NULL"]})
+        assert await repeat_load(rows) == first
+        assert await repeat_load({"note": pa.nulls(3, pa.string()), "id": [1, 1, 2]}) == first
+        for other_rows in ({**rows, "id": [1, 2, 2]}, {**rows, "note": [None, None, "NULL"]}):
+            with pytest.raises(ConflictError, match="another load"):
+                await repeat_load(other_rows)
+        assert await machines[0].read_values() == [1, 1, 2, 2, 3]
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_key_beyond_the_load_history_is_refused_only_once_its_own_rows_are_gone(
+    simulate, monkeypatch
+):
+    monkeypatch.setattr(store, "LOAD_HISTORY_LENGTH_MAX", 3)
+
+    async def run_scenario(machines):
+        [machine] = machines
+        first = await machine.load({"id": [-1, -2]}, idempotency_key="key")
+        for index in range(10):
+            await machine.load({"id": [index]})
+        await delete_rows(machine, "id IN (1, 9)")
+        assert await machine.load({"id": [-1, -2]}, idempotency_key="key") == first
+        await delete_rows(machine, "id = -2")
+        with pytest.raises(ConflictError, match="rows were removed"):
+            await machine.load({"id": [-1, -2]}, idempotency_key="key")
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_roster_version_is_audited_although_its_coordinator_stops(simulate, is_running):
+    async def run_scenario(machines):
+        [machine] = machines
+        environment, ledger = machine.environment, machine.ledger
+        if is_running:
+            RosterStore(environment, machine.transport, ledger)
+        event = EventRecord("roster_change", ADMIN.name, {"version": 1})
+        version = RosterVersion(1, tuple(environment.roster), event)
+        await ledger.decide([Record("roster/00000001", encode(version), environment.get_time())])
+        await asyncio.sleep(1)
+        if not is_running:
+            RosterStore(environment, machine.transport, ledger).load_local()
+        assert [record.value for record in await ledger.list_records(AUDIT_TOPIC)] == [
+            encode(event)
+        ]
+
+    simulate(run_scenario, node_count=1)
