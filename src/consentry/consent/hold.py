@@ -5,7 +5,7 @@ names the nonce of each approver's latest hold, and a permit the *epoch* of its 
 docs/recovery.md.
 """
 
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import NoReturn
 
 from consentry.ledger.holds import HOLD_PREFIX
@@ -33,8 +33,8 @@ class Hold:
         self._environment = environment
         self._ledger = ledger
         self.latest: HoldRecord | None = None
-        # Set while peers remain to be asked whether this member was rolled back.
-        self.check_witnesses: Callable[[str | None], Awaitable[None]] | None = None
+        # Asks members whether this one was rolled back. The flag says that they must answer.
+        self.check_witnesses: Callable[[Sequence[str], bool], Awaitable[None]] | None = None
         # Returns once a member has heard of the latest hold, or after a short time.
         self.announce_to: Callable[[str], Awaitable[None]] | None = None
         self.peer_holds: dict[bytes, HoldId] = {}  # By the `verify_key` of a member that was held
@@ -73,7 +73,12 @@ class Hold:
     async def wait_for_witnesses(self, caller: str | None = None) -> None:
         """Return once the reachable peers, and the member `caller`, have been asked."""
         if self.check_witnesses is not None:
-            await self.check_witnesses(caller)
+            await self.check_witnesses([caller] if caller else [], False)
+
+    async def check_receivers(self, members: Sequence[str]) -> None:
+        """P5: no data goes to a member that may keep a rollback's witness, until it answers."""
+        if self.check_witnesses is not None:
+            await self.check_witnesses(members, True)
 
     async def check_contract(self, caller: str, contract: Contract, void_number: int = 0) -> None:
         """Precedes every approval and permit. `void_number` is that of the permit's decision."""
@@ -104,8 +109,12 @@ class Hold:
                 )
             self._ended_epoch = epoch
 
-    async def check_release(self, permit_set: PermitSet) -> None:
-        """The caller must register the release before it awaits anything else."""
+    async def check_release(self, permit_set: PermitSet, receivers: Sequence[str]) -> None:
+        """The caller must register the release before it awaits anything else.
+
+        It repeats this after its append, which the votes of rolled-back nodes may have completed.
+        """
+        await self.check_receivers(receivers)
         await self.check_not_held()
         self.check_permits(permit_set.permits)
 

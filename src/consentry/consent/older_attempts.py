@@ -48,6 +48,7 @@ class OlderAttempts:
         self._releases = releases
         self._closings = TaskIndex[None](resources.tasks)  # By epoch and member
         self._unconfirmed_nodes: set[tuple[int, NodeId]] = set()
+        self._confirmation_keys: set[str] = set()  # The local replica may fail to store them.
 
     def start(self) -> None:
         resources = self._resources
@@ -91,7 +92,12 @@ class OlderAttempts:
         names = [member.name for member in resources.environment.roster]
         if (fixed := ledger.get_local(CLOSED_PREFIX + get_hold_key(epoch))) is not None:
             names = [name for name in decode(fixed.value, list[str]) if name in names]
-        return [name for name in names if not ledger.get_local(_get_confirmation_key(epoch, name))]
+        keys = {_get_confirmation_key(epoch, name): name for name in names}
+        return [
+            name
+            for key, name in keys.items()
+            if key not in self._confirmation_keys and not ledger.get_local(key)
+        ]
 
     def _schedule_closing(self) -> None:
         async def close_in_turn() -> None:
@@ -136,7 +142,9 @@ class OlderAttempts:
                 await gather_or_cancel(stop_at_node(n) for n in nodes if n not in confirmed_nodes)
                 if confirmed_nodes.issuperset(nodes):
                     with suppress(ConsentryError):
-                        return await resources.ledger.append([record])
+                        await resources.ledger.append([record])
+                        self._confirmation_keys.add(record.key)
+                        return
                 await backoff.sleep()
         finally:
             self._unconfirmed_nodes.difference_update((hold.epoch, node) for node in nodes)

@@ -102,7 +102,7 @@ class Permits:
             raise
         contract = entry.contract
         self.check_attempt(peer, attempt, contract)
-        await resources.hold.check_contract(peer.member, contract)
+        await self._check_hold(attempt, contract)
         pin, outcome = await self._find_pin(attempt), await self._find_outcome(attempt, contract)
         plan = None
         if attempt.kind == "execution":
@@ -148,6 +148,8 @@ class Permits:
             stored_keys += refusals
             if policy.successor_key in refusals:
                 policy = await self._policies.get_policy()
+        # The votes of rolled-back nodes may have completed the append.
+        await self._check_hold(attempt, contract)
         shares = create_key_shares(resources.signer, contract, attempt, permit)
         return PermitGrant(resources.signer.sign(permit), step_key_shares=shares)
 
@@ -162,6 +164,11 @@ class Permits:
         roster = self._resources.environment.roster
         guarded = guard_permit(attempt, [decision], decision.policy_version, roster, snapshot_ids)
         return self._start_append(entry, guarded)
+
+    async def _check_hold(self, attempt: Attempt, contract: Contract) -> None:
+        hold = self._resources.hold
+        await hold.check_receivers([attempt.holder.member])
+        await hold.check_contract(attempt.holder.member, contract)
 
     def _has_fragments(self, contract: Contract, plan: Plan) -> bool:
         member = self._resources.member

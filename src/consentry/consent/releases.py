@@ -2,19 +2,21 @@
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import starmap
 
 from consentry.consent.decisions import get_decision_prefix
 from consentry.consent.messages import FenceAttempts, StopRelease
 from consentry.consent.open_permits import get_permit_key
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
+from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record, get_next_void_key
 from consentry.model.consent import Attempt, FenceReceipt, Permit
 from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import (
     AUDIT_TOPIC,
+    VOID_PREFIX,
     DecisionRecord,
     PermitRecord,
     PermitSet,
@@ -109,12 +111,16 @@ class ReleaseLog:
         group = _get_release_group(releases[0].record.attempt_id)
         records = self._create_records([item.record for item in releases], permit_set, group)
         keyed = {record.key: item for record, item in zip(records, releases, strict=False)}
-        await resources.hold.check_release(permit_set)
+        check_hold = partial(
+            resources.hold.check_release, permit_set, [releases[0].record.destination.member]
+        )
+        await check_hold()
         # Registered first, so that a fence that sees a record always finds the stream.
         self._open_releases |= keyed
         self._permit_sets |= dict.fromkeys(keyed, permit_set)
         try:
-            await resources.ledger.append(records, guard)
+            await self._append_guarded(records, guard)
+            await check_hold()
         except (GuardError, UnavailableError) as error:
             await self.close_releases(keyed)
             # Retryable: the permits of the next attempt give the authoritative refusal.
@@ -137,11 +143,20 @@ class ReleaseLog:
         """
         resources = self._resources
         records = self._create_records(releases, permit_set)
-        await resources.hold.check_release(permit_set)
+        receivers = [item.destination.member for item in releases]
+        await resources.hold.check_release(permit_set, receivers)
         try:
-            await resources.ledger.append([*records, *evidence], guard)
+            await self._append_guarded([*records, *evidence], guard)
         except GuardError as error:
             raise UnavailableError(f"{resources.member} did not start the release") from error
+        await resources.hold.check_release(permit_set, receivers)
+
+    async def _append_guarded(self, records: Sequence[Record], guard: Sequence[str]) -> None:
+        """Also fails on a hold that another node has started."""
+        ledger = self._resources.ledger
+        await ledger.append(
+            records, [*guard, get_next_void_key(ledger.get_last_local(VOID_PREFIX))]
+        )
 
     def _create_records(
         self, releases: Sequence[ReleaseRecord], permit_set: PermitSet, group: str = ""

@@ -9,6 +9,7 @@ from functools import cached_property
 from consentry.consent.hold import Hold
 from consentry.consent.streams import StreamRouter
 from consentry.engine.interface import Engine
+from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
@@ -53,6 +54,10 @@ class Resources:
     @cached_property
     def hold(self) -> Hold:
         return Hold(self.environment, self.ledger)
+
+    @cached_property
+    def confirmed_time(self) -> ConfirmedTime:
+        return ConfirmedTime(self.environment, self.transport)
 
     @cached_property
     def streams(self) -> StreamRouter:

@@ -8,38 +8,43 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
 from typing import Annotated, ClassVar
 
 from msgspec import Meta, Struct
 
 from consentry.consent.resources import Resources
 from consentry.ledger.holds import COLD_START_GROUP, create_hold_record
-from consentry.ledger.interface import GuardError, Record, get_next_void_key
-from consentry.model.encoding import decode, encode
-from consentry.model.errors import ConsentryError, InvalidRequestError, PermissionDeniedError
+from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record, get_next_void_key
+from consentry.model.encoding import compute_digest, decode, encode
+from consentry.model.errors import (
+    ConsentryError,
+    InvalidRequestError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from consentry.model.records import (
     AUDIT_TOPIC,
     POLICY_PREFIX,
-    ROSTER_PREFIX,
     VOID_PREFIX,
     EventRecord,
 )
 from consentry.model.signing import Signed
-from consentry.model.tasks import Backoff, retry_while_unavailable
+from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable
 from consentry.runtime.task_index import TaskIndex
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Lane, Peer, Request
 
-ROUTINE_DELAY_SECONDS = 60.0
-_ROUTINE_PEER_COUNT = 3
-_ROUTINE_PREFIXES = ("slot/", "event/", POLICY_PREFIX, ROSTER_PREFIX)
 _PUBLISH_WAIT_SECONDS = 0.5
 _CHECK_TIMEOUT_SECONDS = 3.0
 _CHECK_TURN_SECONDS = 0.2  # Lets the first node ask for all
 _RECHECK_SECONDS_MAX = 60.0
 _WITNESS_BYTES_MAX = 128
 _WITNESS_PREFIX = "witness/"
-_UNASKED_GROUP = "unasked_witness"
+_KEPT_PREFIX = "peer_witness/"
+_ANSWER_PREFIX = "witness_answer/"
+WITNESS_PREFIXES = (_WITNESS_PREFIX, _KEPT_PREFIX, _ANSWER_PREFIX)
 
 _Milliseconds = Annotated[int, Meta(ge=0, lt=10**16)]
 
@@ -67,8 +72,16 @@ class GetWitness(Request[Signed | None], frozen=True):
     """Returns the latest witness of the caller's member."""
 
 
-def _get_kept_prefix(member: str) -> str:
-    return f"peer_witness/{member}/"
+@dataclass(slots=True)
+class _Check:
+    """Which peers were asked for their witness since the cold start with the record `key`."""
+
+    key: str
+    first_round: asyncio.Task[bool] = field(init=False)
+    answered_members: set[str] = field(default_factory=set)
+
+    def get_answer_key(self, member: str) -> str:
+        return f"{_ANSWER_PREFIX}{member}/{self.key}"
 
 
 class Witnesses:
@@ -77,19 +90,26 @@ class Witnesses:
         self._next_publication: asyncio.Task[None] | None = None  # Has not written its record yet
         self._publication_lock = asyncio.Lock()
         self._hold_lock = asyncio.Lock()
-        self._is_routine_scheduled = False
-        self._first_check: asyncio.Task[None] | None = None
-        self._unasked: dict[str, list[str]] = {}  # Member -> keys of its open records
-        self._rechecks = TaskIndex[bool](resources.tasks)  # By member
+        self._check: _Check | None = None
+        self._recheck_loop: asyncio.Task[None] | None = None
+        self._rechecks = TaskIndex[None](resources.tasks)  # By cold start and member
 
     def start(self) -> None:
-        ledger, transport = self._resources.ledger, self._resources.transport
-        transport.register(StoreWitness, self._handle_store)
-        transport.register(GetWitness, self._handle_get)
-        for prefix in _ROUTINE_PREFIXES:
-            ledger.add_listener(prefix, self._schedule_routine_witness)
-        ledger.add_listener(f"{COLD_START_GROUP}/", lambda _: self._start_check())
-        self._start_check()
+        resources = self._resources
+        resources.transport.register(StoreWitness, self._handle_store)
+        resources.transport.register(GetWitness, self._handle_get)
+        resources.hold.check_witnesses = self._wait_for_check
+        resources.ledger.add_listener(f"{COLD_START_GROUP}/", self._observe_cold_start)
+        resources.environment.roster.add_listener(self._observe_roster)
+        self._find_check()
+
+    def _observe_cold_start(self, record: Record) -> None:
+        self._find_check()
+
+    def _observe_roster(self) -> None:
+        """A rollback may have lost the entry of the member that keeps the witness."""
+        if (check := self._find_check()) is not None:
+            self._start_rechecks(check)
 
     async def publish(self) -> None:
         """Send every peer a witness of the current state. Wait briefly for the first to store it.
@@ -103,7 +123,10 @@ class Witnesses:
     async def _publish_next(self) -> None:
         async with self._publication_lock:
             self._next_publication = None
-            sends = await self._send_witness(self._list_peers())
+            if not (peers := self._list_peers()):
+                return
+            request, tasks = await self._create_request(), self._resources.tasks
+            sends = {tasks.start(self._send_request(member, request)) for member in peers}
             with suppress(TimeoutError):
                 async with asyncio.timeout(_PUBLISH_WAIT_SECONDS):
                     while sends:
@@ -111,37 +134,28 @@ class Witnesses:
                         if any(task.result() for task in done):
                             return
 
-    def _schedule_routine_witness(self, record: Record) -> None:
-        if not self._is_routine_scheduled:
-            self._is_routine_scheduled = True
-            self._resources.tasks.start(self._send_routine_witness())
+    async def send_to_sample(self, member_count: int) -> bool:
+        """Have `member_count` random peers store a witness. Return False if every peer fails."""
+        resources, peers = self._resources, self._list_peers()
+        if not peers:
+            return True
+        request = await self._create_request()
+        candidates = iter(resources.environment.random.sample(peers, len(peers)))
 
-    async def _send_routine_witness(self) -> None:
-        """Cover runs and loads too, so that a witness does not imply a revocation."""
-        environment = self._resources.environment
-        # By then the witness of a lower-numbered node has arrived.
-        await asyncio.sleep(ROUTINE_DELAY_SECONDS * (1 + environment.node.index / 4))
-        self._is_routine_scheduled = False
-        last = self._resources.ledger.get_last_local(_WITNESS_PREFIX)
-        if (
-            not environment.node.index
-            or last is None
-            or (environment.get_time() - last.time > 2 * ROUTINE_DELAY_SECONDS)
-        ):
-            peers = self._list_peers()
-            await self._send_witness(
-                environment.random.sample(peers, min(len(peers), _ROUTINE_PEER_COUNT))
-            )
+        async def send_until_stored() -> bool:
+            for member in candidates:
+                if await self._send_request(member, request):
+                    return True
+            return False
+
+        return any(await gather_or_cancel(send_until_stored() for _ in range(member_count)))
 
     def _list_peers(self) -> list[str]:
         resources = self._resources
         return [item.name for item in resources.environment.roster if item.name != resources.member]
 
-    async def _send_witness(self, members: Sequence[str]) -> set[asyncio.Task[bool]]:
-        """Return a task for each of `members`, which yields whether it has stored the witness."""
+    async def _create_request(self) -> StoreWitness:
         resources, ledger = self._resources, self._resources.ledger
-        if not members:
-            return set()
         await resources.hold.wait_for_witnesses()
         last = ledger.get_last_local(_WITNESS_PREFIX)
         time = int(resources.environment.get_time() * 1000)
@@ -152,105 +166,144 @@ class Witnesses:
             await retry_while_unavailable(
                 resources.environment.random, lambda: ledger.append([record])
             )
-        request = StoreWitness(resources.signer.sign(witness))
+        return StoreWitness(resources.signer.sign(witness))
 
-        async def send_to_member(member: str) -> bool:
-            with suppress(ConsentryError):
-                # A peer that has not been asked may keep the only evidence, which this replaces.
-                if await self._recheck_member(member):
-                    await call_member(resources.transport, member, request)
-                    return True
-            return False
+    async def _send_request(self, member: str, request: StoreWitness) -> bool:
+        """Return whether `member` has stored the witness."""
+        with suppress(ConsentryError):
+            # A peer that has not been asked may keep the only evidence, which this replaces.
+            await self._wait_for_check([member], True)
+            await call_member(self._resources.transport, member, request)
+            return True
+        return False
 
-        return {resources.tasks.start(send_to_member(member)) for member in members}
+    def _get_kept_prefix(self, member: str) -> str:
+        """By key, since a member that is created anew under the same name starts at epoch 0."""
+        verify_key = self._resources.environment.roster.get_member(member).verify_key
+        return f"{_KEPT_PREFIX}{member}.{compute_digest(verify_key)[:16]}/"
 
     async def _handle_store(self, peer: Peer, request: StoreWitness) -> None:
         resources, signed = self._resources, request.witness
         if signed.member != peer.member or len(signed.payload) > _WITNESS_BYTES_MAX:
             raise InvalidRequestError(f"the request holds no witness of {peer.member}")
         witness = resources.signer.verify(signed, Witness)
-        key = f"{_get_kept_prefix(peer.member)}{witness.epoch:016d}/{witness.time:016d}"
+        key = f"{self._get_kept_prefix(peer.member)}{witness.epoch:016d}/{witness.time:016d}"
         records = [resources.create_record(key, signed)]
         resources.charge_records([peer.member], records, "witnesses")
         with resources.ledger.expedite_operations():  # A revocation may be waiting.
             await resources.ledger.append(records)
 
     async def _handle_get(self, peer: Peer, request: GetWitness) -> Signed | None:
-        prefix = _get_kept_prefix(peer.member)
-        record = (await self._resources.ledger.read_last([prefix])).get(prefix)
+        # Releases up to 0.4.0 stored witnesses under the second prefix.
+        prefixes = [self._get_kept_prefix(peer.member), f"{_KEPT_PREFIX}{peer.member}/"]
+        records = await self._resources.ledger.read_last(prefixes)
+        record = records.get(prefixes[0]) or records.get(prefixes[1])
         return decode(record.value, Signed) if record else None
 
-    def _start_check(self) -> None:
+    def _find_check(self) -> _Check | None:
+        """Return the check of the latest cold start, which a node that kept running learns late."""
         resources, ledger = self._resources, self._resources.ledger
-        cold_starts = ledger.list_open_local(COLD_START_GROUP)
-        if ledger.get_last_local(POLICY_PREFIX) is None:  # A new member, which trusts no escrow
-            ledger.publish([resources.create_closure(record.key) for record in cold_starts])
-        elif cold_starts or ledger.list_open_local(_UNASKED_GROUP):
+        record = ledger.get_last_local(f"{COLD_START_GROUP}/")
+        if record is not None and (self._check is None or self._check.key != record.key):
+            check = self._check = _Check(record.key)
+            is_new = ledger.get_last_local(POLICY_PREFIX) is None
+            ask_members = partial(self._ask_all_members, check, is_new_member=is_new)
             random = resources.environment.random
-            resources.hold.check_witnesses = self._wait_for_check
-            check = resources.tasks.start(retry_while_unavailable(random, self._ask_all_members))
-            self._first_check = check
-            resources.tasks.start(self._ask_remaining_members(check))
+            check.first_round = resources.tasks.start(retry_while_unavailable(random, ask_members))
+            self._start_rechecks(check)
+        return self._check
 
-    async def _wait_for_check(self, caller: str | None) -> None:
-        assert self._first_check is not None
-        await asyncio.shield(self._first_check)
-        if caller is not None:
-            await self._recheck_member(caller)
+    def _start_rechecks(self, check: _Check) -> None:
+        if self._recheck_loop is not None:
+            self._recheck_loop.cancel()
+        self._recheck_loop = self._resources.tasks.start(self._ask_remaining_members(check))
 
-    async def _ask_all_members(self) -> None:
-        """No peer can delay this for long, and one that is silent is asked again later."""
-        resources, ledger = self._resources, self._resources.ledger
-        await asyncio.sleep(_CHECK_TURN_SECONDS * resources.environment.node.index)
-        if cold_starts := await ledger.list_open(COLD_START_GROUP):
-            peers, check_id = self._list_peers(), resources.environment.create_id()
-            answers = await asyncio.gather(*map(self.ask_member, peers))
-            records = [
-                resources.create_record(
-                    f"{_UNASKED_GROUP}/{member}/{check_id}", None, group=_UNASKED_GROUP
-                )
-                for member, has_answered in zip(peers, answers, strict=True)
-                if not has_answered
-            ]
-            records += [resources.create_closure(record.key) for record in cold_starts]
-            await ledger.append(records)
-        self._index_unasked(await ledger.list_open(_UNASKED_GROUP))
-        await resources.hold.refresh()
-
-    def _index_unasked(self, records: Sequence[Record]) -> None:
-        self._unasked = {}
-        for record in records:
-            if (member := record.key.split("/")[1]) in self._resources.environment.roster:
-                self._unasked.setdefault(member, []).append(record.key)
-
-    async def _ask_remaining_members(self, check: asyncio.Task[None]) -> None:
-        resources, environment = self._resources, self._resources.environment
-        await check
-        backoff = Backoff(environment.random, 1 + 10 * environment.node.index, _RECHECK_SECONDS_MAX)
-        while self._first_check is check:
-            if not self._unasked:
-                resources.hold.check_witnesses = None
+    async def _wait_for_check(self, members: Sequence[str], is_required: bool) -> None:
+        while (check := self._find_check()) is not None:
+            if not check.first_round.done():
+                await asyncio.shield(check.first_round)
+            if unasked := self._list_unasked(check, members):
+                await self._recheck_members(check, unasked)
+            if is_required and self._is_isolated(check):
+                await self._recheck_members(check, self._list_peers())
+            if self._find_check() is check:
+                if is_required:
+                    self._check_answers(check, members)
                 return
-            await backoff.sleep()
-            with suppress(ConsentryError):
-                self._index_unasked(await resources.ledger.list_open(_UNASKED_GROUP))
-                await asyncio.gather(*map(self._recheck_member, list(self._unasked)))
 
-    async def _recheck_member(self, member: str) -> bool:
-        """Ask `member` if it has not answered since the cold start. Return whether it has now."""
+    def _check_answers(self, check: _Check, members: Sequence[str]) -> None:
+        unasked = self._list_unasked(check, members)
+        if unasked or self._is_isolated(check):
+            raise UnavailableError(
+                f"{self._resources.member} waits for {', '.join(unasked) or 'any other member'} "
+                "to confirm that its ledger was not rolled back"
+            )
+
+    def _is_isolated(self, check: _Check) -> bool:
+        """Return whether no peer has answered. One silent peer alone must not stop the member."""
+        if check.answered_members or not check.first_round.result():
+            return False
+        peers = self._list_peers()
+        return len(peers) > 1 and self._list_unasked(check, peers) == peers
+
+    def _list_unasked(self, check: _Check, members: Sequence[str]) -> list[str]:
+        resources, unasked = self._resources, []
+        for member in dict.fromkeys(members):
+            if member != resources.member and member not in check.answered_members:
+                if resources.ledger.get_local(check.get_answer_key(member)) is None:
+                    unasked.append(member)
+                else:
+                    check.answered_members.add(member)
+        return unasked
+
+    async def _ask_all_members(self, check: _Check, *, is_new_member: bool) -> bool:
+        """Return whether some node has asked them. No peer can delay this for long.
+
+        A new member trusts no escrow. It asks each peer only before it sends that peer anything.
+        """
+        resources, ledger = self._resources, self._resources.ledger
+        closure_key = CLOSED_PREFIX + check.key
+        if is_new_member:
+            cold_starts = ledger.list_open_local(COLD_START_GROUP)
+            ledger.publish([resources.create_closure(record.key) for record in cold_starts])
+            return False
+        if ledger.get_local(closure_key) is None:
+            await asyncio.sleep(_CHECK_TURN_SECONDS * resources.environment.node.index)
+        if (closure := await resources.find_record(closure_key)) is None:
+            await self._recheck_members(check, self._list_peers())
+            keys = [check.key, *(item.key for item in ledger.list_open_local(COLD_START_GROUP))]
+            # A later cold start has its own check.
+            records = [resources.create_closure(key, True) for key in keys if key <= check.key]
+            answer_keys = map(check.get_answer_key, sorted(check.answered_members))
+            await ledger.append(
+                [*records, *(resources.create_record(k, None) for k in answer_keys)]
+            )
+        await resources.hold.refresh()
+        return closure is None or closure.value == encode(True)
+
+    async def _ask_remaining_members(self, check: _Check) -> None:
+        environment = self._resources.environment
+        backoff = Backoff(environment.random, 1 + 10 * environment.node.index, _RECHECK_SECONDS_MAX)
+        while await asyncio.shield(check.first_round):
+            await backoff.sleep()
+            if not (unasked := self._list_unasked(check, self._list_peers())):
+                return
+            await self._recheck_members(check, unasked)
+
+    async def _recheck_members(self, check: _Check, members: Sequence[str]) -> None:
         resources = self._resources
 
-        async def ask_and_record() -> bool:
-            keys = self._unasked.get(member, [])
-            if not await self.ask_member(member):
-                return False
-            self._unasked.pop(member, None)
-            resources.ledger.publish(list(map(resources.create_closure, keys)))
-            return True
+        async def ask_and_record(member: str) -> None:
+            if await self.ask_member(member):
+                check.answered_members.add(member)
+                key = check.get_answer_key(member)
+                resources.ledger.publish([resources.create_record(key, None)])
 
-        if member not in self._unasked:
-            return True
-        return await asyncio.shield(self._rechecks.ensure_task(member, ask_and_record))
+        if members:
+            ensure_task = self._rechecks.ensure_task
+            await asyncio.wait(
+                [ensure_task((check.key, name), partial(ask_and_record, name)) for name in members]
+            )
 
     async def ask_member(self, member: str) -> bool:
         """Return whether `member` answered, and start a hold if its witness shows a rollback."""

@@ -52,14 +52,13 @@ class Retention:
         resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
 
     async def _delete_expired_objects(self) -> None:
-        now = self._resources.environment.get_time()
         outputs = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
         await self._delete_objects([decode(record.value, PartialOutput) for record in outputs])
         # A result record's time is its expiry, and its blob expires by itself.
         closures = [
             self._resources.create_closure(record.key)
             for record in self._resources.ledger.list_open_local(RESULT_GROUP)
-            if record.time <= now
+            if await self._resources.confirmed_time.has_passed(record.time)
         ]
         if closures:
             await self._resources.ledger.append(closures, is_urgent=False)

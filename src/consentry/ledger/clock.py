@@ -4,6 +4,7 @@ Expiry, deletion and the times in records all use it, so one node's wrong clock 
 """
 
 import asyncio
+import itertools
 import logging
 import statistics
 from collections.abc import Callable, Sequence
@@ -17,6 +18,7 @@ from consentry.transport.interface import Lane, Peer, Request, Transport
 
 TOLERANCE_SECONDS = 1.0  # Clocks that differ by less agree
 SAMPLE_INTERVAL_SECONDS = 600.0  # Bounds the drift of a clock that runs at a wrong rate
+_SPREAD_SECONDS_MAX = 300.0  # Of a majority's clocks, while other nodes do not answer
 _CALL_TIMEOUT_SECONDS = 2.0
 _FIRST_RETRY_SECONDS = 0.1
 _RETRY_SECONDS_MAX = 30.0
@@ -132,5 +134,11 @@ class MemberClock:
                 agreeing = [item for item in offsets if abs(item - offset) <= TOLERANCE_SECONDS]
                 if len(agreeing) >= self._majority:
                     return offset
-        # The median of three or more lies between two clocks, of which one is right.
-        return statistics.median_low(offsets) if len(offsets) >= 3 else None
+        if len(offsets) > len(self._peers):  # The median of all lies between two right clocks.
+            return statistics.median_low(offsets)
+        # Any majority includes a right clock, so its spread bounds its error.
+        groups = itertools.combinations(sorted(offsets), max(self._majority, 3))
+        group = min(groups, key=lambda items: items[-1] - items[0], default=None)
+        if group is None or group[-1] - group[0] > _SPREAD_SECONDS_MAX:
+            return None
+        return statistics.median_low(group)

@@ -27,6 +27,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
 from consentry.consent.reviews import Reviews
 from consentry.consent.revocations import Revocations
+from consentry.consent.routine_witnesses import RoutineWitnesses
 from consentry.consent.validity import Validity
 from consentry.consent.witnesses import Witnesses
 from consentry.engine.interface import Engine
@@ -103,7 +104,9 @@ class Services:
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self._start_functions: list[Callable[[], None]] = [
             resources.hold.start,
+            resources.confirmed_time.start,
             self.witnesses.start,
+            RoutineWitnesses(resources, self.witnesses).start,
             older_attempts.start,
             self.catalog.start,
             catalogs.start,

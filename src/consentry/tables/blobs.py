@@ -10,6 +10,7 @@ import logging
 from collections.abc import AsyncIterable, Iterator, Sequence
 from pathlib import Path
 
+from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
@@ -45,6 +46,7 @@ class ReplicatedBlobStore:
         self._environment = environment
         self._transport = transport
         self._ledger = ledger
+        self.confirmed_time = ConfirmedTime(environment, transport)
         self._replica = BlobReplica(environment, transport, directory)
         self._tasks = TaskSet()
         self._unchecked_blobs: dict[str, Blob] = {}
@@ -129,14 +131,15 @@ class ReplicatedBlobStore:
 
     async def sweep(self) -> None:
         """Queue missing and unverified blobs for repair, and remove the files that are not live."""
-        now = self._environment.get_time()
         change_times = await self._replica.run_io(self._replica.files.list_change_times)
         live_blobs = self._list_live_blobs()
         expired_blobs = []
         # Missing files are fetched before existing ones are hashed.
         for live in sorted(live_blobs, key=lambda live: live.blob.blob_id in change_times):
             change_times.pop(live.blob.blob_id, None)
-            if live.expires_at is not None and live.expires_at <= now:
+            if live.expires_at is not None and await self.confirmed_time.has_passed(
+                live.expires_at
+            ):
                 expired_blobs.append(live.blob)
             else:
                 self._queue_check(live.blob)
@@ -158,13 +161,12 @@ class ReplicatedBlobStore:
     async def _restore_missing_blobs(self) -> None:
         """Try once to fetch each live blob that has no file. `sweep` retries the failures."""
         try:
-            now = self._environment.get_time()
             file_names = await self._replica.run_io(self._replica.files.list_change_times)
             blobs = [
                 live.blob
                 for live in self._list_live_blobs()
                 if live.blob.blob_id not in file_names
-                and (live.expires_at is None or live.expires_at > now)
+                and not (live.expires_at and await self.confirmed_time.has_passed(live.expires_at))
             ]
             for offset in range(0, len(blobs), _RESTORE_BATCH_SIZE):
                 batch = blobs[offset : offset + _RESTORE_BATCH_SIZE]

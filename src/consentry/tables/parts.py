@@ -29,6 +29,7 @@ class PartStore:
         self._environment = environment
         self._ledger = ledger
         self._blobs = blobs
+        self.confirmed_time = blobs.confirmed_time
         self._engine = engine
         self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
 

@@ -15,6 +15,7 @@ from consentry.tables.records import CatalogVersion, Part, Purge, Snapshot, Uplo
 SNAPSHOT_RETENTION_SECONDS = 31 * 86400.0
 # A load may add only parts that were uploaded this recently.
 UPLOAD_LIFETIME_SECONDS = 2 * 86400.0
+_CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between members
 
 
 def check_upload_times(current: CatalogVersion, uploads: Sequence[Upload], now: float) -> None:
@@ -80,7 +81,8 @@ async def delete_expired_parts(
     were uploaded at most `UPLOAD_LIFETIME_SECONDS` before then, and of parts that undoing a
     replacement restored. No other manifest has to be read.
     """
-    period_start = environment.get_time() - SNAPSHOT_RETENTION_SECONDS
+    now = environment.get_time()
+    period_start = now - SNAPSHOT_RETENTION_SECONDS
     uploads = [
         upload
         for upload in parts.list_local_uploads()
@@ -113,7 +115,7 @@ async def delete_expired_parts(
     await exclude_referenced(await catalog.publish_current())
     if uploads:
         await exclude_referenced(await catalog.read_version_at(period_start))
-    if uploads:
+    if uploads and await parts.confirmed_time.has_passed(now - _CLOCK_SKEW_SECONDS_MAX):
         # The deletion takes a turn in the version sequence. It thereby sees every earlier load and
         # is seen by every later one, so a wrong clock cannot delete a part of a current table.
         await catalog.commit_change(environment.create_id(), create_successor)

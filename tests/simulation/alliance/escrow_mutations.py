@@ -51,7 +51,7 @@ MUTATIONS = {
         release_before_log=[
             Edit(
                 f"{_RELEASES}.open_releases",
-                "await resources.ledger.append(records,",
+                "await self._append_guarded(records,",
                 "resources.ledger.publish(records) and (",
             )
         ],

@@ -110,6 +110,8 @@ async def revoke_keys_without_holder(seed):
     async with start_workload(seed, [ESCROW] if seed % 2 else []) as workload:
         world, workload.may_reject = workload.world, False
         delay_requests(workload, StopAttempts, seconds=2.5)
+        for machine in world.list_machines(ESCROW):  # As the API does after the first policy
+            await machine.process.create_task(machine.services.witnesses.publish())
         # An escrow that approves starts no key release after its own revocation.
         revoker = ESCROW if seed % 3 == 0 else REQUESTER
         approvers = (ESCROW,) if revoker == ESCROW else ()

@@ -330,10 +330,10 @@ MUTATIONS = {
             Edit(_ACKNOWLEDGE, "self._witnesses.publish()", "asyncio.sleep(0)")
         ],
         cold_start_not_checked=[
-            Edit("ledger.holds:create_cold_start_record", "0.0, COLD_START_GROUP", "0.0")
+            Edit(f"{_WITNESSES}._find_check", "record is not None and", "False and")
         ],
         grants_before_witnesses_answer=[
-            Edit(f"{_WITNESSES}._wait_for_check", "await asyncio.shield(self._first_check)", "")
+            Edit(f"{_WITNESSES}._wait_for_check", "is not None:", "and check.first_round.done():")
         ],
         hold_ends_without_officer=[
             Edit(f"{_HOLD}.check_not_held", "if not await", "if False and await")
@@ -342,7 +342,8 @@ MUTATIONS = {
     **group_mutations(
         roll_back_member_while_peers_are_cut_off,
         calling_peer_not_asked=[
-            Edit(f"{_WITNESSES}._wait_for_check", "caller is not None", "False")
+            Edit(f"{_HOLD}.wait_for_witnesses", "[caller] if caller else []", "[]"),
+            Edit(f"{_HOLD}.check_receivers", "(members, True)", "([], False)"),
         ],
     ),
     **group_mutations(

@@ -51,6 +51,36 @@ def test_wrong_clock_is_ignored_while_another_node_is_down():
     run_simulation(run())
 
 
+def test_two_wrong_clocks_of_five_are_ignored_while_two_other_nodes_are_down():
+    async def run():
+        world = World(0, {"bank": 5}, ClockMachine)
+        await world.boot_all()
+        machines = list(world.machines.values())
+        for machine in machines[3:]:
+            machine.crash()
+        for machine in machines[:2]:
+            machine.jump_clock(48 * HOUR_SECONDS)
+        await asyncio.sleep(2 * SAMPLE_INTERVAL_SECONDS)
+        assert get_errors(world) == {0}
+
+    run_simulation(run())
+
+
+def test_node_starts_with_skewed_clocks_while_another_is_down():
+    async def run():
+        world = World(0, {"bank": 5}, ClockMachine)
+        machines = list(world.machines.values())
+        for index, machine in enumerate(machines):
+            machine.jump_clock(10 * index)
+        await world.boot_all()
+        for machine in machines[3:]:
+            machine.crash()
+        machines[3].boot()
+        await world.wait_for(machines[3].ledger.wait_until_active(), 60, "the restart")
+
+    run_simulation(run())
+
+
 def test_all_nodes_follow_once_a_majority_of_clocks_is_set():
     async def run():
         world = World(0, {"bank": 5}, ClockMachine)
