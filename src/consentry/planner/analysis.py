@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import get_args
@@ -12,12 +12,20 @@ from consentry.model.plan import (
     Column,
     ColumnUsage,
     ColumnUse,
+    Fragment,
     PlanRequest,
     TableSchema,
 )
 from consentry.planner.binding import BoundStatement, bind_statement, report_sql_errors
 from consentry.planner.database import RESERVED_PREFIX, normalize_type
-from consentry.planner.lineage import OUTPUT, demand_columns, trace_columns
+from consentry.planner.lineage import (
+    OUTPUT,
+    Demand,
+    Uses,
+    demand_columns,
+    trace_columns,
+    trace_failures,
+)
 from consentry.planner.pushdown import push_down_filters
 from consentry.planner.relations import (
     OWNER_COLUMN,
@@ -74,19 +82,32 @@ def analyze_request(request: PlanRequest) -> list[AnalyzedQuery]:
     return [replace(query, root=inline_unsafe_steps(query.root)) for query in queries]
 
 
-def find_column_usage(queries: Sequence[AnalyzedQuery]) -> tuple[ColumnUsage, ...]:
-    uses: dict[tuple[TableKey, str], set[ColumnUse]] = defaultdict(set)
-    for query in queries:
-        root = query.bound.root
-        demands = trace_columns({root: demand_columns(range(len(root.types)), OUTPUT)})
-        for scan in list_scans(root):
-            for index, column_uses in sorted(demands[scan].items()):
-                if index < len(scan.table.columns):
-                    uses[(scan.table.owner, scan.table.table), scan.names[index]] |= column_uses
+def find_column_usage(
+    queries: Sequence[AnalyzedQuery], fragments: Sequence[Fragment]
+) -> tuple[ColumnUsage, ...]:
+    roots = [query.bound.root for query in queries]
+    outputs = {root: demand_columns(range(len(root.types)), OUTPUT) for root in roots}
+    uses = _collect_uses(roots, trace_columns(outputs))
+    # A column that is released without a use can still decide whether the run fails.
+    released = (((f.owner, f.table), name) for f in fragments for name in f.source_columns)
+    if unused := [column for column in released if not uses.get(column)]:
+        failure_uses = _collect_uses(roots, trace_failures(outputs))
+        uses |= {column: failure_uses[column] for column in unused if failure_uses.get(column)}
     return tuple(
         ColumnUsage(*key, column, tuple(use for use in get_args(ColumnUse) if use in column_uses))
         for (key, column), column_uses in uses.items()
     )
+
+
+def _collect_uses(
+    roots: Sequence[Relation], demands: Mapping[Relation, Demand]
+) -> dict[tuple[TableKey, str], Uses]:
+    uses: dict[tuple[TableKey, str], Uses] = defaultdict(frozenset)
+    for scan in list_scans(*roots):
+        for index, column_uses in sorted(demands[scan].items()):
+            if index < len(scan.table.columns):
+                uses[(scan.table.owner, scan.table.table), scan.names[index]] |= column_uses
+    return uses
 
 
 def _normalize_schema(table: TableSchema) -> TableSchema:

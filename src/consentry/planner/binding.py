@@ -101,11 +101,7 @@ def bind_statement(
     except SqlError as error:
         raise _locate_error(error, sql, schemas) from None
     check_bound_plan(plan)
-    markers = Counter(
-        value
-        for node in iter_nodes(plan)
-        if isinstance(value := node.get("value"), str) and value.startswith(RESERVED_PREFIX)
-    )
+    markers = Counter(_iter_markers(plan))
     try:
         statement.parameters.check_samples_are_visible(sample_sites, markers)
         root = convert_plan(plan, tables)
@@ -121,8 +117,18 @@ def bind_statement(
         column if UNKNOWN_TYPE_PREFIX in type_name else Column(column.name, type_name)
         for column, type_name in zip(columns, root.types, strict=True)
     )
+    for node in iter_nodes(plan):  # COLUMNS(...) expands to several terms of one filter
+        if node.get("type") == "LOGICAL_FILTER":
+            counts = Counter(_iter_markers(node["expressions"]))
+            markers.subtract({marker: count - 1 for marker, count in counts.items()})
     conjunct_counts = [markers[f"{CONJUNCT_PREFIX}{i}"] for i in range(len(statement.conjuncts))]
     return BoundStatement(root, columns, tables, conjunct_counts, plan, form, is_value_dependent)
+
+
+def _iter_markers(plan: Json | list[Json]) -> Iterator[str]:
+    for node in iter_nodes(plan):
+        if isinstance(value := node.get("value"), str) and value.startswith(RESERVED_PREFIX):
+            yield value
 
 
 def check_bound_values(bound: BoundStatement, texts: Mapping[str, str]) -> None:

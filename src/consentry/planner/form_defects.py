@@ -7,7 +7,7 @@ from consentry.planner.analysis import analyze_request
 from consentry.planner.database import SqlError, evaluate_expression
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import UnsupportedError
-from consentry.planner.group_checks import list_size_filters, rewrite_sums
+from consentry.planner.group_checks import list_size_filters, rewrite_grouping
 from consentry.planner.relations import Scan
 from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form, check_total
 from consentry.planner.total_expressions import can_overflow_sum, list_constants
@@ -30,7 +30,7 @@ def find_form_defect(request: FormRequest) -> str | None:
         _check_interested_rows(form, request)
         _check_distinct_counts(form, request)
         if guard is not None:
-            rewrite_sums(query.root, guard)  # Raises if the plan has to run as written
+            rewrite_grouping(query.root, guard)  # Raises if the plan has to run as written
         if list_size_filters(form) or (guard and guard.omits_small_groups):
             _check_overflow(form, request)
     except (UnsupportedError, InvalidContractError) as error:

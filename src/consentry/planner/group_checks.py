@@ -81,7 +81,7 @@ def omit_small_groups(root: Relation, guard: GroupGuard) -> Relation:
     return replace_relations(root, {form.aggregate: visible})
 
 
-def rewrite_sums(root: Relation, guard: GroupGuard) -> Relation:
+def rewrite_grouping(root: Relation, guard: GroupGuard) -> Relation:
     """Return `root` with `separate_sums`, and with its size filters before all other filters.
 
     Raises `UnsupportedError` if that has no generated SQL.
@@ -289,10 +289,7 @@ def _create_general_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
     rules = SizeRules(limited_tables=guard.tables)
     if measure_groups(root, shares_ties=False, rules=rules)[1] is None:
         return [FAILING_CHECK]
-    outer = [root]
-    for relation in outer:
-        if not isinstance(relation, Aggregate):
-            outer += [child for child in relation.inputs if child not in outer]
+    outer = list_outer_relations(root)
     having = {item.inputs[0]: item.predicates for item in outer if isinstance(item, Filter)}
     consumers = [child for relation in list_relations([root]) for child in relation.inputs]
     return [
@@ -303,6 +300,15 @@ def _create_general_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
         if isinstance(item, Aggregate) and not item.is_constant
         for members in [(), *_list_uncounted_sets(guard)]
     ] or [FAILING_CHECK]
+
+
+def list_outer_relations(root: Relation) -> list[Relation]:
+    """Return the outermost aggregates of `root`, and each relation that is not only below them."""
+    outer = [root]
+    for relation in outer:
+        if not isinstance(relation, Aggregate):
+            outer += [child for child in relation.inputs if child not in outer]
+    return outer
 
 
 def _inline_step(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:

@@ -10,6 +10,7 @@ from functools import partial
 
 from consentry.planner.column_origins import is_correlation_key
 from consentry.planner.expressions import (
+    UNKNOWN_TYPE_PREFIX,
     CallClause,
     Expression,
     combine_predicates,
@@ -129,11 +130,6 @@ def measure_groups(
     return result.relation, _combine_sizes("least", known_sizes) if is_provable else None
 
 
-def create_size_query(relation: Relation, size: Expression) -> Relation:
-    # A row can have no size, if its values come from the unmatched side of an outer join.
-    return Aggregate((relation,), (), (create_generated(SIZE_TYPE, "min({})", size),))
-
-
 def append_size(relation: Relation, column_count: int, size: Expression) -> Relation:
     """Return the first `column_count` columns of `relation`, followed by `size`."""
     return Project((relation,), (*relation.columns[:column_count], size))
@@ -149,7 +145,8 @@ def _find_ordering(limit: Limit) -> Relation:
 
 def _get_tie_keys(relation: Relation) -> Sequence[Expression]:
     if isinstance(relation, Sort):
-        return [key.children[0] for key in relation.keys]
+        keys = (key.children[0] for key in relation.keys)  # With fewer keys, more rows tie
+        return [key for key in keys if UNKNOWN_TYPE_PREFIX not in key.type]
     return relation.keys if isinstance(relation, DistinctOn) else ()
 
 

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Literal
 
 from consentry.model.plan import ColumnUse
 from consentry.planner.column_origins import (
@@ -42,7 +42,7 @@ from consentry.planner.total_expressions import can_reveal_by_failure
 
 # The two additional marks accompany `group` and `aggregate` where the result shows the key or the
 # statistic. Unlike a count, a sum over one row is that row's value.
-Uses = frozenset[ColumnUse]
+Uses = frozenset[ColumnUse | Literal["returned_key", "returned_statistic"]]
 # The required output columns of a relation, by index. A required column may have no use.
 Demand = dict[int, Uses]
 
@@ -52,8 +52,8 @@ _JOIN: Uses = frozenset(["join"])
 _FILTER: Uses = frozenset(["filter"])
 _GROUP: Uses = frozenset(["group"])
 _AGGREGATE: Uses = frozenset(["aggregate"])
-_RETURNED_KEY: frozenset[Any] = frozenset(["group", "returned_key"])
-_RETURNED_STATISTIC: frozenset[Any] = frozenset(["aggregate", "returned_statistic"])
+_RETURNED_KEY: Uses = frozenset(["group", "returned_key"])
+_RETURNED_STATISTIC: Uses = frozenset(["aggregate", "returned_statistic"])
 
 _COUNTS = ("approx_count_distinct", "count", "count_star")
 _EQUALITIES = ("=", "!=", "IS DISTINCT FROM", NOT_DISTINCT, "IN", "NOT IN")
@@ -84,13 +84,13 @@ def trace_columns(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
     return tracer.demands
 
 
-def trace_failures(root: Relation) -> dict[Relation, Demand]:
-    """Return the demands if every expression under `root` that may fail were returned.
+def trace_failures(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
+    """Return the demands if every expression under `roots` that may fail were returned.
 
     A saved step evaluates its unread columns, and DuckDB evaluates some others.
     """
-    demands = {root: demand_columns(range(len(root.types)), OUTPUT)}
-    for relation in list_relations([root]):
+    demands = dict(roots)
+    for relation in list_relations(roots):
         expressions: Sequence[Expression] = ()
         if isinstance(relation, Project | Extend):
             expressions = relation.expressions

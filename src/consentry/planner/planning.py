@@ -34,10 +34,10 @@ from consentry.planner.group_checks import (
     FAILING_CHECK,
     create_group_checks,
     omit_small_groups,
-    rewrite_sums,
+    rewrite_grouping,
 )
 from consentry.planner.group_filters import filter_small_groups
-from consentry.planner.group_sizes import append_size, create_size_query, measure_groups
+from consentry.planner.group_sizes import append_size, measure_groups
 from consentry.planner.inference.reductions import reduce_fragments
 from consentry.planner.join_order import has_many_cross_products
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
@@ -45,6 +45,7 @@ from consentry.planner.partial_aggregation import find_partial_aggregations
 from consentry.planner.relation_sql import (
     add_measured_sql,
     can_format_relation,
+    create_size_query,
     format_relation,
     list_iterated_reads,
 )
@@ -114,6 +115,9 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
         return None
     plan = planner.assemble_plan(drafts, reused_steps)
     base = _create_reduced_plan(planner, request.request)
+    targets = {flow.target_fragment for flow in base.key_flows}
+    if any(fragment.name in targets for fragment in plan.fragments):
+        return None  # Without the keys, its owners would release the whole fragment
     return structs.replace(plan, fragments=tuple(base.get_fragment(f.name) for f in plan.fragments))
 
 
@@ -180,7 +184,11 @@ class Planner:
         names = _find_stored_names(drafts) | set(map(self.scan_fragments.get_name, scans))
         fragments = tuple(fragment for fragment in self.fragments if fragment.name in names)
         return Plan(
-            fragments, queries, find_column_usage(self._queries), tuple(steps), reused_steps
+            fragments,
+            queries,
+            find_column_usage(self._queries, self.fragments),
+            tuple(steps),
+            reused_steps,
         )
 
     def _format_query(self, draft: Draft, steps: list[Step]) -> Query:
@@ -263,7 +271,7 @@ def _create_draft(
             unmeasured = _omit_groups(query, guard)
         else:
             with suppress(UnsupportedError):  # No rule approves such a query
-                unmeasured = rewrite_sums(unmeasured, guard)
+                unmeasured = rewrite_grouping(unmeasured, guard)
         root, size = unmeasured, None
     has_generated_steps = all(can_format_relation(s, len(s.types)) for s in _list_saved(root))
     if not has_generated_steps:  # A step that runs as written has no hidden columns

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 
 from msgspec import structs
 
@@ -13,6 +14,7 @@ from consentry.planner.expressions import (
     NOT_DISTINCT,
     Expression,
     UnsupportedError,
+    create_generated,
     get_column_indexes,
     is_comparison,
 )
@@ -65,6 +67,28 @@ def add_measured_sql(
     names = [*(column.name for column in query.columns), GROUP_SIZE]
     measured = simplify_row_counts(append_size(root, len(query.columns), size))
     return structs.replace(query, measured_sql=format_relation(measured, names, format_scan))
+
+
+def create_size_query(relation: Relation, size: Expression) -> Relation:
+    """Return the query for the smallest `size`.
+
+    If it has no SQL form, it omits the final sorts and limits, then the filters too. More rows
+    can only lower the result.
+    """
+    # A row can have no size, if its values come from the unmatched side of an outer join.
+    minimum = create_generated(size.type, "min({})", size)
+    for kinds in ((), (Sort, Limit), (Sort, Limit, Filter, DistinctOn)):
+        query = Aggregate((_omit_final_operators(relation, kinds),), (), (minimum,))
+        if can_format_relation(query, 1):
+            break
+    return query
+
+
+def _omit_final_operators(relation: Relation, kinds: tuple[type[Relation], ...]) -> Relation:
+    if not kinds or type(relation) not in (Project, *kinds):
+        return relation
+    child = _omit_final_operators(relation.inputs[0], kinds)
+    return replace(relation, inputs=(child,)) if isinstance(relation, Project) else child
 
 
 def can_format_relation(root: Relation, column_count: int) -> bool:

@@ -278,7 +278,7 @@ def _find_conjuncts(root: Json) -> list[Json]:
         for node in conjuncts
         if node["class"] != "PARAMETER"
         and not _is_join_key_comparison(node)
-        and not contains_class(node, "SUBQUERY", "STAR")
+        and not contains_class(node, "SUBQUERY")
     ]
 
 

@@ -15,6 +15,7 @@ from tests.unit.planner.test_group_guards import (
     list_rows,
     run_query,
 )
+from tests.unit.planner.test_stages import run_stages
 
 __all__ = ["banks"]
 
@@ -100,3 +101,12 @@ def test_subject_of_another_owner_is_not_counted_if_it_allows_only_aggregate(ban
     assert find_form_defect(request) is None
     request = replace(request, aggregate_only_columns=(("accounts", "balance"),))
     assert "another owner names as the subject" in find_form_defect(request)
+
+
+def test_stages_evaluate_no_output_before_the_groups_are_checked(banks):
+    output = "CAST(CASE WHEN sum(balance) = 1259 THEN 'x' END AS INTEGER)"
+    sql = f"SELECT {output} FROM bank_02.accounts GROUP BY id = 7"
+    (query,) = run_stages(banks, create_request(banks, sql), measures_groups=True).final.queries
+    assert list_rows(banks.escrow, query.group_checks[0], {}) == [(1, 1, 0)]
+    with pytest.raises(duckdb.ConversionException):
+        list_rows(banks.escrow, query.sql)

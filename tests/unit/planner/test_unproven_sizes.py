@@ -92,3 +92,11 @@ def test_column_named_row_id_is_not_the_row_id():
     table_sql = "SELECT 1 AS _row_id FROM range(20)"
     alliance = create_accounts(table_sql, table_sql)
     assert run_query(alliance, f"SELECT count(*) FROM {ACCOUNTS}", subject=None) == [(20,)]
+
+
+@pytest.mark.parametrize(
+    "clause", ["ORDER BY 1", "ORDER BY 1 LIMIT 1", "ORDER BY 2 LIMIT 50%", "ORDER BY 2"]
+)
+def test_groups_are_measured_if_their_order_has_no_sql_form(banks, clause):
+    sql = TOTALS.replace("region,", "CAST(region AS ENUM('south', 'north')),")
+    assert measure_result(banks, f"{sql} {clause}", "id") in (20, 21)

@@ -52,12 +52,14 @@ from consentry.planner.relations import (
     Window,
     list_relations,
     list_scans,
+    replace_relations,
     rewrite_relations,
 )
 from consentry.planner.rewrites import simplify_row_counts
 from consentry.planner.stages.assembly import Assembler, format_key, format_statement
 from consentry.planner.stages.estimates import RowEstimator, estimate_row_bytes
 from consentry.planner.stages.expansions import expand_operators
+from consentry.planner.stages.guarded_queries import project_groupings
 from consentry.planner.stages.keys import get_partition_keys, trace_keys
 from consentry.planner.stages.partitionings import HashKeys
 from consentry.planner.stages.placement import FragmentFacts, PlacementSearch
@@ -242,7 +244,7 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
 
 
 def _list_statements(draft: Draft, request: StageRequest) -> tuple[Relation, ...]:
-    """Return what the last stage evaluates for `draft`: its query, then its checks."""
+    """Return what the last stage evaluates for `draft`: its query, or its groups and checks."""
     if not draft.has_generated_steps or (request.measures_groups and draft.has_size_query):
         raise UnsupportedError("a step or a measured query has no generated SQL")
     column_count = len(draft.query.bound.columns)
@@ -251,11 +253,17 @@ def _list_statements(draft: Draft, request: StageRequest) -> tuple[Relation, ...
         return name_steps(draft, [query])
     if draft.size is not None:
         query = append_size(draft.root, column_count, draft.size)
-    return name_steps(draft, [query, *(Project((item,), item.columns) for item in draft.checks)])
+    outputs = project_groupings(draft.root).values() if draft.checks else [query]
+    return name_steps(draft, [*outputs, *(Project((item,), item.columns) for item in draft.checks)])
 
 
 def _format_query(draft: Draft, relations: Iterator[Relation], measures_groups: bool) -> Query:
-    relation, columns = next(relations), draft.query.bound.columns
+    columns = draft.query.bound.columns
+    if measures_groups and draft.checks:
+        groups = {item: next(relations) for item in project_groupings(draft.root)}
+        relation = replace_relations(draft.root, groups)
+    else:
+        relation = next(relations)
     names = [column.name for column in columns]
     query = Query(draft.query.name, format_statement(relation, names), columns)
     if not measures_groups:
