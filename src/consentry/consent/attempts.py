@@ -47,7 +47,7 @@ from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 _PERMIT_TIMEOUT_SECONDS = 120.0  # The approver may have to plan the contract first.
 _PROPOSAL_TIMEOUT_SECONDS = 10.0
 _WATCH_INTERVAL_SECONDS = 0.1
-_RETURN_DELAY_SECONDS = 1.0
+_RETURN_DELAY_SECONDS = 0.1  # A revocation may have to wait for a node that fails meanwhile.
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
 
 

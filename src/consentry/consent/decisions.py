@@ -12,7 +12,7 @@ from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
-from consentry.model.consent import Scope, get_origin_id
+from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope, get_origin_id
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import UnavailableError
@@ -78,7 +78,11 @@ class Decisions:
         self._policies = policies
 
     async def assess_contract(
-        self, entry: SignedContract, *, is_by_officer: bool = False
+        self,
+        entry: SignedContract,
+        *,
+        is_by_officer: bool = False,
+        omitted_escrows: Sequence[str] = (),
     ) -> Assessment:
         """Evaluate the contract. With `is_by_officer`, a `review` outcome is an approval."""
         member = self._resources.member
@@ -92,6 +96,8 @@ class Decisions:
                 evaluation = evaluate_review(entry.contract, member, known.policy)
             else:
                 evaluation = await self.evaluate_rules(entry.contract, known.policy)
+            if escrows := tuple(name for name in evaluation.escrows if name not in omitted_escrows):
+                evaluation = replace(evaluation, escrows=escrows)
             scopes = list_scopes(entry.contract_id, entry.contract, member, evaluation)
             prefixes = [get_scope_prefix(scope) for scope in scopes]
             tables = entry.contract.get_tables(member) if known.policy.retained_inputs else []
@@ -221,11 +227,17 @@ class Decisions:
         return record, index_records
 
     async def get_approval(
-        self, entry: SignedContract, policy_version: int, contract: Contract
+        self,
+        entry: SignedContract,
+        policy_version: int,
+        contract: Contract,
+        *,
+        is_optional: bool = False,
     ) -> DecisionRecord:
         """Return the approval as evaluated under `policy_version` or a later policy.
 
         `contract` is the result of `Plans.add_current_uses` for `entry`.
+        With `is_optional`, the caller reports no refusal, so none is recorded.
         The caller must guard on the successor of `policy_version` and on `get_guard_keys`.
         """
         ledger, member = self._resources.ledger, self._resources.member
@@ -247,6 +259,8 @@ class Decisions:
             proposal = await self._reevaluate(entry, decision)
             if is_outdated and proposal == decision:
                 return decision
+            if is_optional:
+                check_approved(member, proposal)
             number = get_sequence_number(record.key) + 1
             records = self.create_records(entry, proposal, number)
             scopes = proposal.scopes if proposal.is_approved else ()
@@ -274,13 +288,31 @@ class Decisions:
         ledger.publish([resources.create_closure(key)])
         return chosen
 
+    async def _assess_renewal(
+        self, entry: SignedContract, decision: DecisionRecord, *, is_by_officer: bool
+    ) -> Assessment:
+        """Add no revoked escrow to `decision`, which that revocation has never covered."""
+        omitted: list[str] = []
+        while True:
+            assessment = await self.assess_contract(
+                entry, is_by_officer=is_by_officer, omitted_escrows=omitted
+            )
+            scope = assessment.revoked_scope
+            added = set(assessment.evaluation.escrows).difference(decision.escrows, omitted)
+            if scope is None or scope.kind not in MEMBER_SCOPE_KINDS or scope.name not in added:
+                return assessment
+            omitted.append(scope.name)
+
     async def _reevaluate(self, entry: SignedContract, decision: DecisionRecord) -> DecisionRecord:
         member = self._resources.member
-        assessment = await self.assess_contract(entry, is_by_officer=bool(decision.officers))
+        assessment = await self._assess_renewal(
+            entry, decision, is_by_officer=bool(decision.officers)
+        )
         required_count, note = assessment.policy.required_officers, ""
         if 0 < len(decision.officers) < required_count and assessment.proposal.is_approved:
             note = f"required_officers is now {required_count}, and "
-            assessment = await self.assess_contract(entry)  # Only a rule can still approve it
+            # Only a rule can still approve it.
+            assessment = await self._assess_renewal(entry, decision, is_by_officer=False)
         proposal = assessment.proposal
         if not proposal.is_approved:
             proposal = replace(proposal, message=note + proposal.message)

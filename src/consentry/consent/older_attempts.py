@@ -13,8 +13,8 @@ from consentry.consent.attempts import Attempts, HeldAttempt
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.consent.witnesses import Witnesses
-from consentry.ledger.holds import HOLD_PREFIX, get_hold_key
-from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.holds import HOLD_PREFIX
+from consentry.ledger.interface import Record
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConflictError, ConsentryError
 from consentry.model.holds import HoldId, HoldRecord
@@ -57,8 +57,9 @@ class OlderAttempts:
         resources.hold.announce_to = self.announce_hold
         resources.transport.register(StopOlderAttempts, self._handle_stop)
         resources.ledger.add_listener(HOLD_PREFIX, lambda _: self._schedule_closing())
-        if resources.hold.epoch:
-            self._schedule_closing()
+        # The restore may have lost the roster entry of a member that holds a forgotten permit.
+        resources.environment.roster.add_listener(self._schedule_closing)
+        self._schedule_closing()
 
     @property
     def waiting_for(self) -> tuple[str, ...]:
@@ -82,16 +83,9 @@ class OlderAttempts:
             if tasks := [self._start_closing(hold, m) for m in members if member in (None, m)]:
                 await asyncio.wait(tasks, timeout=_ANNOUNCEMENT_SECONDS)
 
-    def fix_members(self, epoch: int) -> Record:
-        """Return the record that exempts members who join later. It goes with the hold's end."""
-        names = [member.name for member in self._resources.environment.roster]
-        return self._resources.create_closure(get_hold_key(epoch), names)
-
     def _list_unconfirmed_members(self, epoch: int) -> list[str]:
         resources, ledger = self._resources, self._resources.ledger
         names = [member.name for member in resources.environment.roster]
-        if (fixed := ledger.get_local(CLOSED_PREFIX + get_hold_key(epoch))) is not None:
-            names = [name for name in decode(fixed.value, list[str]) if name in names]
         keys = {_get_confirmation_key(epoch, name): name for name in names}
         return [
             name
@@ -109,7 +103,8 @@ class OlderAttempts:
                 self._resources.tasks.start(self._witnesses.publish())
             await self.wait_until_closed()
 
-        self._resources.tasks.start(close_in_turn())
+        if self._resources.hold.epoch:
+            self._resources.tasks.start(close_in_turn())
 
     def _start_closing(self, hold: HoldRecord, member: str) -> asyncio.Task[None]:
         key = hold.epoch, member

@@ -199,9 +199,13 @@ class Permits:
 
         return PermitWrite(guarded, resources.tasks.start(append_record()))
 
-    async def _get_approval(self, entry: SignedContract, policy_version: int) -> DecisionRecord:
+    async def _get_approval(
+        self, entry: SignedContract, policy_version: int, *, is_optional: bool = False
+    ) -> DecisionRecord:
         contract = await self._contracts.plans.add_current_uses(entry.contract_id, entry.contract)
-        return await self._decisions.get_approval(entry, policy_version, contract)
+        return await self._decisions.get_approval(
+            entry, policy_version, contract, is_optional=is_optional
+        )
 
     async def _find_pin(self, attempt: Attempt) -> SlotRecord | None:
         key = get_slot_key(attempt.contract_id, attempt.slot)
@@ -229,6 +233,9 @@ class Permits:
                 entry = await self._contracts.get_contract(decode(record.value, str))
                 decision = None
                 with suppress(RefusedError):
-                    decision = await self._get_approval(entry, policy_version)
+                    is_optional = attempt.kind == "execution"  # The escrow can recompute the step.
+                    decision = await self._get_approval(
+                        entry, policy_version, is_optional=is_optional
+                    )
                 origins[origin_id] = OriginApproval(entry.contract, decision)
         return origins

@@ -29,7 +29,6 @@ from consentry.model.errors import ConsentryError, PermissionDeniedError, Unavai
 from consentry.model.plan import Fragment, Plan
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.model.tasks import gather_or_cancel, wait_for_first
-from consentry.policy.preconditions import find_failed_precondition
 from consentry.protocol.releasing import PreconditionContent, authenticate_permits
 from consentry.runtime.cache import LruCache
 from consentry.transport.interface import Peer
@@ -135,15 +134,8 @@ class Preconditions:
             counting = self._count_rows(contract, plan.plan, snapshots)
             row_counts = await wait_for_first([counting, _watch_attempt(resources, attempt, guard)])
             self._row_counts.put(permit.attempt_id, row_counts)
-        # Fragments of one table may overlap, so its distinct rows lie between these two bounds.
-        lower_bounds = {table: max(counts) for table, counts in row_counts.items()}
-        upper_bounds = {table: sum(counts) for table, counts in row_counts.items()}
-        failures = (
-            find_failed_precondition([item], bounds)
-            for item in permit.conditions.pre
-            for bounds in (lower_bounds, upper_bounds)
-        )
-        expression = next(filter(None, failures), None)
+        expressions = permit.conditions.pre
+        expression = await resources.engine.find_failed_precondition(expressions, row_counts)
         return _Evaluation(contract.get_tables(resources.member), permit, guard, expression)
 
     async def _count_rows(

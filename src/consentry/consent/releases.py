@@ -194,7 +194,11 @@ class ReleaseLog:
         if self._open_releases.pop(key, None) is not None:
             del self._permit_sets[key]
             # A crash may lose the byte count, but never the release record.
-            self._resources.ledger.publish([self._resources.create_closure(key, closure)])
+            resources = self._resources
+            records = [resources.create_closure(key, closure)]
+            resources.ledger.publish(records)
+            if release.record.kind == "delivery":  # Until then a fence has to wait for this node.
+                resources.tasks.start(resources.ledger.append(records, is_urgent=False))
 
     async def stop_releases(self, is_selected: Callable[[Iterable[Signed]], bool]) -> None:
         """Stop each of this node's streams whose permits are selected."""

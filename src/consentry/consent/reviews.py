@@ -45,7 +45,6 @@ from consentry.model.records import (
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import ContractInfo
 from consentry.policy.evaluation import find_unevaluated_condition
-from consentry.policy.preconditions import check_preconditions
 from consentry.protocol.approving import (
     check_approved,
     check_unrevoked,
@@ -69,7 +68,8 @@ class CheckResult(Struct, frozen=True):
 
 async def check_conditions(resources: Resources, contract: Contract, added: Conditions) -> None:
     """Raise `InvalidContractError` unless the expressions in `added` are valid for `contract`."""
-    check_preconditions(added.pre, [schema.table for schema in contract.computation.tables])
+    tables = [schema.table for schema in contract.computation.tables]
+    await resources.engine.check_preconditions(added.pre, tables)
     if added.post:
         columns = None if contract.function else contract.plan.queries[0].columns
         await resources.engine.check_postconditions(added.post, columns)

@@ -14,14 +14,16 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.decisions import Decisions, get_decision_prefix, get_origin_key, is_evaluated
 from consentry.consent.policies import Policies, PolicyVersion
 from consentry.consent.resources import Resources
+from consentry.consent.scopes import get_generation
 from consentry.ledger.interface import Ledger
 from consentry.model.api import PAGE_SIZE_MAX
+from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import ErrorInfo, RefusedError
-from consentry.model.records import DecisionRecord
+from consentry.model.records import DecisionRecord, get_scope_prefix
 from consentry.policy.document import Policy
-from consentry.policy.evaluation import evaluate_review
+from consentry.policy.evaluation import Evaluation, evaluate_review
 from consentry.protocol.approving import (
     check_approved,
     check_unexpired,
@@ -86,7 +88,17 @@ class Validity:
             conditions=evaluation.conditions,
             escrows=evaluation.escrows,
         )
-        return renew_approval(member, approval, proposal, None)
+        return renew_approval(
+            member, approval, proposal, self._find_revoked_rule(approval, evaluation)
+        )
+
+    def _find_revoked_rule(self, approval: DecisionRecord, evaluation: Evaluation) -> Scope | None:
+        """Return the rule that a renewal would add to `approval`, if that rule is revoked."""
+        scope = Scope("rule", evaluation.rule or "")
+        if evaluation.action != "approve" or any(item.scope == scope for item in approval.scopes):
+            return None
+        record = self._resources.ledger.get_last_local(get_scope_prefix(scope))
+        return scope if get_generation(scope, record)[1] else None
 
     async def apply_current_policy(
         self, contract_id: str, approval: DecisionRecord, current: PolicyVersion | None = None

@@ -402,6 +402,14 @@ class Engine(Protocol):
     async def find_form_defect(self, request: FormRequest) -> str | None:
         """Return why the computation is not proved safe, or None if it is. Memoized."""
 
+    async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
+        """Raise `InvalidContractError` for an invalid expression, or a table not in `tables`."""
+
+    async def find_failed_precondition(
+        self, expressions: tuple[str, ...], row_counts: dict[str, list[int]]
+    ) -> str | None:
+        """`row_counts` has the count of each fragment, by table."""
+
     async def check_postconditions(
         self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
     ) -> None:

@@ -47,6 +47,8 @@ _PLAN_CACHE_BYTES = 4 << 20
 _TASK_WORKER_COUNT = 4
 _TASK_IDLE_TIMEOUT_SECONDS = 5.0
 
+_PRECONDITIONS = "policy.preconditions"  # Compiling a contract's CEL can take seconds.
+
 
 class WorkerEngine:
     def __init__(
@@ -140,6 +142,18 @@ class WorkerEngine:
     async def find_form_defect(self, request: FormRequest) -> str | None:
         return cast("str | None", await self._plan("find_form_defect", (request,), str | None))
 
+    async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
+        if expressions:
+            await self._plan("check_preconditions", (expressions, tables), None, _PRECONDITIONS)
+
+    async def find_failed_precondition(
+        self, expressions: tuple[str, ...], row_counts: dict[str, list[int]]
+    ) -> str | None:
+        expression: str | None = await self._plan(
+            "evaluate_preconditions", (expressions, row_counts), str | None, _PRECONDITIONS
+        )
+        return expression
+
     async def check_postconditions(
         self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
     ) -> None:
@@ -190,8 +204,14 @@ class WorkerEngine:
         except OSError as error:
             raise UnavailableError(f"cannot read the stored result: {error.strerror}") from error
 
-    async def _plan(self, name: str, arguments: tuple[object, ...], result_type: Any) -> Any:
-        function = f"consentry.planner.api:{name}"
+    async def _plan(
+        self,
+        name: str,
+        arguments: tuple[object, ...],
+        result_type: Any,
+        module: str = "planner.api",
+    ) -> Any:
+        function = f"consentry.{module}:{name}"
         call_planner = partial(self._planners.call, function, arguments, result_type)
         return await self._plans.get(encode((name, arguments)), call_planner)
 

@@ -28,10 +28,18 @@ from consentry.escrow.messages import (
 )
 from consentry.escrow.saved_steps import Reuse, SavedSteps
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
-from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import (
+    DiskWriteError,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 from consentry.model.tasks import wait_for_first
 from consentry.policy.document import matches_member
+from consentry.protocol.issuing import check_members
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.timings import Stopwatch
 from consentry.transport.hedging import hedge, wait_until_unreachable
@@ -116,6 +124,9 @@ class Executions:
                     member,
                     f"{member} does not host jobs of {contract.requester}. List another escrow.",
                 )
+            roster = resources.environment.roster
+            if missing := tuple(name for name in contract.approvers if name not in roster):
+                return ExecutionReply(None, missing, "roster")
             find_reuse = partial(self._saved_steps.find_reuse, contract, request.snapshots)
             reuse = await find_reuse()
             if reuse is None and earlier and not request.is_forwarded:
@@ -192,6 +203,10 @@ class Executions:
         except MemberUnavailableError as error:
             _logger.info("attempt stalled: %s", error, extra={"run_id": request.run_id})
             return ExecutionReply(None, (error.member,), get_wait_reason(error))
+        except (NotFoundError, PermissionDeniedError):  # Retryable if an approver was just removed
+            resources = self._resources
+            check_members(resources.member, resources.environment.roster, entry.contract.approvers)
+            raise
         except RefusedError as error:
             if error.reason in _DATA_DEPENDENT_REASONS:
                 await history.record_failure(error)

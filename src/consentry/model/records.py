@@ -39,13 +39,13 @@ id, if any, as their subject.
 | `recipient/run/<run> <recipient>`        | Empty; indexes a run by its recipient        |
 | `void/<n>`                               | Voids each earlier approval                  |
 | `hold/<epoch>/<nonce>`                   | `HoldRecord`; `event/hold_ended.<epoch>`     |
-| `closed/hold/<epoch>`                    | The members that must close older attempts   |
 | `older_attempts_closed/<epoch>/<member>` | Empty: all nodes of that member confirmed    |
 | `peer_hold/<member>/<digest>`            | That member's verify key and `HoldId`        |
 | `witness/<time>/<nonce>`                 | Empty: what a `Witness` names                |
-| `peer_witness/<member>/<epoch>/<time>`   | `Signed` `Witness` of that member            |
+| `peer_witness/<signer>/<epoch>/<time>`   | `Signed` `Witness`, by member name and key   |
 | `cold_start/<boot hash>`                 | Empty; open until the peers were asked       |
-| `unasked_witness/<member>/<id>`          | Empty; open until that member has answered   |
+| `witness_answer/<member>/<cold start>`   | Empty: that member has answered since        |
+| `witness_sent/<time>`                    | Empty: a peer has stored a routine witness   |
 | `event/<id>` *                           | `EventRecord`                                |
 | `audit_index/<field>=<value>/<time>`     | Empty; see `get_audit_index_fields`          |
 | `escrow_use/<escrow>/<time>`             | Escrow name; an approval names it until then |

@@ -21,7 +21,9 @@ _DIALECT = Dialect(
 _TABLE_REFERENCE = re.compile(r"\binput\.tables\.(\w+)\.(\w+)")
 
 
-def check_preconditions(expressions: Iterable[str], tables: Collection[str] | None = None) -> None:
+def check_preconditions(
+    expressions: Collection[str], tables: Collection[str] | None = None
+) -> None:
     """Raise `InvalidContractError` for an invalid expression, or a table not in `tables`."""
     for index, expression in enumerate(expressions):
         with reraise_as(InvalidContractError, f"conditions.pre[{index}]"):
@@ -34,6 +36,18 @@ def check_preconditions(expressions: Iterable[str], tables: Collection[str] | No
                     raise InvalidContractError(
                         f"the contract reads no table {table!r}; {suggest_name(table, tables)}"
                     )
+
+
+def evaluate_preconditions(
+    expressions: Collection[str], row_counts: dict[str, list[int]]
+) -> str | None:
+    """Return the first expression that fails. `row_counts` has each fragment's, by table."""
+    # Fragments of one table may overlap, so its distinct rows lie between these two bounds.
+    bounds = [
+        {table: combine(counts) for table, counts in row_counts.items()} for combine in (max, sum)
+    ]
+    failures = (find_failed_precondition([item], bound) for item in expressions for bound in bounds)
+    return next(filter(None, failures), None)
 
 
 def find_failed_precondition(

@@ -19,6 +19,7 @@ from consentry.model.runs import RunRecord
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.model.views import WaitReason
+from consentry.protocol.issuing import check_members
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
 from consentry.runs.routing import Router
@@ -106,6 +107,7 @@ class ApprovalCollector:
         while True:
             changed, asked_at = self._changed, asyncio.get_running_loop().time()
             try:
+                check_members(resources.member, resources.environment.roster, [approver])
                 reply = await self._router.call_approver(
                     approver, request, _APPROVAL_TIMEOUT_SECONDS
                 )

@@ -23,6 +23,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.storage import Blob
+from consentry.policy import preconditions
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.cells import CellRows
 from tests.simulation.alliance.data import (
@@ -270,6 +271,12 @@ class FakeEngine:
 
     async def find_form_defect(self, request):
         return None
+
+    async def check_preconditions(self, expressions, tables):
+        preconditions.check_preconditions(expressions, tables)
+
+    async def find_failed_precondition(self, expressions, row_counts):
+        return preconditions.evaluate_preconditions(expressions, row_counts)
 
     async def check_postconditions(self, statements, result_columns):
         if statements:

@@ -83,8 +83,8 @@ async def revoke_added_escrow(order):
             await asyncio.gather(renewal, return_exceptions=True)
         call = owner.services.reviews.get_contract(OFFICER, analyst.status.contract_id)
         info = await owner.process.create_task(call)
-        # A renewal that sees the revocation is a refusal by the policy, which stops no download.
-        assert was_closed or info.revoked_by == "policy"
+        # A renewal that sees the revocation omits the escrow.
+        assert info.state == ("revoked" if was_closed else "approved")
         get_machine(workload, REQUESTER).process.run(fetch.close)
 
 

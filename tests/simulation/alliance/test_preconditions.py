@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from consentry.consent.messages import ReadOutcome, StopAttempts
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason
+from consentry.policy import preconditions
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.users import Analyst
@@ -77,6 +79,8 @@ async def revoke_with_buffered_outcome(is_holder_silent):
     async with start_workload(0) as workload:
         counting_owners = set_row_counts(workload, (1, 1))
 
+        workload.world.slow_work_probability = 0.0  # A slow holder would be bypassed by fences.
+
         def get_extra_delay(source, destination, request, is_reply):
             is_stop = is_holder_silent and isinstance(request, StopAttempts)
             return 3.0 if is_stop else 2.0 * (is_reply and isinstance(request, ReadOutcome))
@@ -132,5 +136,29 @@ def test_run_with_precondition_ends_after_retention_is_revoked():
             repetition = workload.repeat_run(analyst.status.contract_id)
             await workload.world.wait_for(repetition, 60, "the second run")
             assert workload.analysts[-1].status.state == "ready"
+
+    run_simulation(run_scenario())
+
+
+def test_only_the_engine_compiles_the_preconditions_of_a_contract(monkeypatch):
+    """Compiling them can take seconds, during which the event loop would serve no revocation."""
+    compiled, compile_program = [], preconditions._DIALECT._get_program
+    monkeypatch.setattr(
+        preconditions._DIALECT,
+        "_get_program",
+        lambda expression: compiled.append(expression) or compile_program(expression),
+    )
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            set_row_counts(workload, (1, 1))
+            check, evaluate = mock.AsyncMock(), mock.AsyncMock(return_value=None)
+            for machine in workload.world.machines.values():
+                machine.engine.check_preconditions = check
+                machine.engine.find_failed_precondition = evaluate
+            await workload.run_analysis(workload.create_draft(conditions=CONDITIONS), 0)
+            assert compiled == []
+            assert check.called
+            assert evaluate.called
 
     run_simulation(run_scenario())

@@ -12,6 +12,7 @@ from consentry.escrow.objects import RESULT_GROUP
 from consentry.model.errors import ConsentryError
 from consentry.model.signing import Signer
 from tests.simulation.alliance.restores import (
+    end_hold,
     get_hold,
     roll_back,
     submit_during_hold,
@@ -69,7 +70,7 @@ def test_change_is_witnessed_despite(fault):
             await asyncio.sleep(2 * WITNESS_SECONDS)
             if fault == "first_node_down":
                 machines[0].crash()
-            await workload.officers[OWNER].apply_policy(INITIAL_POLICY)
+            await machines[1].process.create_task(machines[1].services.witnesses.publish())
             await asyncio.sleep(3)
             snapshot, machine = take_snapshot(world, OWNER), machines[1]
             record = machine.services._resources.create_record("event/load", None)
@@ -89,9 +90,9 @@ def test_change_is_witnessed_despite(fault):
     run_simulation(run_scenario())
 
 
-async def roll_back_beside_running_node(action):
+async def roll_back_beside_running_node(action, seed):
     """Two nodes lose a revocation that the third never saw. That one acts as they return."""
-    async with start_workload(0, [OWNER]) as workload:
+    async with start_workload(seed, [OWNER]) as workload:
         world = workload.world
         delay_requests(workload, DeleteDerivedData, seconds=1000.0)
         analyst = await workload.run_analysis(workload.create_draft(), 0)
@@ -112,10 +113,15 @@ async def roll_back_beside_running_node(action):
             return 2.0 * is_question + 1000.0 * isinstance(request, DeleteDerivedData)
 
         world.network.get_extra_delay = get_extra_delay
-        await world.boot_all()
         if action == "fetch":
-            await assert_fetch_fails(workload, analyst)
+
+            async def fetch_after(delay_seconds):
+                await asyncio.sleep(delay_seconds)
+                await assert_fetch_fails(workload, analyst)
+
+            await asyncio.gather(world.boot_all(), *(fetch_after(n / 200) for n in range(40)))
         else:
+            await world.boot_all()
             await running.process.create_task(running.services.witnesses.publish())
         await asyncio.sleep(30)
         assert (await get_hold(world, OWNER)).is_held
@@ -123,7 +129,8 @@ async def roll_back_beside_running_node(action):
 
 @pytest.mark.parametrize("action", ["fetch", "witness"])
 def test_running_node_waits_for_witnesses_after_rollback_of_its_peers(action):
-    run_simulation(roll_back_beside_running_node(action))
+    for seed in range(8):
+        run_simulation(roll_back_beside_running_node(action, seed))
 
 
 async def roll_back_with_silent_keepers(silent_members):
@@ -221,5 +228,44 @@ def test_clock_of_a_one_node_escrow_expires_no_result():
             assert await analyst.fetch_result(REQUESTER)
             await asyncio.sleep(600)
             assert not escrow.ledger.list_open_local(RESULT_GROUP)
+
+    run_simulation(run_scenario())
+
+
+def test_revocation_after_a_hold_stops_a_member_that_is_added_again():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, owner = workload.world, get_machine(workload, OWNER)
+            await asyncio.sleep(2)
+            snapshot = take_snapshot(world, OWNER)
+            analyst = await workload.run_analysis(workload.create_draft(escrows=(REQUESTER,)), 0)
+            await owner.process.create_task(owner.services.witnesses.publish())
+            fetch = await open_fetch(workload, analyst)
+            roll_back(snapshot)
+            roster = owner.environment.roster
+            roster.replace_members(item for item in world.members if item.name != REQUESTER)
+            await end_hold(world, OWNER)
+            owner.process.run(roster.replace_members, world.members)
+            await revoke_scope(owner, SCOPE)
+            assert fetch.is_closed
+
+    run_simulation(run_scenario())
+
+
+def test_node_with_a_storage_error_acknowledges_after_a_hold():
+    async def run_scenario():
+        async with start_workload(0, [OWNER]) as workload:
+            world, owner = workload.world, get_machine(workload, OWNER)
+            await asyncio.sleep(2)
+            snapshot = take_snapshot(world, OWNER)
+            await owner.process.create_task(owner.services.witnesses.publish())
+            get_machine(workload, REQUESTER).crash()
+            await assert_rollback_is_detected(workload, snapshot)
+            owner.disk.fails_next_sync = True
+            await end_hold(world, OWNER)
+            await asyncio.sleep(2)
+            assert owner.ledger.get_status().storage_error
+            await world.boot_all()
+            await world.wait_for(revoke_scope(owner, SCOPE), 10, "the revocation")
 
     run_simulation(run_scenario())

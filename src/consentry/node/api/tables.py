@@ -43,6 +43,8 @@ async def upload_part(call: Call) -> UploadedPart:
 async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
     """Atomically append uploaded parts to a table, or replace its contents with them."""
     table = await call.context.tables.load_table(call.user, name, body, call.outcome)
+    if body.mode == "replace":
+        await call.context.services.witnesses.publish()
     await call.context.services.catalog.announce_change()
     return table
 
@@ -61,6 +63,7 @@ async def undo_load(
     change = await call.context.tables.upkeep.undo_load(
         call.user, name, load_id, expected_snapshot_id, call.outcome
     )
+    await call.context.services.witnesses.publish()
     await call.context.services.catalog.announce_change()
     return change
 
@@ -91,6 +94,7 @@ async def delete_rows(call: Call, name: str, body: DeletionRequest) -> TableChan
 async def drop_table(call: Call, name: str, snapshot_id: str) -> None:
     """Remove a table from the catalog, provided that `snapshot_id` is its current snapshot."""
     await call.context.tables.drop_table(call.user, name, snapshot_id, call.outcome)
+    await call.context.services.witnesses.publish()
     await call.context.services.catalog.announce_change()
 
 

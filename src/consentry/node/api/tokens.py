@@ -62,4 +62,4 @@ async def revoke_token(call: Call, token_id: str) -> TokenInfo:
 async def sign_out(call: Call) -> TokenInfo:
     """Revoke the API token that this request carries."""
     token_id = get_token_id(get_bearer_token(call.request))
-    return await call.authenticator.tokens.revoke_token(token_id, call.user.name, call.outcome)
+    return await revoke_token(call, token_id)
