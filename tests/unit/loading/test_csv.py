@@ -140,7 +140,7 @@ def test_column_type_and_values(values, options, expected_type, expected_values)
         (["12345678901234567.015", "1.5e-7"], {}, "would round"),
         (["1", "+49151"], {"table_types": {"key": "BIGINT", "v": "BIGINT"}}, "plus sign"),
         (["10:00", "10:00:00+02"], {"schema": {"v": "TIME"}}, "not exactly"),
-        (["10:00:00+02", "10:00:00"], {"schema": {"v": "TIMETZ"}}, "not exactly"),
+        (["10:00:00+00", "10:00:00"], {"schema": {"v": "TIMETZ"}}, "not exactly"),
         (["1", "300"], {"schema": {"v": "TINYINT"}}, "not exactly"),
     ],
 )

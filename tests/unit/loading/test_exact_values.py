@@ -63,6 +63,8 @@ def test_text_is_converted_exactly(text, sql_type, date_format, expected):
         ("[1.555]", "DECIMAL(18,2)[]", None),
         ("{a=[1.5]}", "MAP(VARCHAR, INT[])", None),
         ("{a: 2026-01-13 10:00}", "STRUCT(a DATE)", None),
+        ("1200 hours", "INTERVAL", None),
+        ("12:00:00-09", "TIMETZ", None),
         ("1.5", "BIGNUM", None),
         ("10:00:00+02", "TIME_NS", None),
         ("31/12/2026 23:59:59.9999999", None, "%d/%m/%Y"),
@@ -113,12 +115,20 @@ def create_object_frame(*values):
         create_object_frame(pd.Timestamp("2026-01-01 00:00:00.000000001")),
         create_object_frame(datetime.time(10, tzinfo=datetime.UTC)),
         create_object_frame(10**30),
+        pa.table({"v": [pa.MonthDayNano([0, 0, 1200 * 3600 * 10**9])]}),
         pa.table({"v": [[pa.MonthDayNano([0, 0, 1000])]]}),
     ],
 )
 def test_column_that_its_export_would_change_is_refused(frame):
     with pytest.raises(InvalidRequestError, match=r"\bv\b|int too large"):
         convert(frame)
+
+
+def test_binary_that_is_declared_as_text_is_decoded():
+    schema = {"v": "VARCHAR"}
+    assert convert(pa.table({"v": ["Müller".encode()]}), schema=schema)["v"][1] == ["Müller"]
+    with pytest.raises(InvalidRequestError, match="row 1"):
+        convert(pa.table({"v": [b"\xff"]}), schema=schema)
 
 
 def test_pandas_column_without_values_has_no_type():

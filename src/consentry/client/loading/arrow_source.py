@@ -8,6 +8,7 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 
+from consentry.client.loading.exact_casts import INTERVAL_MILLISECONDS_MAX
 from consentry.client.loading.options import LoadProgress
 from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace
 from consentry.model.errors import InvalidRequestError
@@ -163,7 +164,9 @@ def _convert_column(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:
                 0,
                 2 * chunk.offset,
             )
-            words[1::2].cast(pyarrow.duration("us"))
+            microseconds = words[1::2].cast(pyarrow.duration("us")).view(pyarrow.int64())
+            if (pyarrow.compute.max(microseconds).as_py() or 0) > 1000 * INTERVAL_MILLISECONDS_MAX:
+                raise pyarrow.ArrowInvalid("over 1,193 hours would be stored as days")
     for leaf_type in iter_leaf_types(data_type):
         if pyarrow.types.is_duration(leaf_type) or pyarrow.types.is_decimal256(leaf_type):
             raise pyarrow.ArrowInvalid(f"it contains {leaf_type}")

@@ -12,6 +12,7 @@ INTEGER_TYPE_IDS = frozenset(
 )
 FLOAT_TYPE_IDS = frozenset({"float", "double"})
 NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | FLOAT_TYPE_IDS | {"decimal"}
+INTERVAL_MILLISECONDS_MAX = 2**32 - 1  # The Parquet writer turns more hours into days.
 
 _EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "bignum"}
 
@@ -59,7 +60,14 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
     elif sql_type.id == "interval":  # Parquet stores milliseconds.
         tests = [
             f"microsecond(TRY_CAST({text} AS INTERVAL)) % 1000 = 0",
+            _format_milliseconds(f"TRY_CAST({text} AS INTERVAL)")
+            + f" <= {INTERVAL_MILLISECONDS_MAX}",
             rf"NOT regexp_matches({text}, '\.\d{{6}}0*[1-9]')",
+        ]
+    elif sql_type.id == "time with time zone":  # Parquet stores no offset.
+        tests = [
+            f"regexp_full_match({text}, '{EXACT_PATTERNS[sql_type.id]}')",
+            f"date_part('timezone', TRY_CAST({text} AS TIMETZ)) = 0",
         ]
     elif pattern := EXACT_PATTERNS.get(sql_type.id):
         tests = [f"regexp_full_match({text}, '{pattern}')"]
@@ -68,7 +76,16 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
     return f"(({' AND '.join(tests)}) IS NOT FALSE)"
 
 
+def _format_milliseconds(interval: str) -> str:
+    """Return SQL for the time of `interval`, without its months and days."""
+    return f"((hour({interval}) * 60 + minute({interval})) * 60000 + millisecond({interval}))"
+
+
 def _format_cast(value: str, source_type: str, target_type: str) -> str:
+    if (source_type, target_type) == ("BLOB", "VARCHAR"):  # The cast would write escapes.
+        return f"TRY(decode({value}))"
+    if (source_type, target_type) == ("VARCHAR", "BLOB"):
+        return f"encode({value})"
     type_names = source_type + target_type
     if "DECIMAL" not in type_names or not ("DOUBLE" in type_names or "FLOAT" in type_names):
         return f"TRY_CAST({value} AS {target_type})"

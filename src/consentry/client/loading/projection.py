@@ -41,6 +41,7 @@ from consentry.model.storage import TableInfo
 from consentry.model.tables import UNDETERMINED_TYPE, check_column_names, unite_columns
 
 _UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index under such a name.
+_LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only some values.
 _DATE_NAME_PATTERN = re.compile(r"(^|_)(date|datetime|timestamp|dob|fecha)(_|$)|datum$|_(at|on)$")
 _DATE_SERIAL_RANGE_SQL = "BETWEEN 10000 AND 73051"  # The years 1927 to 2099
 
@@ -206,7 +207,10 @@ class Projection:
                 # Parquet stores milliseconds.
                 sql = f"CASE WHEN microsecond({output.column}) % 1000 = 0 THEN {output.column} END"
                 output.conversion = Conversion("INTERVAL", sql, output.column)
-            elif "INTERVAL" in str(source_type) and target_type in (None, source_type):
+            elif _LOSSY_TYPE_PATTERN.search(str(source_type)) and target_type in (
+                None,
+                source_type,
+            ):
                 is_exact = format_text_test(f"{output.column}::VARCHAR", source_type)
                 sql = f"CASE WHEN {is_exact} THEN {output.column} END"
                 output.conversion = Conversion(str(source_type), sql, output.column)
