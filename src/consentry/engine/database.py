@@ -23,14 +23,25 @@ BATCH_ROW_COUNT = 122_880  # DuckDB's row group size
 # Without these, DuckDB still pushes filters down, orders joins and decorrelates subqueries.
 _OPTIONAL_REWRITES = (
     "projection_pullup,projection_placement,common_subplan,grouping_sets,cte_inlining,"
-    "cte_filter_pusher,deliminator,join_elimination,window_self_join,top_n_window_elimination,"
-    "partial_aggregate_pushdown,distinct_aggregate_rewrite,aggregate_reuse,self_join_aggregate,"
-    "unnest_rewriter,late_materialization,compressed_materialization,statistics_propagation"
+    "cte_filter_pusher,deliminator,join_elimination,window_self_join,"
+    "partial_aggregate_pushdown,aggregate_reuse,self_join_aggregate,"
+    "unnest_rewriter,late_materialization,compressed_materialization"
 )
 # It joins one aggregation per DISTINCT argument, in 1.3 to 1.5 times the CPU time of one operator.
 _SLOW_REWRITE = "distinct_aggregate_rewrite"
-_LIMIT_PATTERN = re.compile(r"\b(LIMIT|FETCH|EXISTS)\b", re.IGNORECASE)  # EXISTS implies a limit
-_SEMI_JOIN_PATTERN = re.compile(r"\bSEMI\b", re.IGNORECASE)
+# In DuckDB 2.0.1, the first removes a limit above an outer join, and misjudges ILIKE for a column
+# of ASCII text. The second drops the sign of -0.0 and NaN.
+_DEFECTIVE_REWRITES = "statistics_propagation,top_n_window_elimination"
+_DISABLED_REWRITES = f"{_DEFECTIVE_REWRITES},{_SLOW_REWRITE}"
+# DuckDB 2.0.1 skips row groups as if `date_sub` were monotonic, which it is not at the end of a
+# month. It does so only for a constant `part`.
+_DATE_SUB_MACRO = (
+    "CREATE MACRO {}(part, startdate, enddate) AS "
+    "system.main.date_sub(CASE WHEN startdate IS NOT NULL AND enddate IS NOT NULL THEN part END, "
+    "startdate, enddate)"
+)
+_COLLATE_PATTERN = re.compile(r"\bCOLLATE\b", re.IGNORECASE)
+_SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI)\b", re.IGNORECASE)
 _NESTED_LOOP_THRESHOLD_DEFAULT = 5  # DuckDB's default
 _NESTED_LOOP_THRESHOLD_MAX = 1 << 62
 
@@ -48,12 +59,14 @@ def _get_database() -> Cursor:
             "autoload_known_extensions": False,
             "python_enable_replacements": False,
             "temp_directory": "",
-            "disabled_optimizers": _SLOW_REWRITE,
+            "disabled_optimizers": _DISABLED_REWRITES,
             # An internal error in one scan must not fail the other streams of a sender.
             "disable_database_invalidation": True,
         }
     )
     database.execute(SESSION_SQL.replace("SET ", "SET GLOBAL "))
+    for name in ("date_sub", "datesub"):
+        database.execute(_DATE_SUB_MACRO.format(name))
     return database
 
 
@@ -135,32 +148,22 @@ def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.
 
 
 @contextmanager
-def disable_optimizers(names: str) -> Iterator[None]:
+def disable_optimizers(names: str, *, enabled_name: str = "") -> Iterator[None]:
     """`names` has commas between them, and may be empty."""
-    previous = _applied_settings.setdefault("disabled_optimizers", _SLOW_REWRITE)
-    apply_settings(disabled_optimizers=f"{previous},{names}".rstrip(","))
+    previous = _applied_settings.setdefault("disabled_optimizers", _DISABLED_REWRITES)
+    disabled = (name for name in f"{previous},{names}".split(",") if name not in ("", enabled_name))
+    apply_settings(disabled_optimizers=",".join(disabled))
     try:
         yield
     finally:
         apply_settings(disabled_optimizers=previous)
 
 
-@contextmanager
-def preserve_limits(sql: str) -> Iterator[None]:
-    """Keep DuckDB from removing a limit of `sql`, which must be submitted in this context.
-
-    DuckDB 2.0.1 bounds the row count of an outer join by 0 if statistics prove one side empty,
-    and then removes a limit above it. A correlated subquery is such a join too.
-    """
-    with disable_optimizers("statistics_propagation" if _LIMIT_PATTERN.search(sql) else ""):
-        yield
-
-
 def _has_residual_semi_iejoin(operators: Sequence[Mapping[str, Any]]) -> bool:
     return any(
         (
             operator["name"] == "IE_JOIN"
-            and "SEMI" in operator["extra_info"]["Join Type"]
+            and operator["extra_info"]["Join Type"].endswith(("SEMI", "ANTI"))
             and len(operator["extra_info"]["Conditions"]) > 2
         )
         or _has_residual_semi_iejoin(operator["children"])
@@ -170,10 +173,10 @@ def _has_residual_semi_iejoin(operators: Sequence[Mapping[str, Any]]) -> bool:
 
 @contextmanager
 def _preserve_nulls(cursor: Cursor, sql: str, values: Mapping[str, Any] | None) -> Iterator[None]:
-    """Replace the range joins of `sql` with nested loop joins if one could lose NULLs.
+    """Replace the range joins of `sql` with nested loop joins if one could return wrong rows.
 
-    In DuckDB 2.0.1, a semi IEJoin with a residual predicate besides its two inequalities
-    returns an arbitrary value for each NULL of its left input.
+    In DuckDB 2.0.1, a semi or anti IEJoin with a residual predicate besides its two inequalities
+    misses matches, and returns an arbitrary value for each NULL of its left input.
     """
     if not _SEMI_JOIN_PATTERN.search(sql):
         yield
@@ -191,12 +194,14 @@ def submit_query(
     cursor: Cursor, sql: str, values: Mapping[str, Any] | None, execute: Callable[[], ResultT]
 ) -> ResultT:
     """Call `execute`, which runs `sql`, and again with fewer rewrites if the plan is invalid."""
-    try:
-        with _preserve_nulls(cursor, sql, values):
-            return execute()
-    except duckdb.InternalException:
-        with disable_optimizers(_OPTIONAL_REWRITES), _preserve_nulls(cursor, sql, values):
-            return execute()
+    # A DISTINCT aggregate applies the collation of its argument only in that rewrite.
+    with disable_optimizers("", enabled_name=_SLOW_REWRITE if _COLLATE_PATTERN.search(sql) else ""):
+        try:
+            with _preserve_nulls(cursor, sql, values):
+                return execute()
+        except duckdb.InternalException:
+            with disable_optimizers(_OPTIONAL_REWRITES), _preserve_nulls(cursor, sql, values):
+                return execute()
 
 
 @lru_cache(maxsize=256)

@@ -11,6 +11,7 @@ from consentry.planner.expressions import (
     UNKNOWN_TYPE_PREFIX,
     Expression,
     get_column_indexes,
+    iter_subexpressions,
 )
 from consentry.planner.relations import OWNER_COLUMN, Scan, get_readable_columns
 from consentry.planner.total_expressions import has_partial_operation
@@ -156,13 +157,19 @@ def _format_conjunction(
     terms: Sequence[Expression], format_term: Callable[[Expression], str]
 ) -> str:
     """DuckDB reorders conjuncts, so a term that can fail is guarded by the others in a CASE."""
-    texts = [f"({format_term(term)})" for term in terms]
+    texts = [_format_term(term, format_term(term)) for term in terms]
     failing = [text for text, term in zip(texts, terms, strict=True) if has_partial_operation(term)]
     if not failing or len(texts) == 1:
         return " AND ".join(texts)
     total = [text for text in texts if text not in failing]
     guards = " ".join(f"WHEN {text} IS NOT TRUE THEN false" for text in [*total, *failing[:-1]])
     return " AND ".join([*total, f"CASE {guards} ELSE {failing[-1]} END"])
+
+
+def _format_term(term: Expression, sql: str) -> str:
+    """The Parquet reader of DuckDB 2.0.1 fails on a comparison of a struct's field with NULL."""
+    has_struct = any(part.type.startswith("STRUCT") for part in iter_subexpressions(term))
+    return f"(coalesce({sql}, false))" if has_struct else f"({sql})"
 
 
 def _create_filter_term(scan: Scan, predicate: Expression) -> FilterTerm:

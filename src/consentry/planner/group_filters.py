@@ -17,7 +17,7 @@ from consentry.planner.expressions import (
     get_column_indexes,
     has_template,
     is_comparison,
-    substitute_columns,
+    renumber_columns,
 )
 from consentry.planner.group_sizes import DISTINCT_COUNT_TEMPLATE
 from consentry.planner.inference.row_order import ignores_input_order
@@ -47,7 +47,8 @@ def filter_small_groups(root: Relation) -> Relation:
         while type(child) is Project and consumer_counts[child] == 1:
             if any(item.kind != "column" for item in child.expressions):
                 break
-            predicates = tuple(substitute_columns(item, child.expressions) for item in predicates)
+            indexes = [item.index for item in child.expressions]
+            predicates = tuple(renumber_columns(item, indexes.__getitem__) for item in predicates)
             child = child.inputs[0]
         if isinstance(child, Aggregate) and consumer_counts[child] == 1:
             tests = tuple(filter(None, (_find_size_test(child, item) for item in predicates)))

@@ -63,11 +63,22 @@ def rejects_nulls(predicate: Expression, columns: range) -> bool:
         operands = predicate.children[:1]
     else:
         operands = (predicate,)
-    return any(strip_casts(operand).index in columns for operand in operands)
+    return any(strip_strict_casts(operand).index in columns for operand in operands)
 
 
 def strip_casts(expression: Expression) -> Expression:
     while expression.kind == "cast":
+        expression = expression.children[0]
+    return expression
+
+
+def is_strict_cast(expression: Expression) -> bool:
+    """Return whether `expression` is a cast that keeps NULL. A UNION takes it as a member."""
+    return expression.kind == "cast" and '"id":"UNION"' not in expression.type
+
+
+def strip_strict_casts(expression: Expression) -> Expression:
+    while is_strict_cast(expression):
         expression = expression.children[0]
     return expression
 

@@ -108,6 +108,17 @@ def list_iterated_reads(root: Relation) -> list[Relation]:
     return [item for item in list_relations(terms) if isinstance(item, Scan | Stored)]
 
 
+def list_limited_recursions(root: Relation) -> list[Relation]:
+    """Return the recursions that a LIMIT can end, since nothing between them needs all rows."""
+    streamed: set[Relation] = set()
+    for relation in reversed(list_relations([root])):
+        if isinstance(relation, Limit) or (
+            relation in streamed and not isinstance(relation, Aggregate | DistinctOn | Sort)
+        ):
+            streamed.update(relation.inputs)
+    return [relation for relation in streamed if isinstance(relation, Recursion)]
+
+
 class _Formatter:
     def __init__(self, root: Relation, column_count: int, format_scan: ScanFormatter) -> None:
         self.root = root = order_joins(root) if has_many_cross_products(root) else root
@@ -120,7 +131,7 @@ class _Formatter:
             raise UnsupportedError("a part of a recursive term has no rows of its own")
         self._demands = trace_columns({root: demand_columns(range(column_count))})
         consumer_counts = Counter(child for relation in relations for child in relation.inputs)
-        iterated_reads = list_iterated_reads(root)
+        iterated_reads, limited = list_iterated_reads(root), list_limited_recursions(root)
         depths: dict[Relation, int] = {}
         open_recursions: dict[Relation, set[int]] = {}  # Whose working tables a relation reads
         for relation in relations:
@@ -142,7 +153,7 @@ class _Formatter:
                 continue
             if recursions:
                 raise UnsupportedError("a shared relation depends on a recursive term")
-            self.ctes.append(f"{name} AS MATERIALIZED ({sql})")
+            self.ctes.append(f"{name} AS {'' if relation in limited else 'MATERIALIZED '}({sql})")
             self.sources[relation] = name
 
     def _format_items(self, relation: Relation, get_sql: Callable[[int], str]) -> str:

@@ -1,6 +1,6 @@
 """A contract's SELECT statement: its table references, and the forms that are bound and run."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -11,12 +11,13 @@ from consentry.planner.database import (
     Json,
     SqlError,
     format_identifier,
-    format_query,
 )
+from consentry.planner.nulls_last_calls import rewrite_nulls_last_calls
 from consentry.planner.parameters import ParameterUses
 from consentry.planner.syntax import (
     contains_class,
     format_expression,
+    format_statement,
     get_cte_names,
     iter_conjuncts,
     iter_nodes,
@@ -31,6 +32,7 @@ ALLIANCE_SCHEMA = "alliance"
 TABLE_READ_COUNT_MAX = 1024
 
 _AMBIGUOUS = "."  # In place of the alias for a name that several items of a FROM clause have
+_ROW_CLAUSES = ("from_table", "where_clause")  # These precede the grouping
 
 TableKey = tuple[str | None, str]  # (owner, table); the owner is None for `alliance.<table>`
 
@@ -88,7 +90,7 @@ class Statement:
         entries: list[Json] = []
         for entry in root["cte_map"]["map"]:
             entries += _mark_saved_cte(entry) if entry["key"].lower() in saved_labels else [entry]
-        return format_query(root | {"cte_map": {"map": entries}})
+        return format_statement(root | {"cte_map": {"map": entries}})
 
     def format_for_execution(
         self,
@@ -117,7 +119,7 @@ class Statement:
                 break
             is_stored = label in step_queries
             entries.append(_create_cte(entry["key"], step_queries[label]) if is_stored else entry)
-        return format_query(root | {"cte_map": {"map": entries}})
+        return format_statement(root | {"cte_map": {"map": entries}})
 
 
 def create_statement(
@@ -128,21 +130,49 @@ def create_statement(
     Keys of `parameter_types`, and the `column_names` of all tables, are in lower case.
     """
     rewrite_bitstring_counts(root)
+    rewrite_nulls_last_calls(root)
     reads = find_table_reads(root)
-    parameters = ParameterUses(root, parameter_types)
     qualified_columns = _find_qualified_columns(root, reads)
     _pin_column_names(root, _find_renamable_ids(root, reads) | set(map(id, qualified_columns)))
     _assign_aliases(root, reads, qualified_columns, column_names)
-    return Statement(root, reads, _find_conjuncts(root), parameters)
+    _share_grouping_subqueries(root)
+    reads = list({id(node): (node, key) for node, key in find_table_reads(root)}.values())
+    conjuncts = list({id(node): node for node in _find_conjuncts(root)}.values())
+    return Statement(root, reads, conjuncts, ParameterUses(root, parameter_types))
+
+
+def _share_grouping_subqueries(root: Json) -> None:
+    """Make each repetition of a subquery in GROUP BY the same object, so that it stays equal."""
+    for query in iter_nodes(root):
+        if keys := _list_subqueries(query.get("group_expressions")):
+            shared = {format_statement(key["subquery"]["node"]): key["subquery"] for key in keys}
+            for node in _list_subqueries([v for k, v in query.items() if k not in _ROW_CLAUSES]):
+                subquery = node["subquery"]
+                node["subquery"] = shared.get(format_statement(subquery["node"]), subquery)
+
+
+def _list_subqueries(clauses: object) -> list[Json]:
+    nodes = iter_nodes(clauses, lambda node: "cte_map" in node)
+    return [node for node in nodes if node.get("class") == "SUBQUERY"]
 
 
 def _get_qualifier(path: Sequence[str]) -> str:
     return ".".join(path[:2]).lower()
 
 
+def _list_unaliased_names(reads: list[tuple[Json, TableKey]]) -> set[str]:
+    return {_get_qualifier(n["qualified_name"]["path"]) for n, _ in reads if not n["alias"]}
+
+
+def _list_star_columns(node: Json) -> list[Json]:
+    """Return the qualifiable names in the EXCLUDE and RENAME clauses of a star."""
+    renamed = (entry["key"] for entry in node.get("rename_list", ()))
+    return [*node.get("qualified_exclude_list", ()), *renamed]
+
+
 def _find_qualified_columns(root: Json, reads: list[tuple[Json, TableKey]]) -> list[Json]:
     """Return the column references that start with the schema and name of an unaliased table."""
-    names = {_get_qualifier(n["qualified_name"]["path"]) for n, _ in reads if not n["alias"]}
+    names = _list_unaliased_names(reads)
     return [
         node
         for node in iter_nodes(root)
@@ -229,8 +259,12 @@ def _assign_aliases(
             for name in (node.get("class") and [node["alias"]]) or node.get("column_name_alias", ())
         }
         _rename_qualifiers(root, {}, renamed, aliases.union(column_names))
+    unaliased_names = _list_unaliased_names(reads)
     for node, _ in reads:
         node["alias"] = node["alias"] or get_alias(node["qualified_name"]["path"])
+    for column in (item for node in iter_nodes(root) for item in _list_star_columns(node)):
+        if _get_qualifier(path := (column["schema"], column["table"])) in unaliased_names:
+            column.update(schema="", table=get_alias(path))
     for node in qualified_columns:
         node["column_names"][:2] = [get_alias(node["column_names"])]
 
@@ -243,10 +277,12 @@ def _rename_qualifiers(
 ) -> None:
     """Make each `table.column` and `table.*` follow the table reference that `renamed` aliases."""
     own_names: dict[str, str | None] = {}  # The new alias of each item of the FROM clause
+    own_aliases: dict[str, list[str]] = defaultdict(list)
     for item in iter_nodes(query.get("from_table"), lambda node: "cte_map" in node):
         if "sample" in item and "alias" in item:
             name = (item["alias"] or item.get("table_name", "")).lower()
             alias = renamed.get(id(item))
+            own_aliases[name].append(alias or name)
             is_ambiguous = name in own_names and (alias or own_names[name])
             own_names[name] = _AMBIGUOUS if is_ambiguous else alias
     names = {**outer_names, **own_names}
@@ -254,6 +290,7 @@ def _rename_qualifiers(
         if "cte_map" in node:
             _rename_qualifiers(node, names, renamed, column_names)
             continue
+        _rename_star_columns(node, own_aliases)
         path = node.get("column_names") or [node.get("relation_name", "")]
         name, is_bare = path[0].lower(), len(node.get("column_names", ())) == 1
         if (alias := names.get(name)) is None or (is_bare and name in column_names):
@@ -266,6 +303,20 @@ def _rename_qualifiers(
             path[0] = alias
         else:
             node["relation_name"] = alias
+
+
+def _rename_star_columns(node: Json, aliases: Mapping[str, Sequence[str]]) -> None:
+    """In EXCLUDE and RENAME, `table.column` names the column of every table of that name."""
+
+    def list_renamed(column: Json) -> list[Json]:
+        is_bare = column["table"] and not column["schema"]
+        names = aliases.get(column["table"].lower(), ()) if is_bare else ()
+        return [column | {"table": name} for name in dict.fromkeys(names)] or [column]
+
+    if _list_star_columns(node):
+        excluded, renamed = node["qualified_exclude_list"], node["rename_list"]
+        node["qualified_exclude_list"] = [key for item in excluded for key in list_renamed(item)]
+        node["rename_list"] = [e | {"key": key} for e in renamed for key in list_renamed(e["key"])]
 
 
 def _find_conjuncts(root: Json) -> list[Json]:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import Any
 
-from consentry.planner.database import Json, format_query, parse_statements
+from consentry.planner.database import RESERVED_PREFIX, Json, format_query, parse_statements
 
 # Maps the id of a node to a function that receives a copy of it and returns its substitute.
 Replacements = dict[int, Callable[[Json], Json]]
@@ -61,6 +61,34 @@ def parse_table_reference(sql: str) -> Json:
 
 def format_expression(expression: Json) -> str:
     return format_query(parse_query("SELECT 1") | {"select_list": [expression]})[len("SELECT ") :]
+
+
+def format_statement(root: Json) -> str:
+    """Like `format_query`, which omits the parentheses of `(SELECT ... LIMIT 5) OFFSET 3`."""
+    inner_queries: dict[str, str] = {}
+
+    def extract_inner_query(query: Json) -> Json:
+        index, modifiers = _count_inner_modifiers(query), query["modifiers"]
+        placeholder = f"SELECT {RESERVED_PREFIX}_{id(inner_queries)}_{len(inner_queries)}_query"
+        inner_queries[placeholder] = format_statement(query | {"modifiers": modifiers[:index]})
+        return parse_query(placeholder) | {"modifiers": modifiers[index:]}
+
+    nested_ids = [id(node) for node in iter_nodes(root) if _count_inner_modifiers(node)]
+    if nested_ids:
+        root = replace_nodes(root, dict.fromkeys(nested_ids, extract_inner_query))
+    sql = format_query(root)
+    for placeholder, inner_sql in reversed(inner_queries.items()):
+        sql = sql.replace(placeholder, f"({inner_sql})")
+    return sql
+
+
+def _count_inner_modifiers(node: Json) -> int:
+    """Return how many modifiers precede the last `ORDER BY ... LIMIT ...`, if they end a query."""
+    if len(modifiers := node.get("modifiers", ())) < 2:
+        return 0
+    types = [modifier["type"] for modifier in modifiers]
+    count = len(types) - 1 - (types[-2] == "ORDER_MODIFIER" and types[-1].startswith("LIMIT"))
+    return count if count and types[count - 1] != "DISTINCT_MODIFIER" else 0
 
 
 def iter_conjuncts(expression: Json | None) -> Iterator[Json]:

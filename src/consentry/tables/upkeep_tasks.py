@@ -69,7 +69,7 @@ def check_condition(columns: tuple[Column, ...], condition: str) -> None:
 def count_matches(
     parts: tuple[PartFile, ...], columns: tuple[Column, ...], condition: str
 ) -> list[int]:
-    """Return each part's number of matching rows. DuckDB skips row groups by their bounds."""
+    """Return each part's number of matching rows."""
     with _report_row_errors(), mount_parts(parts), _connect_confined() as connection:
         return [
             connection.execute(
@@ -132,6 +132,8 @@ def _connect_confined() -> duckdb.DuckDBPyConnection:
             "autoinstall_known_extensions": False,
             "autoload_known_extensions": False,
             "python_enable_replacements": False,
+            # In DuckDB 2.0.1, these misjudge ILIKE and `date_sub`, and fail on a struct's field.
+            "disabled_optimizers": "filter_pushdown,statistics_propagation",
         }
     )
     connection.register_filesystem(PartFileSystem())

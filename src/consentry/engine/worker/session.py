@@ -70,13 +70,9 @@ class Session:
         aliases = f"({', '.join(map(quote_identifier, column_names))})" if column_names else ""
         statement = f"CREATE TEMP TABLE {quote_identifier(name)}{aliases} AS\n{sql}"
         values = database.select_parameters(sql, self._parameters)
-        with database.preserve_limits(sql):
-            database.submit_query(
-                self._cursor,
-                sql,
-                values,
-                lambda: self._cursor.execute(statement, values).fetchall(),
-            )
+        database.submit_query(
+            self._cursor, sql, values, lambda: self._cursor.execute(statement, values).fetchall()
+        )
         self._table_names.add(name)
 
     def fetch_row(self, sql: str) -> tuple[Any, ...]:
@@ -91,8 +87,7 @@ class Session:
         sql = exact_export.format_exact_query(
             self._cursor, sql, self._parameters, columns, is_lossless=is_lossless
         )
-        with database.preserve_limits(sql):
-            return database.open_reader(self._cursor, sql, self._parameters)
+        return database.open_reader(self._cursor, sql, self._parameters)
 
     @contextlib.contextmanager
     def export_query(

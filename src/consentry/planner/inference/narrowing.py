@@ -18,7 +18,7 @@ from consentry.planner.expressions import (
 )
 from consentry.planner.fragments import format_at_owner
 from consentry.planner.inference.duplicates import find_observed_expressions, merge_observed
-from consentry.planner.inference.limits import RowLimit, find_row_limits
+from consentry.planner.inference.limits import LIMIT_SUM_TEMPLATE, RowLimit, find_row_limits
 from consentry.planner.inference.ranges import Bound, ignore_failed_bounds, list_bounds
 from consentry.planner.inference.reads import FragmentReads
 from consentry.planner.inference.restrictions import Predicates, merge_restrictions
@@ -235,8 +235,7 @@ def _format_limit(fragment: Fragment, scan: Scan, limit: RowLimit) -> str:
     # Ties are broken by every column, so that each scan of the same rows keeps the same ones.
     order = [_format_on_output(scan, key) for key in keys]
     order += (format_identifier(column.name) for column in fragment.columns if keys)
-    # An OFFSET of NULL is 0, and a LIMIT of NULL is no limit.
-    row_count, *offsets = (f"CAST({format_expression(c, str)} AS BIGINT)" for c in limit.counts)
-    total = " + ".join([row_count, *(f"coalesce({item}, 0)" for item in offsets)])
+    template = LIMIT_SUM_TEMPLATE if len(limit.counts) > 1 else "LIMIT CAST({} AS BIGINT)"
+    limit_clause = template.format(*(format_expression(count, str) for count in limit.counts))
     order_clause = f"ORDER BY {', '.join(order)} " if order else ""
-    return f"SELECT * FROM ({fragment.sql}) released {order_clause}LIMIT {total}"
+    return f"SELECT * FROM ({fragment.sql}) released {order_clause}{limit_clause}"

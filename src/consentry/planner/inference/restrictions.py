@@ -26,7 +26,7 @@ from consentry.planner.expressions import (
 )
 from consentry.planner.inference.memberships import KeySources
 from consentry.planner.inference.ranges import derive_bounds, list_bounds
-from consentry.planner.predicates import derive_predicates, is_within, rejects_nulls
+from consentry.planner.predicates import derive_predicates, is_strict_cast, is_within, rejects_nulls
 from consentry.planner.pushdown import find_separable_columns
 from consentry.planner.relations import (
     Aggregate,
@@ -51,7 +51,7 @@ Predicates = list[Expression]
 _PREDICATE_COUNT_MAX = 128  # Per relation
 _PREDICATE_SIZE_MAX = 250  # Nodes
 _ORDERINGS = ("=", "!=", "<", "<=", ">", ">=")
-# Their value is NULL if an argument is.
+# Their value is NULL if an argument is, except that `+` concatenates lists and skips NULL.
 _STRICT_FUNCTIONS = ("+", "-", "*", "date_trunc", "lower", "upper", "trim")
 
 
@@ -153,10 +153,10 @@ class Restrictions:
         else:
             known = self._list_pair_facts(join, outer)
             to_left, to_right = (derive_predicates(known, known, columns) for columns in sides)
-            if join.is_asof:
-                # Dropping the nearest right row makes a more distant one match.
+            if join.is_asof or join.kind == "SINGLE":
+                # Dropping a right row makes a more distant one match, or hides a second match.
                 known = self._list_pair_facts(join, to_left)
-                to_right = [item for item in to_right if _drops_distant_rows(join, item)]
+                to_right = [p for p in to_right if join.is_asof and _drops_distant_rows(join, p)]
                 to_right += derive_predicates(known, known, sides[1])
         return to_left, [shift_columns(item, -width) for item in to_right]
 
@@ -204,8 +204,10 @@ def _iter_null_tests(predicates: Iterable[Expression]) -> Iterator[Expression]:
     for operand in operands:
         if operand.kind == "column":
             yield Expression("operator", "BOOLEAN", "IS NOT NULL", (operand,))
-        elif operand.kind == "cast" or (
-            operand.kind == "function" and operand.name in _STRICT_FUNCTIONS
+        elif is_strict_cast(operand) or (
+            operand.kind == "function"
+            and operand.name in _STRICT_FUNCTIONS
+            and "[" not in operand.type
         ):
             operands += operand.children
 

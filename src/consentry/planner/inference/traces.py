@@ -15,7 +15,7 @@ from consentry.planner.inference.memberships import KeySource, trace_values
 from consentry.planner.inference.narrowing import find_evaluable_part
 from consentry.planner.inference.ranges import ignore_failed_bounds
 from consentry.planner.inference.reads import FragmentReads, Key, guard_key, names_values
-from consentry.planner.relation_sql import can_format_relation
+from consentry.planner.relation_sql import can_format_relation, list_limited_recursions
 from consentry.planner.relations import (
     Aggregate,
     Filter,
@@ -94,8 +94,10 @@ class _Tracer:
 
     def _is_repeatable(self, frontier: Relation) -> bool:
         relations = list_relations([frontier])
+        limited = list_limited_recursions(Relation(tuple(self._reads.roots)))
         return find_nondeterministic_relations(self._reads.outputs).isdisjoint(relations) and all(
-            has_bounded_counter(item) or all(map(self._is_monotonic, list_relations([item])))
+            has_bounded_counter(item)
+            or (item not in limited and all(map(self._is_monotonic, list_relations([item]))))
             for item in relations
             if isinstance(item, Recursion)
         )

@@ -41,6 +41,7 @@ from consentry.planner.stages.placement import Placement
 from consentry.planner.stages.saved_steps import extract_steps
 
 _UNTRANSFERABLE_TYPES = (UNKNOWN_TYPE_PREFIX, NULL_TYPE, "AGGREGATE_STATE", "VARIANT")
+_ESTIMATED_BYTES_MAX = 1 << 56  # MessagePack has 64-bit integers
 _EXACT_AGGREGATES = frozenset(
     "avg bit_and bit_or bit_xor bool_and bool_or count_if max min sum".split()  # noqa: SIM905
 )
@@ -157,7 +158,7 @@ class Assembler:
             columns,
             self._hashes.get(name),
             all(_is_deterministic(item, demands[item]) for item in list_relations([root])),
-            round(output.byte_count),
+            min(round(output.byte_count), _ESTIMATED_BYTES_MAX),
             steps,
         )
         # Each share of a divided input would save all rows of a step that does not read it.

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from msgspec import structs
 
 from consentry.planner.expressions import Expression, create_columns, shift_columns
-from consentry.planner.predicates import is_key_equality, strip_casts
+from consentry.planner.predicates import is_key_equality, strip_strict_casts
 from consentry.planner.relations import Join
 from consentry.planner.stages.keys import KeyPair
 
@@ -117,7 +117,7 @@ def _allow_unmatched_rows(partitionings: Partitionings) -> Partitionings:
     """An outer join adds rows of NULLs in any task. Only a key that is then NULL still holds."""
     results = (
         Partitioning(
-            tuple(tuple(k for k in e if strip_casts(k).kind == "column") for e in item.keys),
+            tuple(tuple(k for k in e if strip_strict_casts(k).kind == "column") for e in item.keys),
             spreads_nulls=True,
             is_hash=item.is_hash,
         )

@@ -12,6 +12,7 @@ from consentry.planner.expressions import (
     get_column_indexes,
     has_template,
 )
+from consentry.planner.inference.limits import LIMIT_SUM_TEMPLATE
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -59,7 +60,6 @@ _SEARCH_OPERATOR_COUNT_MAX = 10_000  # Over all candidate plans
 _ROW_ID = create_generated(
     "BIGINT", f"((CAST(${TASK_INDEX_PARAMETER} AS BIGINT) << 40) + row_number() OVER ())"
 )
-_LIMIT_SUM_TEMPLATE = f"LIMIT least(CAST({{}} AS HUGEINT) + coalesce({{}}, 0), {2**61})"
 
 
 @dataclass(frozen=True)
@@ -316,7 +316,7 @@ class _Placer:
                 rows = replace(chain[-1], inputs=(rows,))
             if len(limit.clauses) > 1:
                 bounds = (item.children[0] for item in limit.clauses)
-                clause = create_generated("", _LIMIT_SUM_TEMPLATE, *bounds)
+                clause = create_generated("", LIMIT_SUM_TEMPLATE, *bounds)
             byte_count = min(child.byte_count, self._search.byte_counts[limit])
             child = Placed(Limit((rows,), (clause,)), byte_count, probe=child.probe)
         relation = self._exchanges.gather(child).relation

@@ -27,8 +27,8 @@ from consentry.planner.expressions import (
 
 # Their states have a bounded size. Those of `list` or `median` would hold every value.
 _AGGREGATES = frozenset(
-    """approx_count_distinct approx_quantile arbitrary arg_max arg_max_null arg_max_nulls_last
-    arg_min arg_min_null arg_min_nulls_last argmax argmin avg corr count_if countif covar_pop
+    """approx_count_distinct approx_quantile arbitrary arg_max arg_max_null
+    arg_min arg_min_null argmax argmin avg corr count_if countif covar_pop
     covar_samp favg first fsum kahan_sum kurtosis kurtosis_pop last max max_by mean min min_by
     product regr_avgx regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy
     regr_syy sem skewness stddev stddev_pop stddev_samp sum sumkahan var_pop var_samp

@@ -1,0 +1,10 @@
+# A filter on `row_number()` and NEAREST lost the sign of -0.0 and NaN
+
+- **Found by:** a model-run test of generated queries (seed 70903718).
+- **Symptom:** The result had 0.0 for -0.0.
+- **Cause:** DuckDB's `top_n_window_elimination` normalizes the values that it selects.
+- **Fix:** Workers disable that rewrite.
+- **Cost:** As measured in `../differential-testing.md`: 0.66 s instead of 0.18 s for the first row of each of 100,000 groups, and
+  2.43 s instead of 0.41 s for a NEAREST join.
+- **Test:** `tests/integration/engine/test_duckdb_defects.py::test_first_row_of_a_group_keeps_the_sign_of_zero`
+- **Failed attempts:** None.

@@ -1,0 +1,83 @@
+"""Statements that DuckDB 2.0.1 answers wrongly by itself, as workers run them."""
+
+import math
+
+import duckdb
+import pytest
+
+from consentry.engine.worker.session import open_session
+from consentry.model.plan import PlanRequest, TableSchema
+from consentry.planner.api import create_plan
+from consentry.tables.upkeep_tasks import count_matches
+from tests.integration.engine.harness import create_part_scan, read_scan
+
+ROWS_SQL = """FROM (VALUES
+    (1, 'ISMAIL A', TIMESTAMP '2026-01-30 09:00', NULL),
+    (2, 'Ismail B', TIMESTAMP '2026-01-30 15:00', {code: 5}),
+    (3, 'Other', TIMESTAMP '2026-01-31 09:00', {code: NULL})) v(id, name, opened_at, payer)"""
+
+
+def create_scan(path, sql):
+    with duckdb.connect(config={"threads": 1}) as connection:
+        connection.execute(f"COPY ({sql}) TO '{path}' (FORMAT parquet, DICTIONARY_SIZE_LIMIT 0)")
+    return create_part_scan("", path)
+
+
+def compute_column(sql, thread_count=1):
+    (query,) = create_plan(PlanRequest((("sql", sql),), ())).queries
+    with open_session({}, thread_count, 1 << 30) as session:
+        return session.open_reader(query.sql).read_all()[0].to_pylist()
+
+
+@pytest.mark.parametrize(
+    ("column", "condition", "expected_ids"),
+    [
+        ("name", "name ILIKE 'İsmail%'", [1, 2]),
+        ("opened_at", "date_sub('month', opened_at, TIMESTAMP '2026-04-30 12:00') < 3", [2]),
+        ("opened_at", "datesub('month', TIMESTAMP '2026-04-30 12:00', opened_at) = -2", [2]),
+        ("payer", "payer.code IS NOT DISTINCT FROM NULL", [1, 3]),
+        ("payer", "payer.code IN (5, NULL)", [2]),
+    ],
+)
+def test_owner_selects_and_deletes_the_matching_rows(tmp_path, column, condition, expected_ids):
+    path = tmp_path / "part.parquet"
+    scan = create_scan(path, f"SELECT id, {column} {ROWS_SQL}")
+    queries = (("sql", f"SELECT id FROM alliance.t WHERE {condition}"),)
+    plan = create_plan(PlanRequest(queries, (TableSchema(None, "t", scan.table_columns),)))
+    scan = create_part_scan(plan.fragments[0].sql, path)
+    for _ in range(3):  # The second scan decodes the part into a table
+        assert read_scan(scan)[0].to_pylist() == expected_ids
+    assert count_matches(scan.parts, scan.table_columns, condition) == [len(expected_ids)]
+
+
+def test_anti_join_on_ranges_drops_every_matched_row():
+    payments = "(SELECT range * 7919 % 1200 AS m, range % 3 AS c, range AS a FROM range(1200)) p"
+    logins = "(SELECT range AS m, range % 7 AS c FROM range(1200)) s"
+    condition = "p.m >= s.m AND p.m <= s.m + 60 AND p.c <> s.c AND (p.a + s.m) % 20 = 0"
+    expected = f"SELECT count(*) FROM {payments} WHERE NOT EXISTS (FROM {logins} WHERE {condition})"
+    sql = f"SELECT count(*) FROM {payments} ANTI JOIN {logins} ON {condition}"
+    assert compute_column(sql) == compute_column(expected)
+
+
+@pytest.mark.parametrize("call", ["list(DISTINCT {})", "string_agg(DISTINCT {}, '')"])
+def test_distinct_aggregate_applies_the_collation(call):
+    sql = f"SELECT len({call.format('x COLLATE NOCASE')}) FROM (VALUES ('a'), ('A'), ('b')) v(x)"
+    assert compute_column(sql) == [2]
+
+
+def test_first_row_of_a_group_keeps_the_sign_of_zero():
+    sql = (
+        "SELECT x FROM (SELECT range AS id, -(range * 0e0) AS x FROM range(4)) "
+        "QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id) <= 2"
+    )
+    assert [math.copysign(1, value) for value in compute_column(sql)] == [-1] * 4
+
+
+@pytest.mark.parametrize("name", ["arg_min_nulls_last", "arg_max_nulls_last"])
+def test_combined_states_prefer_a_key_that_is_not_null(name):
+    # A sliding frame combines the states of a segment tree, as threads and stages combine theirs.
+    sql = (
+        f"SELECT DISTINCT {name}(range, if(range = 150, {5 if 'min' in name else -5}, NULL)) "
+        "OVER (ORDER BY range ROWS BETWEEN 200 PRECEDING AND 200 FOLLOWING) FROM range(300)"
+    )
+    assert compute_column(sql) == [150]
