@@ -18,6 +18,7 @@ from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.holds import HoldId, HoldRecord
 from consentry.model.records import PermitSet
 from consentry.model.signing import Signed, decode_document
+from consentry.model.validation import DURATION_SECONDS_MAX
 
 _NO_HOLD = HoldId()
 
@@ -54,6 +55,16 @@ class Hold:
     def is_held_locally(self) -> bool:
         """For monitoring. The local replica may lag."""
         return bool(self.epoch) and self._ledger.get_local(get_hold_end_key(self.epoch)) is None
+
+    @property
+    def may_have_lost_objects(self) -> bool:
+        """Whether escrows may still store objects under contracts that the ledger has forgotten."""
+        lifetime_seconds = 2 * DURATION_SECONDS_MAX  # The limits of `valid_for` and `retention`
+        return self._environment.get_time() < self.epoch / 1000 + lifetime_seconds
+
+    def has_voided(self, contract: Contract) -> bool:
+        """Call `refresh` first."""
+        return not self._is_named_by(contract)
 
     def get_hold_id(self, member: str) -> HoldId:
         """Return the latest hold of `member` that this node knows."""

@@ -1,10 +1,13 @@
 """What escrows hold of this member's data, and its deletion after a revocation."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import cycle
 
+from msgspec.structs import replace
+
+from consentry.consent.decisions import get_decision_prefix
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources import Resources
@@ -17,6 +20,7 @@ from consentry.model.records import (
     COVERAGE_TOPIC,
     ESCROW_USE_TOPIC,
     CoverageRecord,
+    DecisionRecord,
     ScopeGeneration,
 )
 from consentry.model.signing import Signed
@@ -46,15 +50,25 @@ async def list_covered_contracts(
         for record in page:
             item = decode(record.value, CoverageRecord)
             if is_covered(item.scopes, target):
-                covered[item.contract_id] = item
+                # A renewal omits the escrows that are no longer trusted.
+                escrows = covered.get(item.contract_id, item).escrows + item.escrows
+                covered[item.contract_id] = replace(item, escrows=tuple(dict.fromkeys(escrows)))
     return list(covered.values())
 
 
-async def list_escrows(resources: Resources) -> list[str]:
-    """Return the members that may still store objects under this member's approvals."""
-    pages = resources.iter_pages(ESCROW_USE_TOPIC, cursor=(resources.environment.get_time(), ""))
+async def list_escrows(resources: Resources, extra_seconds: float = 0.0) -> list[str]:
+    """Return the members that may still store objects under this member's approvals.
+
+    Includes those that have left the roster, and those of `extra_seconds` ago.
+    """
+    environment = resources.environment
+    pages = resources.iter_pages(
+        ESCROW_USE_TOPIC, cursor=(environment.get_time() - extra_seconds, "")
+    )
     escrows = {decode(record.value, str) async for page in pages for record in page}
-    return sorted(escrow for escrow in escrows if escrow in resources.environment.roster)
+    if resources.hold.may_have_lost_objects:
+        escrows.update(member.name for member in environment.roster)
+    return sorted(escrows)
 
 
 def create_receipt_record(resources: Resources, contract_id: str, receipt: Signed) -> Record:
@@ -66,6 +80,7 @@ class Holdings:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._repeated_keys: set[str] = set()  # Pending deletions that this node is repeating
+        self.reconcile_escrows: Callable[[], Awaitable[None]] | None = None
 
     def start(self) -> None:
         self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._sweep_deletions)
@@ -103,13 +118,33 @@ class Holdings:
         by_escrow: dict[str, list[str]] = {}
         for item in covered:
             by_requester.setdefault(item.requester, []).append(item.contract_id)
-            for escrow in item.escrows:
+            for escrow in (
+                item.escrows if await self._is_withdrawn(item.contract_id, target) else ()
+            ):
                 by_escrow.setdefault(escrow, []).append(item.contract_id)
         for requester, contract_ids in by_requester.items():
             notify_requester(resources, requester, contract_ids)
         # An escrow's error is its final answer, and must not cancel the other requests.
         tasks = [resources.tasks.start(self.collect_receipts(*item)) for item in by_escrow.items()]
         await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _is_withdrawn(self, contract_id: str, target: ScopeGeneration) -> bool:
+        """A deletion is final, and a coverage record may be of a proposal that was not chosen."""
+        ledger, prefix = self._resources.ledger, get_decision_prefix(contract_id)
+
+        def is_withdrawal(record: Record | None) -> bool:
+            decision = record and decode(record.value, DecisionRecord)
+            return bool(
+                decision and (not decision.is_approved or is_covered(decision.scopes, target))
+            )
+
+        async def read_decision() -> Record | None:
+            return (await ledger.read_last([prefix])).get(prefix)
+
+        await asyncio.sleep(0)  # Local reads do not yield to the event loop
+        return is_withdrawal(ledger.get_last_local(prefix)) or is_withdrawal(
+            await retry_while_unavailable(self._resources.environment.random, read_decision)
+        )
 
     async def _sweep_deletions(self) -> None:
         environment = self._resources.environment
@@ -122,7 +157,13 @@ class Holdings:
 
     async def _repeat_deletions(self, record: Record) -> None:
         try:
-            await self.request_deletions(decode(record.value, ScopeGeneration))
+            assert self.reconcile_escrows is not None
+            # Concurrent requests would obtain two receipts for one object.
+            target = decode(record.value, ScopeGeneration)
+            requests = self._resources.tasks.start(self.request_deletions(target))
+            await asyncio.wait([requests], timeout=_SWEEP_INTERVAL_SECONDS)
+            await self.reconcile_escrows()
+            await requests
             self._resources.ledger.publish([self._resources.create_closure(record.key)])
         finally:
             self._repeated_keys.remove(record.key)

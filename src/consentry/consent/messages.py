@@ -273,8 +273,13 @@ class Ping(Request[None], frozen=True):
 class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
     """Approver to escrow, after a revocation. Returns each `DeletionReceipt` issued so far."""
 
-    contract_ids: tuple[str, ...]
-    object_ids: tuple[str, ...] | None = None  # Only these of the contracts' objects
+    contract_ids: tuple[Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")], ...]
+    # Only these of the contracts' objects. None also covers those that are stored later.
+    object_ids: tuple[str, ...] | None = None
+
+
+class ListStoredContracts(Request[tuple[str, ...]], frozen=True):
+    """Approver to escrow. Returns the ids of its contracts that are behind a stored object."""
 
 
 class ListHoldings(Request[tuple[Holding, ...]], frozen=True):

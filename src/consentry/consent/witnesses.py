@@ -30,7 +30,7 @@ from consentry.model.records import (
     VOID_PREFIX,
     EventRecord,
 )
-from consentry.model.signing import Signed
+from consentry.model.signing import Signed, decode_document
 from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable
 from consentry.runtime.task_index import TaskIndex
 from consentry.transport.hedging import call_member
@@ -41,8 +41,10 @@ _CHECK_TIMEOUT_SECONDS = 3.0
 _CHECK_TURN_SECONDS = 0.2  # Lets the first node ask for all
 _RECHECK_SECONDS_MAX = 60.0
 _WITNESS_BYTES_MAX = 128
+_WITNESS_COUNT_MAX = 256  # Per reply
 _WITNESS_PREFIX = "witness/"
-_KEPT_PREFIX = "peer_witness/"
+_KEPT_TOPIC = "peer_witness"
+_KEPT_PREFIX = f"{_KEPT_TOPIC}/"
 _ANSWER_PREFIX = "witness_answer/"
 WITNESS_PREFIXES = (_WITNESS_PREFIX, _KEPT_PREFIX, _ANSWER_PREFIX)
 
@@ -68,8 +70,11 @@ class StoreWitness(Request[None], frozen=True):
     witness: Signed
 
 
-class GetWitness(Request[Signed | None], frozen=True):
-    """Returns the latest witness of the caller's member."""
+class GetWitness(Request[tuple[Signed, ...]], frozen=True):
+    """Returns the recent witnesses of the caller's member.
+
+    The latest would not do: its record may survive on a node that has missed an earlier change.
+    """
 
 
 @dataclass(slots=True)
@@ -187,18 +192,21 @@ class Witnesses:
         if signed.member != peer.member or len(signed.payload) > _WITNESS_BYTES_MAX:
             raise InvalidRequestError(f"the request holds no witness of {peer.member}")
         witness = resources.signer.verify(signed, Witness)
-        key = f"{self._get_kept_prefix(peer.member)}{witness.epoch:016d}/{witness.time:016d}"
-        records = [resources.create_record(key, signed)]
+        prefix = self._get_kept_prefix(peer.member)
+        key = f"{prefix}{witness.epoch:016d}/{witness.time:016d}"
+        records = [resources.create_record(key, signed, topic=_KEPT_TOPIC, subject=prefix)]
         resources.charge_records([peer.member], records, "witnesses")
         with resources.ledger.expedite_operations():  # A revocation may be waiting.
             await resources.ledger.append(records)
 
-    async def _handle_get(self, peer: Peer, request: GetWitness) -> Signed | None:
-        # Releases up to 0.4.0 stored witnesses under the second prefix.
-        prefixes = [self._get_kept_prefix(peer.member), f"{_KEPT_PREFIX}{peer.member}/"]
-        records = await self._resources.ledger.read_last(prefixes)
-        record = records.get(prefixes[0]) or records.get(prefixes[1])
-        return decode(record.value, Signed) if record else None
+    async def _handle_get(self, peer: Peer, request: GetWitness) -> tuple[Signed, ...]:
+        ledger, prefix = self._resources.ledger, self._get_kept_prefix(peer.member)
+        # Those of the highest epoch. Releases up to 0.4.0 stored them under the second prefix.
+        last = await ledger.read_last([prefix, f"{_KEPT_PREFIX}{peer.member}/"])
+        recent = await ledger.list_records(
+            _KEPT_TOPIC, subject=prefix, limit=_WITNESS_COUNT_MAX - len(last), is_descending=True
+        )
+        return tuple(decode(record.value, Signed) for record in (*last.values(), *recent))
 
     def _find_check(self) -> _Check | None:
         """Return the check of the latest cold start, which a node that kept running learns late."""
@@ -310,17 +318,19 @@ class Witnesses:
         resources = self._resources
         try:
             async with asyncio.timeout(_CHECK_TIMEOUT_SECONDS):
-                signed = await call_member(resources.transport, member, GetWitness())
+                reply = await call_member(resources.transport, member, GetWitness())
         except (ConsentryError, TimeoutError):
             return False
-        if signed is not None and signed.member == resources.member:
+        for signed in reply[:_WITNESS_COUNT_MAX]:
             with suppress(PermissionDeniedError):  # A forgery
-                await self._hold_if_lost(resources.signer.verify(signed, Witness), member)
+                key = decode_document(signed, Witness).key
+                if signed.member == resources.member and resources.ledger.get_local(key) is None:
+                    await self._hold_if_lost(resources.signer.verify(signed, Witness), member)
         return True
 
     async def _hold_if_lost(self, witness: Witness, keeper: str) -> None:
         resources, ledger = self._resources, self._resources.ledger
-        if await resources.find_record(witness.key) is not None:
+        if witness.epoch < resources.hold.epoch or await resources.find_record(witness.key):
             return
         async with self._hold_lock:
             while True:

@@ -74,6 +74,8 @@ def open_stripe_file(config: EngineConfig, name: str, byte_count: int) -> io.Fil
 def delete_step_piece(config: EngineConfig, piece_id: str) -> None:
     """Idempotent, also when it runs twice at once."""
     directory = config.saved_step_directory / piece_id
+    if directory.is_file():  # Release 0.1.0 stored a step as one file.
+        directory.unlink(missing_ok=True)
     with contextlib.suppress(FileNotFoundError):
         for path in directory.iterdir():
             path.unlink(missing_ok=True)

@@ -1,10 +1,17 @@
 """Lists and deletes the results and saved steps that an escrow stores."""
 
+import asyncio
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import chain
 from typing import Literal
 
-from consentry.consent.messages import DeleteDerivedData, DeleteSavedSteps, ListHoldings
+from consentry.consent.messages import (
+    DeleteDerivedData,
+    DeleteSavedSteps,
+    ListHoldings,
+    ListStoredContracts,
+)
 from consentry.consent.resources import Resources
 from consentry.escrow.objects import (
     PARTIAL_OUTPUT_GROUP,
@@ -13,6 +20,7 @@ from consentry.escrow.objects import (
     RESULT_TOPIC,
     RETAINED_GROUP,
     SAVED_STEP_GROUP,
+    Origin,
     PartialOutput,
     RetainedCells,
     SavedStep,
@@ -26,16 +34,21 @@ from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
 from consentry.model.signing import Signed
-from consentry.model.tasks import gather_or_cancel
+from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.model.views import Holding
 from consentry.transport.interface import Peer
 
 _SWEEP_INTERVAL_SECONDS = 60.0
 _RECEIPT_TOPIC = "issued_receipt"
+_LATE_DELETION_SECONDS = 5.0  # Lets a running request find the object, and return its receipt
 _HOLDING_KINDS: dict[str, Literal["result", "intermediate", "retained_input"]] = {
     RESULT_GROUP: "result",
     RETAINED_GROUP: "retained_input",
 }
+
+
+def _get_withdrawal_key(contract_id: str, approver: str) -> str:
+    return f"withdrawn/{contract_id}/{approver}"
 
 
 class Retention:
@@ -49,7 +62,53 @@ class Retention:
         resources.transport.register(ListHoldings, self._handle_listing)
         resources.transport.register(DeleteDerivedData, self._handle_deletion)
         resources.transport.register(DeleteSavedSteps, self._handle_step_deletion)
+        resources.transport.register(ListStoredContracts, self._handle_contract_listing)
         resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
+        for object_type in (StoredResult, SavedStep, RetainedCells):
+            listener = partial(self._observe_object, object_type)
+            resources.ledger.add_listener(f"{object_type.group}/", listener)
+
+    def _observe_object(self, object_type: type[StoredObject], record: Record) -> None:
+        """Delete what a node that was paused or cut off stores after its contract's deletion."""
+        resources, item = self._resources, decode(record.value, object_type)
+        sources: list[StoredObject | Origin] = [item, *item.origins]
+
+        async def delete_object() -> None:
+            await asyncio.sleep(_LATE_DELETION_SECONDS)
+            random = resources.environment.random
+            await retry_while_unavailable(random, partial(self._delete_objects, [item]))
+
+        if any(
+            resources.ledger.get_local(_get_withdrawal_key(source.contract_id, approver))
+            for source in sources
+            if resources.ledger.get_last_local(_get_withdrawal_key(source.contract_id, ""))
+            for approver in source.approvers
+        ):
+            resources.tasks.start(delete_object())
+
+    async def _handle_contract_listing(
+        self, peer: Peer, request: ListStoredContracts
+    ) -> tuple[str, ...]:
+        resources, contract_ids = self._resources, set[str]()
+        cursor = (resources.environment.get_time(), "")
+        async for page in resources.iter_pages(RESULT_TOPIC, cursor=cursor):
+            results = (decode(record.value, StoredResult) for record in page)
+            for result in await self._select_stored(
+                r for r in results if peer.member in r.approvers
+            ):
+                contract_ids.update(result.list_contracts(peer.member))
+        for item in await self._list_open_objects():
+            contract_ids.update(item.list_contracts(peer.member))
+        return tuple(sorted(contract_ids))
+
+    async def _record_withdrawals(self, approver: str, contract_ids: Sequence[str]) -> None:
+        resources = self._resources
+        keys = (_get_withdrawal_key(contract_id, approver) for contract_id in contract_ids)
+        records = [
+            resources.create_record(k, None) for k in keys if not resources.ledger.get_local(k)
+        ]
+        resources.charge_records([approver], records, "deletions")
+        await resources.ledger.append(records)
 
     async def _delete_expired_objects(self) -> None:
         outputs = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
@@ -140,6 +199,8 @@ class Retention:
         return tuple(holdings[: request.limit])
 
     async def _handle_deletion(self, peer: Peer, request: DeleteDerivedData) -> tuple[Signed, ...]:
+        if request.object_ids is None:
+            await self._record_withdrawals(peer.member, request.contract_ids)
         derived = await self._find_derived(peer.member, request.contract_ids)
         if request.object_ids is not None:
             object_ids = set(request.object_ids)

@@ -35,6 +35,7 @@ id, if any, as their subject.
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
 | `issued_receipt/<member>/<contract>/<id>`| The same at the escrow, for a retry          |
+| `withdrawn/<contract>/<approver>`        | Empty: the escrow keeps no object of it      |
 | `later_refusal/<run>`                    | `ErrorInfo`: an approver revoked the result  |
 | `recipient/run/<run> <recipient>`        | Empty; indexes a run by its recipient        |
 | `void/<n>`                               | Voids each earlier approval                  |

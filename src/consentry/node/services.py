@@ -21,6 +21,7 @@ from consentry.consent.policies import Policies
 from consentry.consent.policy_preview import PolicyPreviews
 from consentry.consent.preconditions import Preconditions
 from consentry.consent.purges import Purges
+from consentry.consent.reconciliation import Reconciliation
 from consentry.consent.releases import ReleaseLog
 from consentry.consent.removals import Removals
 from consentry.consent.resources import Resources
@@ -133,6 +134,7 @@ class Services:
             self.gateway.start,
             validity.start,
             self.holdings.start,
+            Reconciliation(resources, contracts, self.holdings).start,
             DeletionReports(resources, contracts).start,
             terms.start,
             self.erasures.start,

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError
 from consentry.model.plan import Column
+from consentry.model.validation import DURATION_SECONDS_MAX
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, Part, Purge, Snapshot, Upload
@@ -55,6 +56,12 @@ async def plan_purge(
         column_sets.add(_get_names(earlier.table.columns))
         if not kept_parts.issuperset(earlier.parts):
             affected_ids.append(snapshot_id)
+    # An escrow can keep a step or cells of a snapshot for their retention after the last run on it.
+    for version in await catalog.list_versions_since(start - DURATION_SECONDS_MAX):
+        if (older_id := version.snapshot_ids.get(name)) and older_id not in snapshot_ids:
+            snapshot_ids[older_id] = None
+            if not kept_parts.issuperset((await catalog.read_snapshot(older_id)).parts):
+                affected_ids.append(older_id)
     kept_parts |= foreign_parts
     uploads = [
         upload

@@ -211,7 +211,7 @@ async def present_permit_from_between_restores(seed):
         for machine in (world.list_machines(name)[0] for name in MEMBERS if name != OWNER):
             handlers = machine.transport.dispatcher._handlers
             handlers[GetWitness] = lambda *arguments, handle=handlers[GetWitness]: (
-                None if is_withheld else handle(*arguments)
+                () if is_withheld else handle(*arguments)
             )
         # With an odd seed, no peer learns of the first hold except from the catalog.
         delayed_types = (EndDelivery, DeleteDerivedData, *[StopOlderAttempts][: seed % 2])
@@ -275,7 +275,7 @@ async def replay_and_forge_witnesses(seed):
         handlers = world.list_machines(ESCROW)[0].transport.dispatcher._handlers
         foreign = witnesses[-1]
         for witness in (witnesses[0], foreign, type(foreign)(OWNER, foreign.payload, b"0" * 64)):
-            handlers[GetWitness] = lambda *_, witness=witness: witness
+            handlers[GetWitness] = lambda *_, witness=witness: (witness,)
             world.list_machines(OWNER)[0].crash()
             await world.boot_all()
             is_held = (await get_hold(world, OWNER)).is_held

@@ -9,6 +9,7 @@ import pytest
 from consentry.consent.messages import DeleteDerivedData
 from consentry.consent.witnesses import GetWitness, StoreWitness, Witness
 from consentry.escrow.objects import RESULT_GROUP
+from consentry.ledger.messages import LedgerListLog
 from consentry.model.errors import ConsentryError
 from consentry.model.signing import Signer
 from tests.simulation.alliance.restores import (
@@ -103,6 +104,13 @@ async def roll_back_beside_running_node(action, seed):
         world.network.cut_links = {*links, *(link[::-1] for link in links)}
         await revoke_scope(others[0], SCOPE)
         await asyncio.sleep(1)
+        if (
+            action == "earlier_witness"
+        ):  # It reaches its peers again, but has not copied their logs.
+            delay_requests(workload, DeleteDerivedData, LedgerListLog, seconds=1000.0)
+            world.network.cut_links = set()
+            await running.process.create_task(running.services.witnesses.publish())
+            assert running.ledger.get_last_local("scope/") is None
         for machine, image in snapshot.items():
             machine.restore(image)
         await asyncio.sleep(25)
@@ -127,7 +135,7 @@ async def roll_back_beside_running_node(action, seed):
         assert (await get_hold(world, OWNER)).is_held
 
 
-@pytest.mark.parametrize("action", ["fetch", "witness"])
+@pytest.mark.parametrize("action", ["fetch", "witness", "earlier_witness"])
 def test_running_node_waits_for_witnesses_after_rollback_of_its_peers(action):
     for seed in range(8):
         run_simulation(roll_back_beside_running_node(action, seed))

@@ -111,6 +111,18 @@ def test_purge_deletes_every_old_copy_and_nothing_of_other_tables(simulate):
     simulate(run_scenario, node_count=3)
 
 
+def test_purge_names_a_snapshot_whose_copies_outlast_its_parts(simulate):
+    async def run_scenario(machines):
+        old = await machines[0].load({"id": [7, 1]})
+        await delete_rows(machines[0], "id = 7")
+        machines[0].jump_clock(59 * 86400)
+        request = DeletionRequest("id = 7", purge=True)
+        _, snapshot_ids = await machines[0].tables.upkeep.delete_rows(ADMIN, "transfers", request)
+        assert old.snapshot_id in snapshot_ids
+
+    simulate(run_scenario, node_count=1)
+
+
 def test_undone_replacement_restores_parts_and_renews_their_retention(simulate):
     async def run_scenario(machines):
         await machines[0].load({"id": [1]})

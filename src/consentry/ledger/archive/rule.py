@@ -18,6 +18,7 @@ _KINDS = frozenset(
     run proposed_outcome recipient receipt request
     permit permit_set release target_size fence audit_index
     computed placement failure delivered result result_origin blob deletion issued_receipt
+    withdrawn
     """.split()  # noqa: SIM905
 )
 

@@ -1,0 +1,146 @@
+"""Escrows delete every object of a withdrawn approval, also one that no index names."""
+
+import asyncio
+from dataclasses import replace
+from unittest import mock
+
+from consentry.escrow.objects import RESULT_GROUP, RETAINED_GROUP, SAVED_STEP_GROUP
+from consentry.model.consent import Scope
+from consentry.model.contract import ReuseDraft
+from consentry.model.tables import TableChange
+from tests.simulation.alliance.data import TABLES
+from tests.simulation.alliance.restores import roll_back, take_snapshot
+from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from tests.simulation.alliance.test_coverage import get_machine, revoke_scope
+from tests.simulation.alliance.users import OFFICER, Analyst
+from tests.simulation.alliance.workload import (
+    ESCROW,
+    INITIAL_POLICY,
+    OWNERS,
+    REQUESTER,
+    RETAINING_POLICY,
+)
+from tests.simulation.runner import run_simulation
+
+OWNER = OWNERS[0]
+REUSE = ReuseDraft(("joined",), "1h")
+REPETITION_SECONDS = 130
+
+
+def list_objects(workload, groups=(RESULT_GROUP, SAVED_STEP_GROUP, RETAINED_GROUP)):
+    ledger = get_machine(workload, ESCROW).ledger
+    return [record.key for group in groups for record in ledger.list_open_local(group)]
+
+
+def test_revocation_deletes_at_an_escrow_that_is_no_longer_trusted():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            draft = workload.create_draft(escrows=(ESCROW, REQUESTER), reuse=REUSE)
+            officer = workload.officers[OWNER]
+            await officer.apply_policy(replace(INITIAL_POLICY, trusted_escrows=(ESCROW,)))
+            analyst = await workload.run_analysis(draft, 0)
+            await officer.apply_policy(replace(INITIAL_POLICY, trusted_escrows=(REQUESTER,)))
+            assert not await analyst.fetch_result(REQUESTER)
+            assert list_objects(workload)
+            await officer.revoke(Scope("escrow", ESCROW))
+            await asyncio.sleep(5)
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_revocation_of_an_expired_origin_deletes_derived_results():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            draft = workload.create_draft(reuse=ReuseDraft(("joined",), "15s"), valid_for="15s")
+            origin = await workload.run_analysis(draft, 0)
+            await workload.run_analysis(workload.create_draft(), 0)
+            assert workload.world.counts["computations with reuse"]
+            await asyncio.sleep(31)
+            await workload.officers[OWNER].revoke(Scope("contract", origin.status.contract_id))
+            await asyncio.sleep(REPETITION_SECONDS)
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_revocation_by_another_approver_deletes_cells_of_an_expired_contract():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.officers[OWNER].apply_policy(RETAINING_POLICY)
+            await workload.run_analysis(workload.create_draft(valid_for="15s"), 0)
+            await asyncio.sleep(20)
+            assert list_objects(workload, [RETAINED_GROUP])
+            await workload.officers[REQUESTER].revoke(SCOPE)
+            await asyncio.sleep(REPETITION_SECONDS)
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_hold_deletes_the_objects_of_forgotten_contracts():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            owner = get_machine(workload, OWNER)
+            await workload.officers[OWNER].apply_policy(RETAINING_POLICY)
+            snapshot = take_snapshot(workload.world, OWNER)
+            await workload.run_analysis(workload.create_draft(), 0)
+            await workload.run_analysis(workload.create_draft(reuse=REUSE), 0)
+            await owner.process.create_task(owner.services.witnesses.publish())
+            assert len({key.partition("/")[0] for key in list_objects(workload)}) == 3
+            roll_back(snapshot)
+            await asyncio.sleep(10)
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_escrow_that_left_the_roster_is_reported_and_deletes_on_its_return():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            owner, members = get_machine(workload, OWNER), workload.world.members
+            await workload.run_analysis(workload.create_draft(reuse=REUSE), 0)
+            replace_members, call = (
+                owner.environment.roster.replace_members,
+                owner.process.create_task,
+            )
+            owner.process.run(replace_members, [item for item in members if item.name != ESCROW])
+            assert await call(owner.services.holdings.list_holdings(OFFICER)) == ([], [ESCROW])
+            change = TableChange(mock.Mock(snapshot_id="new"), 1)
+            change.table.name = TABLES[0]
+            change = await call(owner.services.erasures.complete_purge(change, ["old"]))
+            assert change.pending_escrows == (ESCROW,)
+            await revoke_scope(owner, SCOPE)
+            await asyncio.sleep(3 * REPETITION_SECONDS)
+            assert list_objects(workload)
+            owner.process.run(replace_members, members)
+            await asyncio.sleep(40)
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_objects_that_are_stored_after_their_deletion_are_deleted():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            escrow, delayed_records = get_machine(workload, ESCROW), []
+            append = escrow.ledger.append
+
+            async def withhold_result(records, *arguments, **options):
+                if any(record.group == RESULT_GROUP for record in records):
+                    delayed_records.extend(records)
+                    await asyncio.Future()
+                await append(records, *arguments, **options)
+
+            with mock.patch.object(escrow.ledger, "append", withhold_result):
+                await Analyst(workload.world, REQUESTER).submit(workload.create_draft(reuse=REUSE))
+                await asyncio.sleep(5)
+            assert delayed_records
+            await workload.officers[OWNER].revoke(SCOPE)
+            await asyncio.sleep(3 * REPETITION_SECONDS)
+            await escrow.process.create_task(append(delayed_records))
+            await asyncio.sleep(10)
+            assert not list_objects(workload)
+            assert workload.world.storages[ESCROW].deleted_blob_ids
+
+    run_simulation(run_scenario())
