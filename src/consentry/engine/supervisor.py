@@ -28,6 +28,8 @@ _SMALL_JOB_DISK_BYTES = 1 << 20  # Less than this is no threat to the reserve
 # CPU time, since on a busy host even the smallest job can take seconds.
 _DEMOTION_CPU_SECONDS = 30.0
 _CONTENDED_DEMOTION_CPU_SECONDS = 3.0
+# A function's threads count against the process limit that it shares with the node.
+_FUNCTION_THREAD_COUNT_MAX = 512
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -107,6 +109,8 @@ class Supervisor:
             error: ConsentryError | None = self._check_sizes(activity, disk_bytes)
             if worker is not None and worker.get_private_bytes() > activity.memory_bytes_max:
                 error = MemoryLimitError("the memory limit")
+            elif worker is not None and _has_too_many_threads(worker):
+                error = LimitError(f"the limit of {_FUNCTION_THREAD_COUNT_MAX} threads")
             elif disk_bytes > _SMALL_JOB_DISK_BYTES and get_free_bytes() < _get_floor(disk_bytes):
                 error = error or DiskWriteError("the node's disk has no free space for the job")
             if error := error or self._check_duration(loop.time() - entry.started_at):
@@ -138,6 +142,10 @@ def _record_cpu_time(entry: _Entry, worker: Worker) -> None:
     entry.cpu_seconds = cpu_seconds - entry.initial_cpu_seconds
     if entry.cpu_seconds > _DEMOTION_CPU_SECONDS:
         worker.demote()
+
+
+def _has_too_many_threads(worker: Worker) -> bool:
+    return not worker.is_trusted and worker.count_threads() > _FUNCTION_THREAD_COUNT_MAX
 
 
 def _demote_worker(activity: Activity) -> None:

@@ -116,6 +116,11 @@ class Worker:
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setscheduler(int(thread_id), os.SCHED_IDLE, os.sched_param(0))
 
+    def count_threads(self) -> int:
+        with contextlib.suppress(OSError):  # The process has exited
+            return len(os.listdir(f"/proc/{self.process_id}/task"))
+        return 0
+
     def get_cpu_seconds(self) -> float:
         return get_process_cpu_seconds(self.process_id)
 

@@ -10,7 +10,7 @@ from consentry.planner.expressions import UnsupportedError
 from consentry.planner.group_checks import list_size_filters, rewrite_grouping
 from consentry.planner.relations import Scan
 from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form, check_total
-from consentry.planner.total_expressions import can_overflow_sum, list_constants
+from consentry.planner.total_expressions import can_overflow_sum, has_narrow_sum, list_constants
 
 
 def find_form_defect(request: FormRequest) -> str | None:
@@ -112,8 +112,9 @@ def _check_distinct_counts(form: SafeForm, request: FormRequest) -> None:
 
 
 def _check_overflow(form: SafeForm, request: FormRequest) -> None:
-    """The sums of omitted groups are computed too, and loaded rows could make one overflow."""
+    """The sums of omitted groups are computed too, and loaded or repeated rows can overflow."""
     for argument in form.summed_arguments:
         (origin,) = form.rows.find_origins(argument)
-        if can_overflow_sum(argument.type) and _has_interested_rows(origin.scan, request):
+        is_reachable = has_narrow_sum(argument.type) or _has_interested_rows(origin.scan, request)
+        if can_overflow_sum(argument.type) and is_reachable:
             raise UnsafeFormError(f"it omits groups, and a sum of {origin} can overflow")

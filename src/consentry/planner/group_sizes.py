@@ -31,6 +31,7 @@ from consentry.planner.group_sources import (
     measure_union,
 )
 from consentry.planner.lineage import SUMMARIZING_AGGREGATES
+from consentry.planner.predicates import strip_casts
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -169,7 +170,7 @@ def _measure_relation(
         case Filter() | Saved() | Sort() | Limit() | DistinctOn(), [child]:
             return replace(child, relation=replace(relation, inputs=(child.relation,)))
         case Extend(), [child]:
-            return _measure_extension(relation, child)
+            return _measure_extension(relation, child, rules)
         case Join(), [left, right]:
             return _measure_join(relation, left, right, rules)
         case Aggregate(), [child]:
@@ -246,7 +247,7 @@ def _share_sizes(child: Measured, keys: Sequence[Expression]) -> Measured:
     return Measured(Window((child.relation,), tuple(outputs.expressions)), sources, child.feeds)
 
 
-def _measure_extension(relation: Extend, child: Measured) -> Measured | None:
+def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> Measured | None:
     outputs = _Outputs(len(child.relation.types), relation.expressions)
     sources, feeds = list(child.sources), list(child.feeds)
     for call in relation.expressions:
@@ -254,6 +255,11 @@ def _measure_extension(relation: Extend, child: Measured) -> Measured | None:
         if not isinstance(relation, Unnest):  # A window call can return another row's aggregate
             if call.kind != "window":
                 return None
+            if rules.counts_per_call and (condition := _find_window_condition(call)):
+                restrict = partial(restrict_value, condition=condition)
+                for index in [i for i in sorted(indexes) if sources[i].is_table_row]:
+                    indexes ^= {index, len(sources)}
+                    sources.append(sources[index].map_expressions(restrict))
             partition = call.children[CallClause.PARTITION].children
             for index in sorted(child.find_sources(call.children[CallClause.ARGUMENTS])):
                 if size := sources[index].size:
@@ -358,13 +364,24 @@ def _drop_unused_sources(
 
 def _find_call_condition(call: Expression) -> Expression | None:
     """Return the condition of the rows that `call` does not skip, unless that is every row."""
-    if call.kind != "aggregate":
+    if call.kind not in ("aggregate", "window"):
         return None
     terms = list(call.children[CallClause.FILTER].children)
     if call.name != "count":
         arguments = filter(get_column_indexes, call.children[CallClause.ARGUMENTS].children)
         terms += [Expression("operator", "BOOLEAN", "IS NOT NULL", (item,)) for item in arguments]
     return combine_predicates("AND", terms) if terms else None
+
+
+def _find_window_condition(call: Expression) -> Expression | None:
+    """Like `_find_call_condition`, if a FILTER or an expression chooses the rows of `call`."""
+    arguments = call.children[CallClause.ARGUMENTS].children
+    is_computed = any(get_column_indexes(*strip_casts(item).children) for item in arguments)
+    return (
+        _find_call_condition(call)
+        if is_computed or call.children[CallClause.FILTER].children
+        else None
+    )
 
 
 def _aggregate_source(source: Source, outputs: _Outputs) -> Source:

@@ -41,6 +41,7 @@ _TIME_TYPES = ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 # A sum of 10^9 values of 19 digits has at most this many digits.
 SUM_DIGIT_COUNT = 28
 _SUMMAND_DIGIT_COUNT_MAX = 20
+_DECIMAL_DIGIT_COUNT_MAX = 38
 
 
 def find_partial_operation(expression: Expression, digit_count_max: int = 39) -> Expression | None:
@@ -122,6 +123,11 @@ def count_integer_digits(type_name: str) -> int | None:
 def can_overflow_sum(type_name: str) -> bool:
     digit_count = (count_integer_digits(type_name) or 0) + _get_scale(type_name)
     return digit_count > _SUMMAND_DIGIT_COUNT_MAX
+
+
+def has_narrow_sum(type_name: str) -> bool:
+    """Return whether the scale leaves a sum so few integer digits that ordinary values overflow."""
+    return _DECIMAL_DIGIT_COUNT_MAX - _get_scale(type_name) < SUM_DIGIT_COUNT
 
 
 def _is_total_operation(expression: Expression, digit_count_max: int) -> bool:

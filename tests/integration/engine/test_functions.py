@@ -203,3 +203,18 @@ def test_each_job_gets_a_new_process(run_scenario):
     async def _(escrow, owner):
         for _ in range(2):
             assert await run_function(escrow, owner, body) == {"n": [1]}
+
+
+def test_function_is_stopped_past_its_thread_limit(run_scenario):
+    body = """
+        import threading, time
+        threading.stack_size(1 << 16)
+        for _ in range(600):
+            threading.Thread(target=threading.Event().wait).start()
+        time.sleep(20)
+        return {"n": 1}"""
+
+    @run_scenario()
+    async def _(escrow, owner):
+        with pytest.raises(RefusedError, match="limit of 512 threads"):
+            await run_function(escrow, owner, body)

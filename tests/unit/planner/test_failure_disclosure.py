@@ -110,3 +110,24 @@ def test_stages_evaluate_no_output_before_the_groups_are_checked(banks):
     assert list_rows(banks.escrow, query.group_checks[0], {}) == [(1, 1, 0)]
     with pytest.raises(duckdb.ConversionException):
         list_rows(banks.escrow, query.sql)
+
+
+def test_sum_that_repetition_overflows_in_a_dropped_group_is_not_a_safe_form():
+    def create_alliance(balance):
+        sql = "".join(
+            f"CREATE TABLE {owner}.accounts AS SELECT 7 AS id, {balance}::SMALLINT AS balance;"
+            f"CREATE TABLE {owner}.copies AS SELECT 7 AS id FROM range(1000);"
+            for owner in ("bank_01", "bank_02")
+        )
+        return Alliance(("bank_01", "bank_02"), sql)
+
+    sql = (
+        "SELECT sum(CAST(balance AS DECIMAL(38, {}))) FROM bank_02.accounts a "
+        f"JOIN bank_01.copies USING (id) HAVING {SIZE_FILTER}"
+    )
+    low, high = map(create_alliance, (99, 100))
+    assert run_query(low, sql.format(33)) == []
+    with pytest.raises(duckdb.OutOfRangeException):
+        run_query(high, sql.format(33))
+    assert "can overflow" in find_defect(high, sql.format(33))
+    assert find_defect(high, sql.format(2)) is None

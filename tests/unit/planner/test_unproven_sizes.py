@@ -100,3 +100,12 @@ def test_column_named_row_id_is_not_the_row_id():
 def test_groups_are_measured_if_their_order_has_no_sql_form(banks, clause):
     sql = TOTALS.replace("region,", "CAST(region AS ENUM('south', 'north')),")
     assert measure_result(banks, f"{sql} {clause}", "id") in (20, 21)
+
+
+@pytest.mark.parametrize("subject", ["id", None])
+@pytest.mark.parametrize("call", ["sum(balance) FILTER ({})", "max(CASE WHEN {} THEN balance END)"])
+def test_window_call_counts_only_the_rows_that_it_does_not_skip(banks, call, subject):
+    sql = f"SELECT DISTINCT {call} OVER () FROM {ACCOUNTS}"
+    assert run_query(banks, sql.format("id = 7"), is_strict=False, subject=subject) == "small"
+    sql = sql.format("id > 7")
+    assert run_query(banks, sql, is_strict=False, subject=subject) == list_rows(banks.pooled, sql)

@@ -26,6 +26,7 @@ from consentry.engine.worker.saved_steps import open_saved_step, write_saved_ste
 from consentry.engine.worker.segment_filters import add_staged_sources
 from consentry.engine.worker.segments import open_untrusted_stream
 from consentry.engine.worker.session import Session, open_session
+from consentry.engine.worker.value_checks import check_values
 from consentry.model.arrow import validate_batch
 from consentry.model.contract import (
     MIN_RESULT_GROUP_SIZE_PARAMETER,
@@ -120,6 +121,8 @@ def store_function_output(
         batches = list(reader)
         for batch in batches:
             validate_batch(batch)
+            for column in batch.columns:
+                check_values(column)
     except (ValueError, OSError, pyarrow.ArrowException):
         raise RefusedError(
             RefusalReason.EXECUTION_FAILED, None, "the function's output is not valid Arrow"

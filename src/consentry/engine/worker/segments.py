@@ -18,6 +18,7 @@ from consentry.engine.worker.column_codec import (
     is_encodable,
 )
 from consentry.engine.worker.row_order import find_row_order
+from consentry.engine.worker.value_checks import check_values
 from consentry.model.arrow import validate_column
 
 _SEGMENT_BYTES_TARGET = 16 << 20
@@ -66,6 +67,7 @@ class ParsedSegment:
             column = decode_column(column, self.row_count, self.schema.field(index).type)
         else:
             validate_column(column)
+        check_values(column)
         if column.type == output_type:
             return column
         if column.type == STRING_DICTIONARY_TYPE:
