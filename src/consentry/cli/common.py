@@ -148,16 +148,30 @@ def print_unavailable(members: Sequence[str]) -> None:
         )
 
 
+_COLUMN_WIDTH_MIN = 4
+_COLUMN_GAP = 3
+
+
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     from rich import box
     from rich.table import Table
 
+    console, names = get_console(), list(map(create_text, headers))
+    cells = [list(map(create_text, row)) for row in rows]
+    widths = (max(text.cell_len for text in column) for column in zip(names, *cells, strict=True))
+    if sum(min(width, _COLUMN_WIDTH_MIN) + _COLUMN_GAP for width in widths) > console.width:
+        # Rich would narrow the columns until they show nothing, so each value gets a line.
+        for row in cells or [[create_text("")] * len(names)]:
+            for name, cell in zip(names, row, strict=True):
+                console.print(name + ":", cell, soft_wrap=True)
+            console.print()
+        return
     table = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False)
-    for header in headers:
-        table.add_column(create_text(header), overflow="fold")
-    for row in rows:
-        table.add_row(*map(create_text, row))
-    get_console().print(table)
+    for name in names:
+        table.add_column(name, overflow="fold")
+    for row in cells:
+        table.add_row(*row)
+    console.print(table)
 
 
 def print_fields(fields: dict[str, object]) -> None:

@@ -1,7 +1,10 @@
 """Prints a result, or writes it to a Parquet or CSV file."""
 
+import io
 import json
+import re
 from collections.abc import Iterable, Iterator
+from contextlib import closing
 from itertools import chain, count
 from pathlib import Path
 from typing import Any
@@ -16,6 +19,7 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.text import FORMULA_PATTERN, escape_formula
 
 PRINTED_ROW_COUNT_MAX = 1000
+_QUOTED_TEXT_OR_EMPTY_LINE = re.compile(rb'"[^"]*"|^(?=\n)', re.MULTILINE)
 
 
 def collect_batches(batches: Iterable[pyarrow.RecordBatch]) -> pyarrow.Table:
@@ -63,9 +67,30 @@ def _get_unique_names(data: pyarrow.Table | pyarrow.RecordBatch) -> list[str]:
     return list(names)
 
 
+class _CsvWriter:
+    """Writes `""` for a row of one NULL, because readers skip the empty line that Arrow writes."""
+
+    def __init__(self, path: str, schema: pyarrow.Schema) -> None:
+        self._file = pyarrow.output_stream(path, compression=None)
+        self._is_single_column = len(schema) == 1
+
+    def write_batch(self, batch: pyarrow.RecordBatch) -> None:
+        from pyarrow import csv
+
+        options = csv.WriteOptions(include_header=self._file.tell() == 0)
+        csv.write_csv(batch, buffer := io.BytesIO(), options)
+        data = buffer.getvalue()
+        if self._is_single_column and batch.column(0).null_count:
+            data = _QUOTED_TEXT_OR_EMPTY_LINE.sub(lambda match: match[0] or b'""', data)
+        self._file.write(data)
+
+    def close(self) -> None:
+        self._file.close()
+
+
 def write_batches(batches: Iterable[pyarrow.RecordBatch], path: Path) -> int:
     """Replace `path` once all `batches`, at least one, are written. Return the row count."""
-    from pyarrow import csv, parquet
+    from pyarrow import parquet
 
     is_csv = path.suffix.lower() == ".csv"
     converted: Iterator[pyarrow.RecordBatch] = map(
@@ -74,9 +99,9 @@ def write_batches(batches: Iterable[pyarrow.RecordBatch], path: Path) -> int:
     first_batch = next(converted)
     row_count = 0
     with replace_file(path) as partial_path:
-        writer_type = csv.CSVWriter if is_csv else parquet.ParquetWriter
+        writer_type = _CsvWriter if is_csv else parquet.ParquetWriter
         try:
-            with writer_type(str(partial_path), first_batch.schema) as writer:
+            with closing(writer_type(str(partial_path), first_batch.schema)) as writer:
                 for batch in chain([first_batch], converted):
                     writer.write_batch(batch)
                     row_count += batch.num_rows

@@ -26,6 +26,7 @@ from consentry.model.errors import (
     RevocationPendingError,
     UnavailableError,
 )
+from consentry.model.text import convert_to_text
 from consentry.model.views import ContractInfo, Holding, RevocationPreview, RevocationStatus
 
 # A node that cannot record a revocation within this time loses it to the next node.
@@ -61,7 +62,7 @@ def _create_scope(arguments: ScopeArguments) -> Scope:
         raise InvalidRequestError(
             f"pass exactly one of {', '.join(_SCOPE_KINDS)}; got {', '.join(names) or 'none'}"
         )
-    return Scope(_SCOPE_KINDS[names[0]], str(arguments.get(names[0])))
+    return Scope(_SCOPE_KINDS[names[0]], convert_to_text(arguments.get(names[0])))
 
 
 def _create_query(arguments: ScopeArguments) -> dict[str, str]:
@@ -191,7 +192,7 @@ class ConsentMethods(ClientBase):
         """Apply another officer's proposal, and return the new version."""
         for proposal in await self.list_policy_proposals():
             if proposal.proposal_id == proposal_id:
-                return await self.apply_policy(f"{proposal.text.rstrip()}\n", proposal.base_version)
+                return await self._put_policy(proposal.text.encode(), proposal.base_version)
         raise NotFoundError(
             f"no proposal {proposal_id!r} waits; it lapses once a version is applied"
         )
@@ -212,6 +213,9 @@ class ConsentMethods(ClientBase):
         content = encode_policy(policy)
         if expected_version is None:
             expected_version = (await self.get_policy()).version
+        return await self._put_policy(content, expected_version)
+
+    async def _put_policy(self, content: bytes, expected_version: int) -> int:
         query = {"expected_version": expected_version}
         info = await self._session.request(
             "PUT", "/v1/policy", PolicyInfo, query=query, content=content

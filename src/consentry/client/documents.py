@@ -39,11 +39,16 @@ def encode_contract(contract: Contract | Document) -> bytes:
 def replace_parameters(contract: Contract | Document, values: Mapping[str, Any]) -> Contract:
     """Return `contract` with other values for some of its parameters."""
     draft = _read_draft(contract)
-    for name in values:
-        if name not in draft.parameters:
+    names = {name.lower(): name for name in draft.parameters}
+    replacements = {}
+    for name, value in values.items():
+        if name.lower() not in names:
             known = ", ".join(draft.parameters) or "none"
             raise InvalidContractError(f"parameters: {name!r} is not among the contract's: {known}")
-    return msgspec.structs.replace(draft, parameters={**draft.parameters, **values})
+        if names[name.lower()] in replacements:
+            raise InvalidContractError(f"parameters: {name!r} is given twice (case is ignored)")
+        replacements[names[name.lower()]] = value
+    return msgspec.structs.replace(draft, parameters=draft.parameters | replacements)
 
 
 def encode_policy(policy: Document) -> bytes:
@@ -56,4 +61,4 @@ def encode_policy(policy: Document) -> bytes:
         load_document(source)
     if isinstance(source, str | bytes):
         return source.encode() if isinstance(source, str) else source
-    return msgspec.json.encode(source)
+    return msgspec.json.Encoder(decimal_format="number").encode(source)

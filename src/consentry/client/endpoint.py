@@ -10,6 +10,7 @@ import msgspec
 
 from consentry.model.api import ErrorResponse
 from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.text import convert_to_text
 from consentry.runtime.overload import DecayingPeak, SilenceCounter
 
 ResponseT = TypeVar("ResponseT")
@@ -60,9 +61,12 @@ class Endpoint:
         query: Query | None = None,
         body: object = None,
         content: Any = None,
+        headers: Mapping[str, str] | None = None,
     ) -> ResponseT:
         """Send `body` as JSON or `content` as is. `response_type=bytes` returns the raw body."""
-        response = await self.open_response(method, path, query=query, body=body, content=content)
+        response = await self.open_response(
+            method, path, query=query, body=body, content=content, headers=headers
+        )
         with self.translate_errors():
             data = await response.read()
         result: ResponseT = (
@@ -80,6 +84,7 @@ class Endpoint:
         query: Query | None = None,
         body: object = None,
         content: Any = None,
+        headers: Mapping[str, str] | None = None,
     ) -> aiohttp.ClientResponse:
         """Return a successful response whose body is unread, or raise the node's error."""
         if body is not None:
@@ -87,11 +92,18 @@ class Endpoint:
                 msgspec.json.encode(body), content_type="application/json"
             )
         parameters = {
-            name: str(value) for name, value in (query or {}).items() if value is not None
+            name: convert_to_text(value)
+            for name, value in (query or {}).items()
+            if value is not None
         }
         with self.translate_errors():
             response = await self._http.request(
-                method, self.url + path, params=parameters, data=content, allow_redirects=False
+                method,
+                self.url + path,
+                params=parameters,
+                data=content,
+                headers=headers,
+                allow_redirects=False,
             )
             if response.status < 300:
                 self._responded_at, self._is_silent = self._loop.time(), False

@@ -1,5 +1,8 @@
 """Writes an output file atomically."""
 
+import os
+import shutil
+import stat
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,4 +15,18 @@ def replace_file(path: Path) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=".consentry-") as directory:
         partial_path = Path(directory, path.name)
         yield partial_path
+        if path.exists():
+            _copy_permissions(path, partial_path)
         partial_path.replace(path)
+
+
+def _copy_permissions(source: Path, target: Path) -> None:
+    """Let nobody read `target` who cannot read `source`."""
+    status = source.stat()
+    shutil.copystat(source, target)  # Unlike `copymode`, it includes the access control list.
+    os.utime(target)
+    if target.stat().st_gid != status.st_gid:
+        try:
+            os.chown(target, -1, status.st_gid)
+        except PermissionError:
+            target.chmod(status.st_mode & stat.S_IRWXU)

@@ -146,7 +146,8 @@ async def iter_batches(
     if batch_count == 0:
         import pyarrow
 
-        yield pyarrow.RecordBatch.from_pylist([], schema=reader.schema)
+        columns = [pyarrow.nulls(0, field.type) for field in reader.schema]
+        yield pyarrow.record_batch(columns, schema=reader.schema)
 
 
 def _read_table(data: bytearray) -> "pyarrow.Table":

@@ -1,5 +1,6 @@
 """What analysts do: explain and submit contracts, follow runs and fetch results."""
 
+import secrets
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -79,15 +80,15 @@ class AsyncRun:
 
     async def fetch_pandas(self, timeout_seconds: float | None = None) -> Any:
         """Return the result as a pandas DataFrame with Arrow types, which keep integers exact."""
-        import pandas
+        from consentry.client.frames import convert_to_pandas
 
-        return (await self.fetch_result(timeout_seconds)).to_pandas(types_mapper=pandas.ArrowDtype)
+        return convert_to_pandas(await self.fetch_result(timeout_seconds))
 
     async def fetch_polars(self, timeout_seconds: float | None = None) -> Any:
         """Return the result as a Polars DataFrame."""
-        import polars
+        from consentry.client.frames import convert_to_polars
 
-        return polars.from_arrow(await self.fetch_result(timeout_seconds))
+        return convert_to_polars(await self.fetch_result(timeout_seconds))
 
 
 class RunMethods(ClientBase):
@@ -132,11 +133,12 @@ class RunMethods(ClientBase):
         idempotency_key: str | None,
         timeout_seconds: float | None,
     ) -> AsyncRun:
+        key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
         status = await self._session.request(
             "POST",
             path,
             RunStatus,
-            query={"idempotency_key": idempotency_key},
+            query={"idempotency_key": key},
             content=content,
             timeout_seconds=timeout_seconds,
         )

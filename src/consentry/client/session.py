@@ -16,7 +16,7 @@ import aiohttp
 
 from consentry.client.endpoint import Endpoint, NodeFaultError, Query
 from consentry.client.profile import Profile
-from consentry.model.api import PAGE_SIZE_MAX, Page
+from consentry.model.api import PAGE_SIZE_MAX, REQUEST_ID_HEADER, Page
 from consentry.model.errors import (
     AuthenticationError,
     ConsentryError,
@@ -121,17 +121,22 @@ class Session:
     ) -> ResultT:
         """Send a request to as many nodes as it takes to get an answer.
 
-        Unless `method` is GET, its copies share a `request_id`, and so have one outcome.
+        Unless `method` is GET, its copies share a request id, and so have one outcome.
         """
-        if method != "GET":
-            query = {**(query or {}), "request_id": secrets.token_hex(16)}
+        headers = None if method == "GET" else {REQUEST_ID_HEADER: secrets.token_hex(16)}
         copy_count = 0
 
         def send_copy(endpoint: Endpoint) -> Awaitable[ResultT]:
             nonlocal copy_count
             copy_count += 1
             return endpoint.request(
-                method, path, response_type, query=query, body=body, content=content
+                method,
+                path,
+                response_type,
+                query=query,
+                body=body,
+                content=content,
+                headers=headers,
             )
 
         try:

@@ -24,7 +24,7 @@ from consentry.consent.messages import (
 from consentry.consent.permits import Permits, PermitWrite
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
-from consentry.consent.schemas import check_catalog_is_current, check_columns
+from consentry.consent.schemas import check_catalog_is_current, check_columns, has_changed_columns
 from consentry.ledger.interface import Record
 from consentry.model.consent import Approval, Attempt
 from consentry.model.contract import Contract
@@ -36,7 +36,13 @@ from consentry.model.errors import (
     RefusedError,
     UnavailableError,
 )
-from consentry.model.records import DecisionRecord, ReviewRecord, SlotRecord, get_slot_key
+from consentry.model.records import (
+    DecisionRecord,
+    ReviewRecord,
+    SlotRecord,
+    get_slot_key,
+    get_slot_prefix,
+)
 from consentry.model.signing import Signed
 from consentry.model.storage import TableInfo
 from consentry.model.views import ExpectedDecision
@@ -172,13 +178,19 @@ class Approvals:
         tables = await tables_future
 
         decision = assessment.decision
-        if decision is None and tables:  # Later runs of an approved contract keep its columns.
+        if decision is None and tables:
             check_columns(self._resources.member, entry.contract, tables)
             await check_catalog_is_current(resources, entry.contract, tables)
         if decision is not None:
             check_approved(member, decision)
             stored = await resources.ledger.read(get_guard_keys(decision))
             check_unrevoked(member, decision, list(stored))
+            # An officer's decision pins nothing. Later runs keep the columns of the first.
+            if has_changed_columns(member, entry.contract, tables) and not (
+                await resources.ledger.read_last([get_slot_prefix(entry.contract_id)])
+            ):
+                check_columns(member, entry.contract, tables)
+                await check_catalog_is_current(resources, entry.contract, tables)
         elif assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         elif assessment.evaluation.action == "review":

@@ -92,7 +92,7 @@ class HoldConfirmations:
         officers = sorted(decode(record.value, EventRecord).user for record in records)
         if len(officers) >= status.required_officers:
             end = create_event(get_hold_end_key(epoch), "hold_ended", officers=officers)
-            await ledger.append([end])
+            await ledger.append(await ledger.decide([end]))
             await self._witnesses.publish()
         return await self.get_status()
 

@@ -1,10 +1,13 @@
 """The version sequence of the member's policy."""
 
-from msgspec import Struct, to_builtins
+from typing import Any, TypeVar
+
+from msgspec import Struct, ValidationError, convert, to_builtins
 
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
+from consentry.model.conversion import parse_flag
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConflictError, PolicyPendingError
 from consentry.model.identity import User
@@ -48,6 +51,27 @@ class PolicyProposal(Struct, frozen=True):
         return compute_digest((self.base_version, to_builtins(self.policy, order="sorted")))[:12]
 
 
+StoredT = TypeVar("StoredT", PolicyVersion, PolicyProposal)
+
+
+def _decode_record(record: Record, value_type: type[StoredT]) -> StoredT:
+    """Releases up to 0.4.0 stored a flag as written. An unclear one gets its stricter value."""
+    try:
+        return decode(record.value, value_type)
+    except ValidationError:
+        fields: dict[str, Any] = decode(record.value, dict)
+    for entry in (*fields["policy"].get("rules", ()), *fields["policy"].get("templates", ())):
+        for holder, name, strict_value in (
+            (entry, "allow_join_keys", False),
+            (entry.get("conditions", {}), "strict_groups", True),
+        ):
+            if name in holder:
+                holder[name] = parse_flag(holder[name])
+                if holder[name] is None:
+                    holder[name], fields["text"] = strict_value, None
+    return convert(fields, value_type)
+
+
 class Policies:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
@@ -60,7 +84,7 @@ class Policies:
         It may be stale: use it only under a guard on its `successor_key`, or after a read.
         """
         if record is not None and record.key >= self._known.successor_key:
-            self._known = decode(record.value, PolicyVersion)
+            self._known = _decode_record(record, PolicyVersion)
         return self._known
 
     async def get_policy(self) -> PolicyVersion:
@@ -70,7 +94,7 @@ class Policies:
     async def list_proposals(self, base_version: int) -> list[PolicyProposal]:
         """Return the proposals to replace `base_version`, oldest first."""
         pages = self._resources.iter_pages(_PROPOSAL_TOPIC, subject=str(base_version))
-        return [decode(record.value, PolicyProposal) async for page in pages for record in page]
+        return [_decode_record(record, PolicyProposal) async for page in pages for record in page]
 
     async def apply_policy(
         self,
@@ -86,6 +110,7 @@ class Policies:
         """
         user.require_role("officer")
         resources = self._resources
+        decode(encode(policy), Policy)  # A version that no node can read must never be stored.
 
         async def create_successor() -> Record:
             if postconditions := tuple(policy.list_postconditions()):
@@ -105,9 +130,9 @@ class Policies:
         record = await outcome.commit_record(resources.ledger, create_successor)
         if record.topic != _PROPOSAL_TOPIC:
             await resources.ledger.append([record])
-            return decode(record.value, PolicyVersion)
+            return _decode_record(record, PolicyVersion)
         await resources.ledger.append([record, *_create_proposal_events(record)])
-        proposal = decode(record.value, PolicyProposal)
+        proposal = _decode_record(record, PolicyProposal)
         raise PolicyPendingError(
             f"the policy is not applied yet, because required_officers is 2 and it loosens version "
             f"{proposal.base_version}: {'; '.join(proposal.loosenings[:5])}. Another officer must "
@@ -149,7 +174,7 @@ class Policies:
 
 
 def _create_proposal_events(record: Record) -> list[Record]:
-    proposal = decode(record.value, PolicyProposal)
+    proposal = _decode_record(record, PolicyProposal)
     details = to_builtins(proposal) | {"proposal_id": proposal.proposal_id}
     event = EventRecord(_PROPOSAL_TOPIC, details.pop("user"), details)
     return [Record(f"event/{record.key}", encode(event), record.time, topic=AUDIT_TOPIC)]

@@ -1,6 +1,6 @@
 """An owner's check that a contract was planned with the columns that its tables have."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -20,12 +20,33 @@ _DIGEST_LENGTH = 16
 
 
 def compute_schema_digest(
-    computation: PlanRequest, owner: str, tables: Iterable[PublishedTable | TableInfo]
+    computation: PlanRequest, plan: Flows, owner: str, tables: Iterable[PublishedTable | TableInfo]
 ) -> str:
-    """Return a digest of the columns of those `tables` of `owner` that `computation` names."""
+    """Return two concatenated digests of those `tables` of `owner` that `computation` names.
+
+    The first covers all their columns, and the second the types of those that `plan` reads.
+    """
     names = {schema.table for schema in computation.tables if schema.owner in (None, owner)}
     columns = {table.name: table.columns for table in tables if table.name in names}
-    return compute_digest(sorted(columns.items()))[:_DIGEST_LENGTH]
+    parts = sorted(columns.items()), _list_read_types(computation, plan, owner, columns)
+    return "".join(compute_digest(part)[:_DIGEST_LENGTH] for part in parts)
+
+
+def _list_read_types(
+    computation: PlanRequest, plan: Flows, owner: str, columns: Mapping[str, Sequence[Column]]
+) -> list[tuple[str, str | None]]:
+    """Return the planned type, and that in `columns`, of each column that is read at `owner`."""
+    pairs = []
+    for schema in computation.tables:
+        if schema.owner in (None, owner):
+            types = {column.name.lower(): column.type for column in columns.get(schema.table, ())}
+            read_names = list_read_columns(plan, schema.owner, schema.table)
+            pairs += [
+                (column.type, types.get(column.name.lower()))
+                for column in schema.columns
+                if column.name.lower() in read_names
+            ]
+    return pairs
 
 
 def check_columns(member: str, contract: Contract, tables: Mapping[str, TableInfo]) -> None:
@@ -62,16 +83,22 @@ def _find_column_problem(
     return None
 
 
+def has_changed_columns(member: str, contract: Contract, tables: Mapping[str, TableInfo]) -> bool:
+    """Return whether `contract` was planned with a catalog of `member` that is outdated."""
+    digest = compute_schema_digest(contract.computation, contract.plan, member, tables.values())
+    return not digest.startswith(contract.schema_digests.get(member, ""))
+
+
 async def check_catalog_is_current(
     resources: Resources, contract: Contract, tables: Mapping[str, TableInfo]
 ) -> None:
     """Refuse `contract` if its SQL means something else since a change of `tables`.
 
-    An added column changes `SELECT *` and NATURAL joins, and can take over a name.
+    An added column changes `SELECT *` and NATURAL joins, and can take over a name. A narrower type
+    changes casts and arithmetic, although the planned type holds its values.
     """
     member, computation = resources.member, contract.computation
-    digest = contract.schema_digests.get(member)
-    if digest is None or digest == compute_schema_digest(computation, member, tables.values()):
+    if not has_changed_columns(member, contract, tables):
         return
     for node in resources.transport.rank_nodes(contract.requester):
         resources.send_hint(node, InvalidateCatalog())
@@ -81,10 +108,11 @@ async def check_catalog_is_current(
         else schema
         for schema in computation.tables
     )
-    with suppress(InvalidContractError):
-        plan = await resources.engine.create_plan(replace(computation, tables=schemas))
-        if _summarize_plan(plan) == _summarize_plan(contract.plan):
-            return
+    if _has_planned_types(member, contract, tables):
+        with suppress(InvalidContractError):
+            plan = await resources.engine.create_plan(replace(computation, tables=schemas))
+            if _summarize_plan(plan) == _summarize_plan(contract.plan):
+                return
     raise RefusedError(
         RefusalReason.INPUT_UNAVAILABLE,
         member,
@@ -93,16 +121,27 @@ async def check_catalog_is_current(
     )
 
 
+def _has_planned_types(member: str, contract: Contract, tables: Mapping[str, TableInfo]) -> bool:
+    """Return whether each type that is read is the planned one, or was united into it."""
+    computation, plan = contract.computation, contract.plan
+    digest = compute_schema_digest(computation, plan, member, tables.values())
+    columns = {name: table.columns for name, table in tables.items()}
+    return digest[_DIGEST_LENGTH:] == contract.schema_digests[member][_DIGEST_LENGTH:] or all(
+        planned == own for planned, own in _list_read_types(computation, plan, member, columns)
+    )
+
+
 def _update_schema(schema: TableSchema, table: TableInfo) -> TableSchema:
-    """Return `schema` with the columns of `table`, in the united types that still hold them."""
-    types = {column.name.lower(): column.type for column in schema.columns}
+    """Return `schema` with the columns of `table`. A union keeps its spellings and wider types."""
+    united = {} if schema.owner else {column.name.lower(): column for column in schema.columns}
     columns = []
     for column in table.columns:
-        declared_type = types.get(column.name.lower(), column.type)
-        is_united = is_widening(column.type, declared_type)
-        columns.append(Column(column.name, declared_type) if is_united else column)
+        declared = united.get(column.name.lower(), column)
+        is_united = is_widening(column.type, declared.type)
+        columns.append(declared if is_united else Column(declared.name, column.type))
     return replace(schema, columns=tuple(columns))
 
 
 def _summarize_plan(plan: Plan | Flows) -> object:
-    return [query.columns for query in plan.queries], set(plan.column_usage)
+    usage = {replace(item, column=item.column.lower()) for item in plan.column_usage}
+    return [query.columns for query in plan.queries], usage

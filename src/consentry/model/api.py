@@ -13,6 +13,7 @@ ItemT = TypeVar("ItemT")
 
 ARROW_STREAM_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
 FETCH_ID_HEADER = "Consentry-Fetch-Id"
+REQUEST_ID_HEADER = "Consentry-Request-Id"  # Takes the place of the query parameter `request_id`
 WAIT_SECONDS_MAX = 60.0
 PAGE_SIZE_MAX = 1000
 

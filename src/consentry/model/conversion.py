@@ -11,14 +11,17 @@ from typing import Any, TypeVar, cast
 
 from msgspec import Struct, inspect
 
-from consentry.model.documents import PlainScalar
+from consentry.model.documents import JsonNumber, PlainScalar
 from consentry.model.errors import InvalidRequestError
+from consentry.model.text import convert_to_text
 
 StructT = TypeVar("StructT", bound=Struct)
 
 _LISTED_NAME_COUNT_MAX = 30
 _NULLS = frozenset(("", "~", "null", "Null", "NULL"))
 _BOOLEANS = {"true": True, "false": False}
+# A Boolean field cannot hold text or a number, so these spellings are unambiguous there.
+_FLAGS = _BOOLEANS | {"yes": True, "no": False, "on": True, "off": False, "1": True, "0": False}
 # A leading zero or plus sign marks an identifier, such as an account or telephone number.
 _DIGITS = r"(?:0|[1-9][0-9]{0,63}(?:_[0-9]{3}){0,21})"
 _INTEGER = re.compile(rf"-?{_DIGITS}")
@@ -32,6 +35,13 @@ _get_type_info = cache(inspect.type_info)
 
 def convert_document(document: object, struct_type: type[StructT]) -> StructT:
     return cast("StructT", _convert_value(document, _get_type_info(struct_type), path=""))
+
+
+def parse_flag(value: object) -> bool | None:
+    """Return the Boolean that `value` spells, if any."""
+    if isinstance(value, int):
+        return {0: False, 1: True}.get(value)
+    return _FLAGS.get(value.lower()) if isinstance(value, str) else None
 
 
 def suggest_name(name: str, candidates: Collection[str]) -> str:
@@ -76,6 +86,15 @@ def _convert_value(value: Any, info: inspect.Type, path: str) -> Any:
             return _convert_text(value, path)
         case inspect.IntType():
             return _convert_integer(value, path)
+        case inspect.BoolType():
+            if (flag := parse_flag(value)) is None:
+                raise _create_type_error(path, "true or false", value)
+            return flag
+        case inspect.FloatType():
+            number = _infer_type(value, path)
+            if type(number) not in (int, float, Decimal):
+                raise _create_type_error(path, "a number", value)
+            return float(Decimal(number))
         case inspect.VarTupleType():
             if not isinstance(value, list | tuple):
                 if _is_null(value) or isinstance(value, Mapping):
@@ -133,10 +152,10 @@ def _convert_struct(value: object, info: inspect.StructType, path: str) -> Struc
 
 def _convert_text(value: object, path: str) -> str:
     if isinstance(value, str) and not _is_null(value):
-        return str(value)
+        return convert_to_text(value)
     # Another YAML loader has already resolved scalars such as `when: true` in a dict.
     if isinstance(value, int) and value.bit_length() <= 128:
-        return str(value).lower()
+        return str(value if isinstance(value, bool) else int(value)).lower()
     raise _create_type_error(path, "text", value)
 
 
@@ -158,6 +177,8 @@ def _infer_type(value: object, path: str) -> Any:
             raise _create_error(
                 path, f"invalid date or time {describe_value(value)} ({error}); quote it for text"
             ) from None
+    if isinstance(value, JsonNumber):
+        return _parse_fraction(str(value))
     if not isinstance(value, list | tuple):
         return value
     items = [_infer_type(item, path) for item in value]
@@ -178,10 +199,14 @@ def _parse_scalar(text: str) -> object:
     if _INTEGER.fullmatch(text):
         return int(text)
     if _FLOAT.fullmatch(text):
-        is_float_exact = Decimal(repr(float(text))) == Decimal(text)
-        return float(text) if is_float_exact else Decimal(text)
+        return _parse_fraction(text)
     if _DATE.fullmatch(text):
         return datetime.date.fromisoformat(text)
     if _TIMESTAMP.fullmatch(text) and not SUBMICROSECOND_PATTERN.search(text):
         return datetime.datetime.fromisoformat(text)
     return text
+
+
+def _parse_fraction(text: str) -> float | Decimal:
+    is_float_exact = Decimal(repr(float(text))) == Decimal(text)
+    return float(text) if is_float_exact else Decimal(text)

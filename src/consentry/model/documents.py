@@ -4,6 +4,7 @@ import json
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from decimal import Decimal, InvalidOperation
 from itertools import chain
 from typing import Any
 
@@ -26,6 +27,13 @@ _UNSUPPORTED_CHARACTER = re.compile("[\0\ud800-\udfff]")
 
 class PlainScalar(str):
     """An unquoted YAML scalar. The field that receives it determines its type."""
+
+
+class JsonNumber(Decimal):
+    """A JSON number with a fraction or an exponent, with every digit that was written."""
+
+    def __repr__(self) -> str:
+        return str(self)
 
 
 @contextmanager
@@ -80,7 +88,9 @@ class _Budget:
 def _parse_text(text: str) -> Any:
     # libyaml rejects some valid JSON, such as an escaped surrogate pair.
     try:
-        return json.loads(text, object_pairs_hook=_build_mapping)
+        return json.loads(text, object_pairs_hook=_build_mapping, parse_float=JsonNumber)
+    except InvalidOperation:
+        raise InvalidRequestError("the exponent of a number is out of range") from None
     except RecursionError:
         raise InvalidRequestError(_DEPTH_MESSAGE) from None
     except ValueError:

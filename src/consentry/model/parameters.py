@@ -19,6 +19,7 @@ from consentry.model.conversion import SUBMICROSECOND_PATTERN, describe_value
 from consentry.model.documents import VALUE_COUNT_MAX, reraise_as
 from consentry.model.errors import InvalidContractError
 from consentry.model.plan import Parameter
+from consentry.model.text import convert_to_text
 
 PARAMETER_COUNT_MAX = 256
 
@@ -150,7 +151,7 @@ def _normalize_scalar(value: Any) -> Any:
         case str():
             if "\0" in value:
                 raise InvalidContractError("text must not contain a NUL character")
-            return str(value)
+            return convert_to_text(value)
         case int():
             if not -(2**63) <= value < 2**63:
                 raise InvalidContractError(
@@ -162,7 +163,7 @@ def _normalize_scalar(value: Any) -> Any:
             return float(value)
         case Decimal() if value.is_finite():
             _get_decimal_type([value])  # Bounds the exponent before the value is written out
-            return Decimal(f"{value:f}")
+            return Decimal(f"{Decimal(value):f}")
         case float() | Decimal():
             raise InvalidContractError(f"expected a finite number, got {value}")
         case datetime.datetime():

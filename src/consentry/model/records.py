@@ -89,8 +89,12 @@ def get_sequence_number(key: str) -> int:
     return int(key.rpartition("/")[2])
 
 
+def get_slot_prefix(contract_id: str) -> str:
+    return f"slot/{contract_id}/"
+
+
 def get_slot_key(contract_id: str, slot: int) -> str:
-    return get_sequence_key(f"slot/{contract_id}/", slot)
+    return get_sequence_key(get_slot_prefix(contract_id), slot)
 
 
 def get_scope_kind_prefix(kind: ScopeKind) -> str:

@@ -42,7 +42,7 @@ class UploadedPart(Struct, frozen=True):
     row_count: int
 
 
-class LoadRequest(Struct, frozen=True, forbid_unknown_fields=True):
+class LoadRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """Makes uploaded parts visible, in the order of `part_ids`."""
 
     part_ids: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=LOAD_PARTS_MAX)]

@@ -17,3 +17,8 @@ def escape_formula(text: str) -> str:
 def escape_control_characters(text: str) -> str:
     """Replace each character that a terminal would interpret with its Python escape sequence."""
     return _CONTROL_CHARACTERS.sub(lambda match: repr(match.group())[1:-1], text)
+
+
+def convert_to_text(value: object) -> str:
+    """Like `str`, which would return the name of a `(str, Enum)` member instead of its text."""
+    return str.__str__(value) if isinstance(value, str) else str(value)

@@ -243,15 +243,16 @@ class TokenStore:
     ) -> TokenInfo:
         """Return once every lease on the token has ended, so that no node accepts it."""
 
-        async def find_token() -> TokenInfo:
-            if (info := await self._read_token(token_id)) is None:
+        async def create_revocation() -> Record:
+            keys = _get_keys(token_id)
+            record, revocation = map((await self._ledger.read(keys)).get, keys)
+            if (info := self._decode_token(token_id, record, None)) is None:
                 raise NotFoundError(f"token_id={token_id!r} does not exist")
-            return info
-
-        info = await outcome.decide_checks(find_token, TokenInfo)
-        if info.revoked_at is None:
             now = self._environment.get_time()
-            await self._ledger.append([_create_event("token_revoked", revoked_by, now, info)])
-            info = msgspec.structs.replace(info, revoked_at=now)
+            return revocation or _create_event("token_revoked", revoked_by, now, info)
+
+        await self._ledger.append([await outcome.commit_record(self._ledger, create_revocation)])
+        info = await self._read_token(token_id)
+        assert info is not None
         await asyncio.sleep(LEASE_SECONDS)
         return info

@@ -1,9 +1,12 @@
 """A member's policy document and its parser."""
 
+import json
 import re
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from typing import Any, TypeVar
 
+import yaml
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -11,7 +14,7 @@ from consentry.model import validation
 from consentry.model.contract import Conditions
 from consentry.model.conversion import convert_document, describe_value
 from consentry.model.documents import load_document, reraise_as
-from consentry.model.errors import InvalidPolicyError
+from consentry.model.errors import InvalidPolicyError, InvalidRequestError
 from consentry.model.plan import ColumnUse
 from consentry.model.views import DecisionAction
 from consentry.policy.parameter_limits import ParameterLimits, normalize_limits
@@ -23,6 +26,7 @@ ValueT = TypeVar("ValueT")
 
 POLICY_FORMAT_VERSION = 1
 WILDCARD = "*"
+VERSION_COMMENT = re.compile(rb"\A(?:\xef\xbb\xbf)?# Version \d+.*\n")  # Of `consentry policy show`
 
 _HASH = validation.NameFormat(
     re.compile(r"[0-9a-f]{64}"), "the 64 hexadecimal digits that `consentry explain` prints"
@@ -115,6 +119,8 @@ def matches_member(patterns: Collection[str], member: str) -> bool:
 
 def parse_policy(document: Mapping[str, Any] | str | bytes) -> Policy:
     """Return the validated policy, or raise `InvalidPolicyError`."""
+    if isinstance(document, bytes):  # After a comment, JSON would be read by the rules of YAML.
+        document = VERSION_COMMENT.sub(b"\n", document)
     with reraise_as(InvalidPolicyError):
         policy = convert_document(load_document(document), Policy)
         if policy.format_version != POLICY_FORMAT_VERSION:
@@ -145,6 +151,15 @@ def parse_policy(document: Mapping[str, Any] | str | bytes) -> Policy:
                 for index, template in enumerate(policy.templates)
             ),
         )
+
+
+def format_policy(document: Mapping[str, Any]) -> str:
+    """Return the text of a policy's JSON `document`: YAML, unless that would read differently."""
+    text = yaml.safe_dump(document, sort_keys=False, default_flow_style=None, width=100)
+    with suppress(InvalidRequestError):
+        if convert_document(load_document(text), Policy) == convert_document(document, Policy):
+            return text
+    return json.dumps(document, indent=2) + "\n"
 
 
 def _normalize_names(path: str, entries: dict[str, ValueT]) -> dict[str, ValueT]:

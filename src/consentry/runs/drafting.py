@@ -82,7 +82,7 @@ class Drafter:
             catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
             await check_types_and_draft()
         computation = create_request(catalogs)
-        plan = await resources.engine.create_plan(computation)
+        flows = create_flows(await resources.engine.create_plan(computation))
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
         now = resources.environment.get_time()
         contract = Contract(
@@ -99,14 +99,14 @@ class Drafter:
             escrows=escrows,
             computation=computation,
             schema_digests={
-                owner: compute_schema_digest(computation, owner, catalogs[owner].tables)
+                owner: compute_schema_digest(computation, flows, owner, catalogs[owner].tables)
                 for owner in draft.owners
                 if owner in catalogs
             },
             hold_nonces=await self._get_hold_nonces(approvers, catalogs),
             function=draft.function,
             parameters=parameters,
-            plan=create_flows(plan),
+            plan=flows,
             conditions=draft.conditions,
             reuse=_create_reuse_terms(draft, recipients),
             retain_inputs=draft.retain_inputs,

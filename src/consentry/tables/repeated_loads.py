@@ -62,7 +62,8 @@ class RepeatedLoads:
         rows, is_listed = _locate_load(snapshot, recorded["snapshot_id"])
         if len(rows) < recorded["row_count"]:
             raise removal
-        is_intact = is_listed or recorded["catalog_version"] >= snapshot.removal_version
+        # Releases before 0.4.0 recorded no `removal_version`, not even for a replacement.
+        is_intact = is_listed or 0 < snapshot.removal_version <= recorded["catalog_version"]
         if is_intact and details["content_digest"] == recorded["content_digest"]:
             return
         # The encoding of the same rows depends on the client's release and on the table's types.

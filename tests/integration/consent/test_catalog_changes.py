@@ -10,6 +10,8 @@ from tests.integration.consent.helpers import (
     assert_refused,
     create_contract,
     create_policy,
+    create_purpose,
+    wait_for_review,
 )
 
 OWNER = "bank_02"
@@ -72,3 +74,61 @@ def test_owner_accepts_an_outdated_catalog_that_does_not_matter(alliance):
     run = submit_sql(alliance, f"SELECT account_id FROM {OWNER}.watchlist")
 
     assert run.fetch_result(TIMEOUT_SECONDS) == RELOADED.select(["account_id"])
+
+
+@pytest.mark.parametrize("prefix", [OWNER, "alliance"])
+def test_owner_refuses_an_outdated_type_that_holds_the_new_values(alliance, prefix):
+    admin, sql = alliance.connect(OWNER, "admin"), f"SELECT id::VARCHAR AS id FROM {prefix}.ids"
+    admin.load_table("ids", pyarrow.table({"id": [7.0]}), mode="replace")
+    submit_sql(alliance, sql).fetch_result(TIMEOUT_SECONDS)
+    alliance.restart_node(OWNER, 0)
+    admin.load_table("ids", pyarrow.table({"id": pyarrow.array([7], "int32")}), mode="replace")
+
+    assert_refused(submit_sql(alliance, sql), "input_unavailable", OWNER)
+    assert submit_sql(alliance, sql).fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"id": "7"}]
+
+
+def approve_after_change(alliance, sql, change_table):
+    """Return a run whose driver does not poll between the change and the owner's approval."""
+    contract = create_contract(
+        purpose=create_purpose("case"), owners=[OWNER], escrows=[OWNER], sql=sql, parameters={}
+    )
+    run, officer = alliance.connect("bank_01").submit(contract), alliance.connect(OWNER, "officer")
+    alliance.connect("bank_01", "officer").approve(run.contract_id)
+    wait_for_review(officer, run)
+    alliance.pause_node("bank_01", 0)
+    try:
+        change_table(alliance.connect(OWNER, "admin"))
+        officer.approve(run.contract_id)
+    finally:
+        alliance.resume_node("bank_01", 0)
+    return run
+
+
+def test_change_just_before_an_officers_approval_is_checked(alliance):
+    reload_cached_table(alliance, is_invalidation_lost=False)
+    run = approve_after_change(
+        alliance,
+        f"FROM {OWNER}.watchlist",
+        lambda admin: admin.add_column("watchlist", "a", "DATE"),
+    )
+
+    assert_refused(run, "input_unavailable", OWNER)
+
+
+def test_unread_column_is_harmless_although_owners_differ_in_spelling_and_type(alliance):
+    for bank, name, type_name in (("bank_01", "amount", "int64"), (OWNER, "AMOUNT", "int32")):
+        rows = pyarrow.table({name: pyarrow.array([15], type_name)})
+        alliance.connect(bank, "admin").load_table("fees", rows)
+    contract = create_contract(
+        owners=["bank_01", OWNER],
+        escrows=[OWNER],
+        sql="SELECT sum(amount) AS total FROM alliance.fees",
+        parameters={},
+    )
+    analyst = alliance.connect("bank_01")
+    analyst.explain(contract)
+    alliance.restart_node(OWNER, 0)
+    alliance.connect(OWNER, "admin").add_column("fees", "branch", "VARCHAR")
+
+    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"total": 30}]

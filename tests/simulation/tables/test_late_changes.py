@@ -14,6 +14,7 @@ from consentry.model.records import AUDIT_TOPIC, EventRecord, RosterVersion
 from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
 from consentry.node.roster_store import RosterStore
 from consentry.tables import store
+from consentry.tables.records import Snapshot
 from tests.simulation.alliance.clients import create_outcome
 from tests.simulation.tables.cluster import ADMIN
 from tests.simulation.tables.test_upkeep import delete_rows
@@ -170,6 +171,23 @@ def test_key_beyond_the_load_history_is_refused_only_once_its_own_rows_are_gone(
         await delete_rows(machine, "id = -2")
         with pytest.raises(ConflictError, match="rows were removed"):
             await machine.load({"id": [-1, -2]}, idempotency_key="key")
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_key_is_refused_after_a_replacement_whose_manifest_has_no_history(simulate):
+    async def run_scenario(machines):
+        [machine] = machines
+        catalog = machine.tables._catalog
+        write_snapshot = catalog.write_snapshot
+        catalog.write_snapshot = lambda item: write_snapshot(Snapshot(item.table, item.parts))
+        await machine.load({"id": [1]}, idempotency_key="first")
+        replacement = await machine.load({"id": [2, 3]}, "replace", idempotency_key="second")
+        with pytest.raises(ConflictError, match="was replaced"):
+            await machine.load({"id": [1]}, idempotency_key="first")
+        assert (
+            await machine.load({"id": [2, 3]}, "replace", idempotency_key="second") == replacement
+        )
 
     simulate(run_scenario, node_count=1)
 

@@ -43,7 +43,7 @@ def remove_footer(
         if (stripped := tail.rstrip(b" \n")).endswith(b"\x1a"):
             tail = stripped.rstrip(b"\x1a")
         lines = tail.splitlines(keepends=True)
-        empty_characters = f' "\n{delimiter}'.encode()
+        empty_characters = f" \n{delimiter}".encode() + (b"" if has_one_column else b'"')
         indexes = [i for i, line in enumerate(lines) if not _is_empty(line, empty_characters)]
 
         def get_offset(index: int) -> int:

@@ -101,6 +101,8 @@ class _RowFile:
         self._header_cells = header.cells
         self._line_offset = header.last_line_number
         self._options = options
+        # There, `""` is how writers tell a row of one NULL from an empty line.
+        self._has_one_column = len(header.cells) == 1
 
     def create_view(
         self, connection: duckdb.DuckDBPyConnection, sample_rows: list[list[str]]
@@ -138,6 +140,8 @@ class _RowFile:
             )
         columns = ", ".join(f"f{index} AS c{position}" for position, index in enumerate(indexes))
         has_value = " OR ".join(f"trim({field}) <> ''" for field in fields)
+        if self._has_one_column:
+            columns, has_value = "nullif(f0, '') AS c0", "f0 = ''"
         connection.execute(
             f"CREATE VIEW {SOURCE_VIEW} AS SELECT {columns} FROM {relation} "
             f"WHERE CASE WHEN trim(f0) <> '' THEN true ELSE {has_value} END"
@@ -155,9 +159,14 @@ class _RowFile:
 
     def describe_position(self, row_index: int) -> str:
         numbers = (
-            record.first_line_number for record in self._iter_records() if record.value_count
+            record.first_line_number
+            for record in self._iter_records()
+            if record.value_count or self._is_null_row(record.cells)
         )
         return f"line {next(itertools.islice(numbers, row_index, None), 'unknown')}"
+
+    def _is_null_row(self, cells: list[str]) -> bool:
+        return self._has_one_column and cells == [""]
 
     def _describe_offset(self, byte_offset: int) -> str:
         line_number = self._line_offset + 1
@@ -183,7 +192,8 @@ class _RowFile:
             {quote_literal(str(self._path))}, columns = {{{types}}}, auto_detect = false,
             header = false, delim = {quote_literal(self._delimiter)}, quote = '"', escape = '"',
             new_line = '\\n', strict_mode = true, max_line_size = {LINE_BYTES_MAX},
-            hive_partitioning = false, parallel = {is_parallel})"""
+            hive_partitioning = false, parallel = {is_parallel},
+            allow_quoted_nulls = {not self._has_one_column})"""
         header_cells = [cell.strip(" ") for cell in self._header_cells]
         # The header of each of several concatenated files may start with a byte-order mark.
         is_header = " AND ".join(
@@ -192,7 +202,7 @@ class _RowFile:
             if cell
         )
         is_candidate = f"contains(f0, {quote_literal(header_cells[0])})"
-        has_value = f"f0 > '!' OR trim(concat({', '.join(fields)}), ' ') <> ''"
+        has_value = f"f0 > '!' OR f0 = '' OR trim(concat({', '.join(fields)}), ' ') <> ''"
         try:
             [(read_count, has_header_row, has_total_word, *value_counts)] = connection.execute(
                 f"SELECT count(*) FILTER ({has_value}), "
@@ -237,7 +247,7 @@ class _RowFile:
             if not text.isascii():
                 _check_encoding(text, line_number, self._options)
             has_line_breaks |= line_number != last_line_number
-            if not text.strip(" "):
+            if not text.strip(" ") and not self._is_null_row(cells):
                 if row_count and 0 < len(cells) < min(field_count, header_count):
                     self._reject_field_count(line_number, len(cells))
                 continue

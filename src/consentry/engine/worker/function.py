@@ -15,6 +15,7 @@ import pyarrow
 from consentry.engine.messages import FunctionOutcome
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.compaction import compact_batch
+from consentry.engine.worker.inferred_times import check_times, has_times
 from consentry.model.contract import Function
 from consentry.model.functions import is_contract_function
 from consentry.model.parameters import get_python_value
@@ -105,10 +106,20 @@ def _convert_to_table(value: Any) -> pyarrow.Table:
     if isinstance(value, list):
         # `Table.from_pylist` would drop the keys that the first row lacks.
         names = dict.fromkeys(name for row in value for name in row.keys())  # noqa: SIM118
-        return pyarrow.table({name: [row.get(name) for row in value] for name in names})
+        value = {name: [row.get(name) for row in value] for name in names}
     if "pandas" in sys.modules and isinstance(value, sys.modules["pandas"].DataFrame):
         # A named index holds data, such as the keys of a `groupby`. An unnamed one does not.
         has_named_index = any(name is not None for name in value.index.names)
         value = value.reset_index(drop=not has_named_index)
-        return pyarrow.Table.from_pandas(value, preserve_index=False)
-    return pyarrow.table(value)
+        table = pyarrow.Table.from_pandas(value, preserve_index=False)
+    elif isinstance(value, dict):
+        table = pyarrow.table(value)
+    else:
+        return pyarrow.table(value)
+    for (_, values), column in zip(value.items(), table.columns, strict=True):
+        is_inferred = (
+            isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object"
+        )
+        if is_inferred and has_times(column.type):
+            check_times(values, column.combine_chunks())
+    return table

@@ -14,7 +14,13 @@ from aiohttp.typedefs import Handler
 
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model import errors
-from consentry.model.api import ApproveRequest, ErrorResponse, RejectRequest, RevokeRequest
+from consentry.model.api import (
+    REQUEST_ID_HEADER,
+    ApproveRequest,
+    ErrorResponse,
+    RejectRequest,
+    RevokeRequest,
+)
 from consentry.model.contract import ContractDraft
 from consentry.model.conversion import convert_document, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document
@@ -150,7 +156,10 @@ class RouteDispatcher:
 
 def _decode_parameters(route: Route, request: web.Request) -> dict[str, Any]:
     arguments = {}
-    for name, text in (*request.query.items(), *request.match_info.items()):
+    items = [*request.query.items(), *request.match_info.items()]
+    if REQUEST_ID in route.parameters and REQUEST_ID_HEADER in request.headers:
+        items.insert(0, (REQUEST_ID, request.headers[REQUEST_ID_HEADER]))
+    for name, text in items:
         if name not in route.parameters:
             if route.has_open_query:
                 continue

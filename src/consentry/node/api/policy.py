@@ -1,19 +1,15 @@
 """Routes for the member's policy."""
 
-import re
 from typing import Annotated, Any
 
 import msgspec
-import yaml
 
 from consentry.consent.policies import PolicyProposal, PolicyVersion
 from consentry.model.api import PolicyInfo, PolicyPreview, PolicyProposalInfo
 from consentry.node.api.routing import Call, Router
-from consentry.policy.document import Policy
+from consentry.policy.document import VERSION_COMMENT, Policy, format_policy
 
 router = Router()
-
-_VERSION_COMMENT = re.compile(r"\A# Version \d+.*\n")  # Added by `consentry policy show`
 
 Version = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -34,7 +30,7 @@ async def apply_policy(
     Under `required_officers: 2` a looser policy fails with the code `policy_pending`, and waits as
     a proposal until another officer sends the same policy.
     """
-    source = _VERSION_COMMENT.sub("", (await call.request.read()).decode("utf-8-sig"))
+    source = VERSION_COMMENT.sub(b"", await call.request.read()).decode("utf-8-sig")
     text = None if source.lstrip().startswith("{") else source  # JSON has no comments to keep
     policies = call.context.services.policies
     applied = await policies.apply_policy(call.user, body, expected_version, text, call.outcome)
@@ -73,7 +69,4 @@ def _describe_version(item: PolicyVersion) -> PolicyInfo:
 
 def _format_policy(item: PolicyVersion | PolicyProposal) -> tuple[dict[str, Any], str]:
     document = msgspec.json.decode(msgspec.json.encode(item.policy))
-    text = item.text or yaml.safe_dump(
-        document, sort_keys=False, default_flow_style=None, width=100
-    )
-    return document, text
+    return document, item.text or format_policy(document)

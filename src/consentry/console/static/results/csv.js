@@ -20,11 +20,10 @@ function encodeRows(table, rowOrder) {
       return text !== null && isQuoted ? quoteText(text) : (text ?? "");
     };
   });
-  return Array.from(
-    { length: table.numRows },
-    (_, index) =>
-      `${columns.map((formatCell) => formatCell(rowOrder?.[index] ?? index)).join(",")}\r\n`,
-  ).join("");
+  return Array.from({ length: table.numRows }, (_, index) => {
+    const line = columns.map((formatCell) => formatCell(rowOrder?.[index] ?? index)).join(",");
+    return `${line || '""'}\r\n`; // Readers skip an empty line
+  }).join("");
 }
 
 /** Only one batch is in the worker's memory at a time; the browser stores the finished parts. */

@@ -1,0 +1,54 @@
+"""Converts a result to a data frame without changing a value."""
+
+from typing import Any
+
+import pyarrow
+from pyarrow import types
+
+from consentry.model.errors import InvalidRequestError
+
+_MICROSECONDS_PER_DAY = 86_400_000_000
+
+
+def convert_to_pandas(table: pyarrow.Table) -> Any:
+    import pandas
+
+    # Arrow looks up each column's pandas type by name, so the names must be unique.
+    numbered = table.rename_columns(list(map(str, range(table.num_columns))))
+    frame = numbered.to_pandas(types_mapper=pandas.ArrowDtype)
+    frame.columns = table.column_names
+    return frame
+
+
+def convert_to_polars(table: pyarrow.Table) -> Any:
+    import polars
+
+    series = []
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        try:
+            series.append(polars.Series(name, _adapt_for_polars(column)))
+        except (
+            ValueError,
+            OverflowError,
+            polars.exceptions.PolarsError,
+            polars.exceptions.PanicException,
+        ) as error:
+            raise InvalidRequestError(
+                f"Polars cannot hold column {name!r} of type {column.type}; cast it in the SQL, or "
+                f"use fetch_result: {error}"
+            ) from error
+    return polars.DataFrame(series)
+
+
+def _adapt_for_polars(column: pyarrow.ChunkedArray) -> pyarrow.Array | pyarrow.ChunkedArray:
+    if types.is_timestamp(column.type) and column.type.unit == "s":
+        return column.cast(pyarrow.timestamp("ms", column.type.tz))  # Polars ignores an overflow.
+    if not types.is_interval(column.type):
+        return column
+    intervals = column.to_pylist()
+    if any(item and item.months for item in intervals):
+        raise ValueError("an interval with months is no fixed duration")
+    values = [
+        item and item.days * _MICROSECONDS_PER_DAY + item.nanoseconds // 1000 for item in intervals
+    ]
+    return pyarrow.array(values, pyarrow.duration("us"))

@@ -1,0 +1,53 @@
+"""Checks the dates and times whose Arrow type was inferred from a function's Python values.
+
+Arrow takes the type of the first value, and converts the others to it even if that changes them.
+"""
+
+import datetime
+import numbers
+from collections.abc import Iterable
+from itertools import chain, compress
+from typing import Any
+
+import pyarrow
+from pyarrow import types
+
+
+def check_times(values: Iterable[Any], array: pyarrow.Array) -> None:
+    """Raise `ValueError` if `array`, which was built from `values`, has changed one of them."""
+    array_type = array.type
+    if not has_times(array_type):
+        return
+    if array.null_count:
+        values, array = compress(values, array.is_valid().to_pylist()), array.drop_null()
+    if types.is_struct(array_type):
+        rows = list(values)
+        for field, child in zip(array_type, array.flatten(), strict=True):
+            check_times((row.get(field.name) for row in rows), child)
+    elif types.is_list(array_type):
+        check_times(chain.from_iterable(values), array.flatten())
+    elif not all(_is_exact(value, array_type) for value in values):
+        raise ValueError(f"a value is not of the inferred type {array_type}")
+
+
+def has_times(array_type: pyarrow.DataType) -> bool:
+    if types.is_struct(array_type) or types.is_list(array_type):
+        return any(has_times(array_type.field(i).type) for i in range(array_type.num_fields))
+    return bool(types.is_temporal(array_type)) and not types.is_interval(array_type)
+
+
+def _is_exact(value: Any, array_type: pyarrow.DataType) -> bool:
+    nanoseconds = getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)  # Of pandas
+    if nanoseconds and getattr(array_type, "unit", None) != "ns":
+        return False
+    match value:
+        case datetime.datetime():
+            is_local = value.utcoffset() is None
+            return bool(types.is_timestamp(array_type)) and is_local == (array_type.tz is None)
+        case datetime.date():
+            return bool(types.is_date(array_type))
+        case datetime.time():
+            return bool(types.is_time(array_type)) and value.tzinfo is None
+        case datetime.timedelta():
+            return bool(types.is_duration(array_type))
+    return not isinstance(value, numbers.Number) or type(value).__name__ == "timedelta64"
