@@ -10,7 +10,7 @@ from consentry.consent.holdings import list_covered_contracts
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation, list_scopes
-from consentry.consent.validity import find_local_decision, is_in_force
+from consentry.consent.validity import find_local_decision, is_in_force, read_decisions
 from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.model.conversion import suggest_name
 from consentry.model.encoding import decode
@@ -26,7 +26,7 @@ from consentry.model.views import RevocationPreview
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import evaluate_limits
 from consentry.policy.expressions import list_string_literals
-from consentry.protocol.approving import is_covered
+from consentry.protocol.approving import get_guard_keys, is_covered
 
 _LISTED_CONTRACT_COUNT_MAX = 100
 # How long the report may delay an acknowledgment, if it reads one page of approvals or several
@@ -85,9 +85,11 @@ class Coverage:
         """A coverage record may belong to a proposal that was not chosen."""
         ledger = self._resources.ledger
         decision = find_local_decision(ledger, contract_id)
-        if decision is not None and not is_covered(decision.scopes, target):
-            await ledger.read_last([get_decision_prefix(contract_id)])  # Writes back a renewal
-            decision = find_local_decision(ledger, contract_id)
+        if decision is None or not is_covered(decision.scopes, target):
+            decision = (await read_decisions(ledger, [contract_id])).get(contract_id)
+            keys = get_guard_keys(decision) if decision else []
+            if set(await ledger.read(keys)) - {target.revocation_key}:
+                return False
         return decision is None or (
             is_covered(decision.scopes, target)
             and is_in_force(ledger, decision, ignored_key=target.revocation_key)

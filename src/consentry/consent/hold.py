@@ -27,6 +27,15 @@ def get_hold_end_key(epoch: int) -> str:
     return f"event/hold_ended.{epoch}"
 
 
+def create_void_error(member: str) -> RefusedError:
+    return RefusedError(
+        RefusalReason.REVOKED,
+        member,
+        f"{member} was restored from an older state, which voids every earlier contract. "
+        "Submit a new contract.",
+    )
+
+
 class Hold:
     """The checks cost nothing at a member that has never been held."""
 
@@ -153,10 +162,4 @@ class Hold:
     async def _refuse_as_void(self, requester: str) -> NoReturn:
         if self.announce_to is not None:  # So that the requester's next contract names the hold
             await self.announce_to(requester)
-        member = self._environment.member
-        raise RefusedError(
-            RefusalReason.REVOKED,
-            member,
-            f"{member} was restored from an older state, which voids every earlier contract. "
-            "Submit a new contract.",
-        )
+        raise create_void_error(self._environment.member)

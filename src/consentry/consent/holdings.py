@@ -7,10 +7,10 @@ from itertools import cycle
 
 from msgspec.structs import replace
 
-from consentry.consent.decisions import get_decision_prefix
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources import Resources
+from consentry.consent.validity import find_local_decision, read_decisions
 from consentry.ledger.interface import Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
@@ -130,21 +130,18 @@ class Holdings:
 
     async def _is_withdrawn(self, contract_id: str, target: ScopeGeneration) -> bool:
         """A deletion is final, and a coverage record may be of a proposal that was not chosen."""
-        ledger, prefix = self._resources.ledger, get_decision_prefix(contract_id)
+        ledger, random = self._resources.ledger, self._resources.environment.random
 
-        def is_withdrawal(record: Record | None) -> bool:
-            decision = record and decode(record.value, DecisionRecord)
-            return bool(
-                decision and (not decision.is_approved or is_covered(decision.scopes, target))
+        def is_withdrawal(decision: DecisionRecord | None) -> bool:
+            return decision is not None and (
+                not decision.is_approved or is_covered(decision.scopes, target)
             )
 
-        async def read_decision() -> Record | None:
-            return (await ledger.read_last([prefix])).get(prefix)
-
         await asyncio.sleep(0)  # Local reads do not yield to the event loop
-        return is_withdrawal(ledger.get_last_local(prefix)) or is_withdrawal(
-            await retry_while_unavailable(self._resources.environment.random, read_decision)
-        )
+        if is_withdrawal(find_local_decision(ledger, contract_id)):
+            return True
+        read = partial(read_decisions, ledger, [contract_id])
+        return is_withdrawal((await retry_while_unavailable(random, read)).get(contract_id))
 
     async def _sweep_deletions(self) -> None:
         environment = self._resources.environment

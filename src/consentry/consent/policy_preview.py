@@ -7,12 +7,19 @@ from collections.abc import AsyncIterator
 from consentry.consent.contracts import Contracts
 from consentry.consent.coverage import Coverage
 from consentry.consent.decisions import Decisions, get_decision_prefix
+from consentry.consent.open_permits import PERMIT_GROUP
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
-from consentry.consent.validity import Validity, find_local_decision, is_in_force
+from consentry.consent.validity import Validity, find_local_decision, is_in_force, read_decisions
 from consentry.model.api import AffectedContract, AffectedContracts, PolicyPreview
 from consentry.model.encoding import decode
-from consentry.model.records import COVERAGE_TOPIC, CoverageRecord, DecisionRecord
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    COVERAGE_TOPIC,
+    CoverageRecord,
+    DecisionRecord,
+    PermitRecord,
+)
 from consentry.policy.document import Policy
 
 _LISTED_CONTRACT_COUNT_MAX = 100
@@ -50,6 +57,9 @@ class PolicyPreviews:
                 effects["end"].append(
                     AffectedContract(contract_id, contract.title, renewal.message)
                 )
+            elif escrows := await self._list_dropped_escrows(contract_id, approval, renewal):
+                message = f"its results at {', '.join(escrows)} would no longer be delivered"
+                effects["end"].append(AffectedContract(contract_id, contract.title, message))
         return PolicyPreview(
             current.version,
             *(
@@ -57,6 +67,20 @@ class PolicyPreviews:
                 for items in (effects["approve"], effects["reject"], effects["end"])
             ),
         )
+
+    async def _list_dropped_escrows(
+        self, contract_id: str, approval: DecisionRecord, renewal: DecisionRecord
+    ) -> list[str]:
+        """Return the escrows that `renewal` omits, and that have had a permit of the contract."""
+        if not (dropped := set(approval.escrows) - set(renewal.escrows)):
+            return []
+        used = {
+            decode(record.value, PermitRecord).attempt.escrow
+            async for page in self._resources.iter_pages(AUDIT_TOPIC, subject=contract_id)
+            for record in page
+            if record.group == PERMIT_GROUP
+        }
+        return sorted(dropped & used)
 
     async def _iter_approvals(self) -> AsyncIterator[tuple[str, DecisionRecord]]:
         """Yield each contract id whose approval is unexpired and not withdrawn."""
@@ -71,9 +95,8 @@ class PolicyPreviews:
                 seen_ids.add(contract_id)
                 if (decision := find_local_decision(ledger, contract_id)) is None:
                     # The node that decided may not have sent its record yet.
-                    await ledger.complete_decisions(prefix := get_decision_prefix(contract_id))
-                    await ledger.read_last([prefix])  # Writes back what the local replica lacks
-                    decision = find_local_decision(ledger, contract_id)
+                    await ledger.complete_decisions(get_decision_prefix(contract_id))
+                    decision = (await read_decisions(ledger, [contract_id])).get(contract_id)
                 if decision is not None and is_in_force(ledger, decision):
                     yield contract_id, decision
                 await asyncio.sleep(0)  # Local reads do not yield to the event loop

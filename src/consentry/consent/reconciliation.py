@@ -12,9 +12,9 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.holdings import Holdings, list_escrows
 from consentry.consent.messages import ListStoredContracts
 from consentry.consent.resources import Resources
-from consentry.consent.validity import find_local_decision, is_in_force
+from consentry.consent.validity import find_local_decision, is_in_force, is_void
 from consentry.ledger.holds import HOLD_PREFIX
-from consentry.model.errors import ConsentryError, NotFoundError
+from consentry.model.errors import ConsentryError
 from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable
 from consentry.model.validation import DURATION_SECONDS_MAX
 from consentry.runtime.task_index import TaskIndex
@@ -77,21 +77,12 @@ class Reconciliation:
 
     async def _select_withdrawn(self, contract_ids: Sequence[str]) -> list[str]:
         ledger, withdrawn_ids = self._resources.ledger, []
-        await self._resources.hold.refresh()
         for contract_id in contract_ids:
             if (decision := find_local_decision(ledger, contract_id)) is not None:
                 is_withdrawn = not is_in_force(ledger, decision)
             else:
-                is_withdrawn = await self._is_void(contract_id)
+                is_withdrawn = await is_void(self._resources, self._contracts, contract_id)
             if is_withdrawn:
                 withdrawn_ids.append(contract_id)
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
         return withdrawn_ids
-
-    async def _is_void(self, contract_id: str) -> bool:
-        hold = self._resources.hold
-        try:
-            contract = (await self._contracts.get_contract(contract_id)).contract
-        except NotFoundError:  # It had a permit, so the ledger has lost it.
-            return hold.epoch > 0
-        return hold.has_voided(contract)

@@ -42,7 +42,6 @@ from consentry.model.views import RevocationPreview, RevocationStatus
 REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
 _RESUME_DELAY_SECONDS = 1.0
-_LIST_LIMIT = 1000
 _SLOW_SECONDS = 0.5
 
 _logger = logging.getLogger(__name__)
@@ -226,14 +225,30 @@ class Revocations:
         return await self._describe(record)
 
     async def list_revocations(self, user: User) -> list[RevocationStatus]:
-        """Return the state of each unacknowledged or recently changed scope, newest first."""
+        """Return the state of every scope that was revoked, the latest acknowledgment first.
+
+        An unacknowledged revocation is listed even if its scope has been reinstated since.
+        """
         user.require_role("officer", "auditor")
-        ledger = self._resources.ledger
-        records = await ledger.list_records(_SCOPE_TOPIC, limit=_LIST_LIMIT, is_descending=True)
-        records += await ledger.list_open(REVOCATION_GROUP)
-        stored_scopes = (decode(record.value, ScopeRecord).target.scope for record in records)
-        scopes = {scope.fold_case(): scope for scope in stored_scopes}.values()
-        return await gather_or_cancel(self.get_status(user, scope) for scope in scopes)
+        open_records = await self._resources.ledger.list_open(REVOCATION_GROUP)
+        statuses: dict[Scope, RevocationStatus] = {}
+
+        async def add_statuses(records: list[Record]) -> None:
+            stored_scopes = (decode(record.value, ScopeRecord).target.scope for record in records)
+            scopes = {s.fold_case(): s for s in stored_scopes if s.fold_case() not in statuses}
+            reads = (self.get_status(user, scope) for scope in scopes.values())
+            statuses.update(zip(scopes, await gather_or_cancel(reads), strict=True))
+
+        async for page in self._resources.iter_pages(_SCOPE_TOPIC, is_descending=True):
+            await add_statuses(page)
+        await add_statuses(open_records)
+        superseded = [
+            status
+            for status in await gather_or_cancel(map(self._describe, open_records))
+            if (status.state, statuses[status.scope.fold_case()].state)
+            == ("recorded", "reinstated")
+        ]
+        return [*statuses.values(), *superseded]
 
     async def preview(self, user: User, scope: Scope) -> RevocationPreview:
         user.require_role("officer", "auditor")

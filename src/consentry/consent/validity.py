@@ -5,6 +5,7 @@ Nothing here records a decision or authorizes a release: only a permit does.
 
 import asyncio
 from collections.abc import Iterable
+from itertools import chain
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.decisions import Decisions, get_decision_prefix, get_origin_key, is_evaluated
+from consentry.consent.hold import create_void_error
 from consentry.consent.policies import Policies, PolicyVersion
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation
@@ -20,7 +22,7 @@ from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract
 from consentry.model.encoding import decode
-from consentry.model.errors import ErrorInfo, RefusedError
+from consentry.model.errors import ErrorInfo, NotFoundError, RefusedError
 from consentry.model.records import DecisionRecord, get_scope_prefix
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import Evaluation, evaluate_review
@@ -31,6 +33,7 @@ from consentry.protocol.approving import (
     get_guard_keys,
     renew_approval,
 )
+from consentry.protocol.issuing import check_escrow
 from consentry.transport.interface import Peer, Request
 
 
@@ -44,8 +47,8 @@ class DeliveryPreview(Struct, frozen=True):
 class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
     """Gateway to approver. The reply is by index in `results`, and may omit a result."""
 
-    # The contract id and the origin ids of each result
-    results: Annotated[tuple[tuple[str, tuple[str, ...]], ...], Meta(max_length=PAGE_SIZE_MAX)]
+    # The contract id, the origin ids and the escrow of each result
+    results: Annotated[tuple[tuple[str, tuple[str, ...], str], ...], Meta(max_length=PAGE_SIZE_MAX)]
 
 
 def find_local_decision(ledger: Ledger, contract_id: str) -> DecisionRecord | None:
@@ -53,10 +56,27 @@ def find_local_decision(ledger: Ledger, contract_id: str) -> DecisionRecord | No
     return None if record is None else decode(record.value, DecisionRecord)
 
 
+async def read_decisions(ledger: Ledger, contract_ids: Iterable[str]) -> dict[str, DecisionRecord]:
+    """Return a majority's latest decisions. The local replica may lag, or fail to store them."""
+    records = await ledger.read_last(list(map(get_decision_prefix, contract_ids)))
+    return {item.key.split("/")[1]: decode(item.value, DecisionRecord) for item in records.values()}
+
+
 def is_in_force(ledger: Ledger, decision: DecisionRecord, ignored_key: str = "") -> bool:
     """Return whether `decision` is an approval that no local record but `ignored_key` withdraws."""
     keys = (key for key in get_guard_keys(decision) if key != ignored_key)
     return decision.is_approved and not any(map(ledger.get_local, keys))
+
+
+async def is_void(resources: Resources, contracts: Contracts, contract_id: str) -> bool:
+    """Return whether a contract that once had a permit of this member precedes its latest hold."""
+    hold = resources.hold
+    await hold.refresh()
+    try:
+        contract = (await contracts.get_contract(contract_id)).contract
+    except NotFoundError:
+        return hold.epoch > 0
+    return hold.has_voided(contract)
 
 
 class Validity:
@@ -114,11 +134,7 @@ class Validity:
         self, peer: Peer, request: PreviewDeliveries
     ) -> dict[int, DeliveryPreview]:
         resources, member = self._resources, self._resources.member
-        prefixes = [get_decision_prefix(contract_id) for contract_id, _ in request.results]
-        for prefix in prefixes:  # The node that decided may not have sent its record yet.
-            await resources.ledger.complete_decisions(prefix)
-        await resources.ledger.read_last(prefixes)  # Writes back what the local replica lacks
-        lineages = [self._read_lineage(*result) for result in request.results]
+        lineages = await self._read_lineages(request)
         keys = {
             key: None
             for lineage in lineages
@@ -129,9 +145,12 @@ class Validity:
         current = await self._policies.get_policy()
         previews = {}
         for index, lineage in enumerate(lineages):
-            if not lineage:
+            result_contract_id, _, escrow = request.results[index]
+            if result_contract_id not in lineage:
+                if await is_void(resources, self._contracts, result_contract_id):
+                    previews[index] = DeliveryPreview(create_void_error(member).to_info())
                 continue
-            contract = (await self._contracts.get_contract(request.results[index][0])).contract
+            contract = (await self._contracts.get_contract(result_contract_id)).contract
             if peer.member not in (contract.requester, *contract.recipient_members):
                 continue
             conditions = Conditions()
@@ -141,6 +160,7 @@ class Validity:
                     check_unrevoked(member, decision, stored_keys)
                     renewal = await self.apply_current_policy(contract_id, decision, current)
                     check_approved(member, renewal)
+                    check_escrow(member, renewal, escrow)
                     conditions = conditions.merge(replace(renewal.conditions, pre=()))
                 check_unexpired(member, resources.environment.get_time(), contract.expires_at)
             except RefusedError as error:
@@ -150,16 +170,16 @@ class Validity:
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
         return previews
 
-    def _read_lineage(
-        self, contract_id: str, origin_ids: Iterable[str]
-    ) -> dict[str, DecisionRecord]:
-        """Return the decisions on a contract and its origins, or none if it has no decision."""
+    async def _read_lineages(self, request: PreviewDeliveries) -> list[dict[str, DecisionRecord]]:
+        """Return, for each result, the decisions on its contract and its origins."""
         ledger = self._resources.ledger
-        if (decision := find_local_decision(ledger, contract_id)) is None:
-            return {}
-        lineage = {contract_id: decision}
-        for record in filter(None, map(ledger.get_local, map(get_origin_key, origin_ids))):
-            origin_contract_id = decode(record.value, str)
-            if (decision := find_local_decision(ledger, origin_contract_id)) is not None:
-                lineage[origin_contract_id] = decision
-        return lineage
+        keys = [get_origin_key(item) for _, origin_ids, _ in request.results for item in origin_ids]
+        origins = await ledger.read(list(dict.fromkeys(keys)))
+        lineages = []
+        for contract_id, origin_ids, _ in request.results:
+            # The node that decided may not have sent its record yet.
+            await ledger.complete_decisions(get_decision_prefix(contract_id))
+            records = filter(None, map(origins.get, map(get_origin_key, origin_ids)))
+            lineages.append([contract_id, *(decode(record.value, str) for record in records)])
+        decisions = await read_decisions(ledger, dict.fromkeys(chain.from_iterable(lineages)))
+        return [{key: decisions[key] for key in ids if key in decisions} for ids in lineages]

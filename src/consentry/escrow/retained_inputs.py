@@ -175,6 +175,11 @@ class RetainedInputs:
         await self._index_peer_objects(records)
 
     async def _sweep_objects(self) -> None:
+        ledger = self._resources.ledger
+        if ledger.get_status().storage_error is not None:  # The local replica misses closures.
+            keys = [f"{CLOSED_PREFIX}{RETAINED_GROUP}/{object_id}" for object_id in self._objects]
+            for closure in (await ledger.read(keys)).values():
+                self._handle_closure(closure)
         environment, records = self._resources.environment, self._list_records()
         now = environment.get_time()
         for record in records:

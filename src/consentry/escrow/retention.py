@@ -56,6 +56,7 @@ class Retention:
         self._resources = resources
         self._pieces = pieces
         self._deletions = deletions
+        self._swept_epoch = 0  # No result of an earlier epoch remains
 
     def start(self) -> None:
         resources = self._resources
@@ -110,7 +111,18 @@ class Retention:
         resources.charge_records([approver], records, "deletions")
         await resources.ledger.append(records)
 
+    async def _delete_void_results(self) -> None:
+        """A restore may have brought back results that were deleted against a receipt."""
+        if (epoch := self._resources.hold.epoch) != self._swept_epoch:
+            cursor = (self._resources.environment.get_time(), "")
+            async for page in self._resources.iter_pages(RESULT_TOPIC, cursor=cursor):
+                results = (decode(record.value, StoredResult) for record in page)
+                void = await self._select_stored(item for item in results if item.epoch < epoch)
+                await self._delete_objects(void)
+            self._swept_epoch = epoch
+
     async def _delete_expired_objects(self) -> None:
+        await self._delete_void_results()
         outputs = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
         await self._delete_objects([decode(record.value, PartialOutput) for record in outputs])
         # A result record's time is its expiry, and its blob expires by itself.

@@ -123,7 +123,10 @@ class StepDeletions:
                 # A piece is written before its record, so the records must be listed first.
                 steps = self._saved_steps.list_saved_steps()
                 piece_ids = set(await self._resources.engine.steps.list_pieces())
-                await self._delete_unrecorded_pieces(piece_ids - _collect_piece_ids(steps))
+                # A replica that cannot write still lists the steps that have been deleted since.
+                is_stale = self._resources.ledger.get_status().storage_error is not None
+                recorded_ids = _collect_piece_ids(() if is_stale else steps)
+                await self._delete_unrecorded_pieces(piece_ids - recorded_ids)
                 await self.delete_steps(self._select_evictions(steps, piece_ids))
         finally:
             self._is_sweeping = False

@@ -71,6 +71,8 @@ class Ledger(Protocol):
 
     async def wait_until_active(self) -> None: ...
 
+    def get_status(self) -> LedgerStatus: ...
+
     async def append(
         self, records: Sequence[Record], guard: Sequence[str] = (), *, is_urgent: bool = True
     ) -> None:

@@ -254,11 +254,15 @@ def _check_decision(
 ) -> None:
     check_approved(issuer, decision)
     check_unrevoked(issuer, decision, stored_keys)
-    if attempt.escrow not in decision.escrows:
+    check_escrow(issuer, decision, attempt.escrow)
+
+
+def check_escrow(issuer: str, decision: DecisionRecord, escrow: str) -> None:
+    if escrow not in decision.escrows:
         raise RefusedError(
             RefusalReason.NO_TRUSTED_ESCROW,
             issuer,
-            f"{issuer} does not trust {attempt.escrow} as an escrow. List another escrow.",
+            f"{issuer} does not trust {escrow} as an escrow. List another escrow.",
         )
 
 

@@ -19,7 +19,7 @@ _TIMEOUT_SECONDS = 2.0
 
 async def add_later_refusals(resources: Resources, reports: Sequence[RunReport]) -> list[RunStatus]:
     """Return the status of each report, after one request to each approver of their results."""
-    results: dict[str, dict[int, tuple[str, tuple[str, ...]]]] = {}  # By approver and index
+    results: dict[str, dict[int, tuple[str, tuple[str, ...], str]]] = {}  # By approver and index
     refusals: dict[int, ErrorInfo] = {}
     for index, report in enumerate(reports):
         if report.result is None:
@@ -28,7 +28,7 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
             refusals[index] = decode(record.value, ErrorInfo)
         else:
             for node in report.result.approvers:
-                result = report.status.contract_id, report.result.origin_ids
+                result = report.status.contract_id, report.result.origin_ids, report.result.escrow
                 results.setdefault(node.member, {})[index] = result
     requests = {
         member: PreviewDeliveries(tuple(items.values())) for member, items in results.items()

@@ -32,9 +32,6 @@ class Tables(Protocol):
     async def list_tables(self) -> dict[str, TableInfo]:
         """Return snapshots that are no older than any acknowledged load."""
 
-    async def get_stored_bytes(self, snapshot_id: str) -> int:
-        """Return the size of the snapshot's parts, without opening them. Raises `NotFoundError`."""
-
     async def get_parts(self, snapshot_id: str) -> tuple[PartFile, ...]:
         """Return the local files of the snapshot's parts, in the same order on every node.
 

@@ -74,10 +74,6 @@ class TableStore:
             self._listing = (version.number, {item.table.name: item.table for item in snapshots})
         return dict(self._listing[1])
 
-    async def get_stored_bytes(self, snapshot_id: str) -> int:
-        snapshot = await self._catalog.read_snapshot(snapshot_id)
-        return sum(part.blob.byte_count for part in snapshot.parts)
-
     async def get_parts(self, snapshot_id: str) -> tuple[PartFile, ...]:
         try:
             snapshot = await self._catalog.read_snapshot(snapshot_id)

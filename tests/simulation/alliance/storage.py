@@ -52,9 +52,6 @@ class FakeStorage:
             for name, number in numbers.items()
         }
 
-    async def get_stored_bytes(self, snapshot_id):
-        return 1 << 30
-
     async def get_parts(self, snapshot_id):
         table = snapshot_id.partition(".")[0]
         member, count = self._node.member, self._storage.part_count

@@ -95,6 +95,47 @@ def test_hold_deletes_the_objects_of_forgotten_contracts():
     run_simulation(run_scenario())
 
 
+def test_restored_escrow_deletes_its_void_results():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(), 0)
+            await asyncio.sleep(2)
+            snapshot = take_snapshot(workload.world, ESCROW)
+            await workload.officers[OWNER].revoke(SCOPE)
+            await asyncio.sleep(2 * REPETITION_SECONDS)
+            roll_back(snapshot)
+            await asyncio.sleep(1)
+            assert list_objects(workload)
+            await asyncio.sleep(70)
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_node_with_a_storage_error_deletes_revoked_cells_and_steps():
+    async def list_files(machine):
+        engine = machine.engine
+        return [*engine.cells.list_objects(), *await engine.steps.list_pieces()]
+
+    async def run_scenario(reuse):
+        async with start_workload(0, [ESCROW]) as workload:
+            await workload.officers[OWNER].apply_policy(RETAINING_POLICY)
+            await workload.run_analysis(workload.create_draft(reuse=reuse), 0)
+            await asyncio.sleep(5)
+            machines = [m for m in workload.world.list_machines(ESCROW) if await list_files(m)]
+            machine = machines[0]
+            machine.disk.fails_next_sync = True
+            await machine.process.create_task(machine.services.witnesses.publish())
+            await asyncio.sleep(2)
+            assert machine.ledger.get_status().storage_error
+            await workload.officers[OWNER].revoke(SCOPE)
+            await asyncio.sleep(70)
+            assert not await list_files(machine)
+
+    for reuse in (None, REUSE):
+        run_simulation(run_scenario(reuse))
+
+
 def test_escrow_that_left_the_roster_is_reported_and_deletes_on_its_return():
     async def run_scenario():
         async with start_workload(0) as workload:

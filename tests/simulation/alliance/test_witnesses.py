@@ -277,3 +277,22 @@ def test_node_with_a_storage_error_acknowledges_after_a_hold():
             await world.wait_for(revoke_scope(owner, SCOPE), 10, "the revocation")
 
     run_simulation(run_scenario())
+
+
+def test_member_that_is_added_after_a_hold_records_it():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, owner = workload.world, get_machine(workload, OWNER)
+            await asyncio.sleep(2)
+            snapshot = take_snapshot(world, OWNER)
+            await owner.process.create_task(owner.services.witnesses.publish())
+            roll_back(snapshot)
+            roster = owner.environment.roster
+            roster.replace_members(item for item in world.members if item.name != REQUESTER)
+            await end_hold(world, OWNER)
+            await asyncio.sleep(10)
+            owner.process.run(roster.replace_members, world.members)
+            await asyncio.sleep(10)
+            assert get_machine(workload, REQUESTER).ledger.list_open_local("peer_hold")
+
+    run_simulation(run_scenario())

@@ -104,7 +104,7 @@ def _create_check(match: Match, target: Fragment) -> KeyCheck:
         f"ON {condition} AND reference.owner <> proof.owner) "
         "ANTI JOIN reference USING (owner, key) LIMIT 1"
     )
-    return KeyCheck(proof, check_sql, _has_ranges(key), is_speculative=not _is_own_key(match))
+    return KeyCheck(proof, check_sql, _has_ranges(key))
 
 
 def _format_owner(fragment: Fragment) -> str:
