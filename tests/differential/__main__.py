@@ -69,7 +69,8 @@ class Report:
         for reason, count in self._reasons.most_common(20):
             print(f"  {count:,} {reason}")
         counts = (
-            f"{self.verdicts[v]:,} {v}" for v in ("compared", "refused", "undefined", "differing")
+            f"{self.verdicts[v]:,} {v}"
+            for v in ("compared", "refused", "undefined", "unfinished", "differing")
         )
         print(f"{self.verdicts.total():,} queries: {', '.join(counts)}")
 
@@ -83,7 +84,9 @@ def parse_arguments():
     parser.add_argument("--alliance", action="store_true", help="use running nodes")
     parser.add_argument("--scaled", action="store_true", help="use nodes with low size thresholds")
     parser.add_argument("--reduce", action="store_true", help="minimize each differing query")
-    parser.add_argument("--list", nargs="*", default=["differing"], help="verdicts to print")
+    parser.add_argument(
+        "--list", nargs="*", default=["differing", "unfinished"], help="verdicts to print"
+    )
     return parser.parse_args()
 
 

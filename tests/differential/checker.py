@@ -5,6 +5,7 @@ import shutil
 import threading
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from decimal import Decimal
 from itertools import count
 from random import Random
 
@@ -30,6 +31,18 @@ _VECTOR_SIZE = 2048
 _REFERENCE_TIMEOUT_SECONDS = 30  # Without the optimizer, a window aggregate can be quadratic
 _FACT_TABLE_PATTERN = re.compile(r"\b(?:alliance|bank_0\d)\.facts_\d+(?= AS t)")
 _ID_RANGE_COUNT = 2
+_OPEN_ORDER_PERIOD = 8
+# Every numbering gives the same result, if `numbered` is evaluated once.
+_NUMBERED_ROWS_SQL = (
+    "WITH numbered AS MATERIALIZED "
+    "(SELECT row_number() OVER () AS number, #1::VARCHAR AS text FROM ({})), "
+    "copied AS (SELECT DISTINCT number, text FROM numbered) "
+    "SELECT count(*) FROM copied JOIN numbered USING (number, text)"
+)
+# The first alternatives skip quoted names, parameters and floating-point numbers.
+_LITERAL_PATTERN = re.compile(
+    r""""[^"]*"|[$#]\w+|[\d.]+e-?\d+|('(?:[^']|'')*'|\b\d{1,9}(?:\.\d{1,9})?\b)"""
+)
 _SQL_LENGTH_LIMITS = [600, 900, 900, 1400, 3000]  # A short query finds as much, for less time
 
 
@@ -45,7 +58,9 @@ class Case:
 
 @dataclass
 class Outcome:
-    """`verdict` is compared, refused, undefined (SQL allows several results) or differing."""
+    """`verdict` is compared, refused, undefined (SQL allows several results), unfinished (the
+    reference has no result) or differing.
+    """
 
     case: Case
     verdict: str = "compared"
@@ -63,7 +78,7 @@ class Checker:
     def __init__(self, target, calls, directory):
         self._target, self._calls = target, calls
         self._directory = directory / "parts"
-        self.on_slow_reference = lambda: None
+        self.on_target_change = lambda is_running: None
         self._dataset_key = self.reference = None
 
     def close(self):
@@ -158,6 +173,7 @@ class Checker:
                 outcome.modes.append(run.mode or (mode if run.is_mode_used else "plain"))
 
         check_mode("plain", target.run_plain, statement)
+        check_mode("second run", target.run_plain, statement)
         self._check_reference(statement, expected, outcome)
         check_mode("partitioned", target.run_partitioned, statement)
         check_mode("local joins", target.run_with_local_joins, statement)
@@ -165,20 +181,51 @@ class Checker:
             check_mode("shared keys", target.run_with_keys, statement, case.key_name)
         if "select: aggregate" in case.features and case.seed % 3 == 0:
             check_mode("group size", target.run_plain, statement, 2)
-        reuse_modes = {"": target.run_with_reuse, " in stages": target.run_with_staged_reuse}
-        for suffix, run_mode in reuse_modes.items() if case.label else ():
-            runs = self._run_target(
-                "reuse", case.later, run_mode, statement, case.label, case.later
-            )
-            for mode, source, run in zip(
-                (f"saving{suffix}", f"reuse{suffix}"), (statement, case.later), runs, strict=False
-            ):
-                self._compare(mode, source, run.table, self.reference.get_result(source))
-                outcome.modes.append(mode if run.is_mode_used else "plain")
+        if case.label:
+            self._check_reuse(statement, case.label, case.later)
+        if case.seed % _OPEN_ORDER_PERIOD == 1:
+            numbered = _wrap_statement(statement, _NUMBERED_ROWS_SQL)
+            if self._has_result(numbered):
+                self._check_reuse(numbered, "copied", numbered, " numbered rows")
+        self._check_parameters(_replace_literals(statement, Random(case.seed)))
         if target.is_scaled:
             self._check_id_ranges(case, outcome)
         if case.seed % target.flow_check_period == 0:
             self._check_flows(statement, expected, outcome)
+
+    def _check_reuse(self, statement, label, later, name=""):
+        target = self._target
+        for suffix, run_mode in (
+            (name, target.run_with_reuse),
+            (f"{name} in stages", target.run_with_staged_reuse),
+        ):
+            runs = self._run_target("reuse", later, run_mode, statement, label, later)
+            for mode, source, run in zip(
+                (f"saving{suffix}", f"reuse{suffix}"), (statement, later), runs, strict=False
+            ):
+                self._compare(mode, source, run.table, self.reference.get_result(source))
+                self._outcome.modes.append(mode if run.is_mode_used else "plain")
+
+    def _check_parameters(self, statement):
+        if not self._has_result(statement):
+            return
+        expected = self.reference.get_result(statement)
+        try:
+            for run_mode in (self._target.run_plain, self._target.run_partitioned):
+                if not (runs := self._run_target("parameters", statement, run_mode, statement)):
+                    return
+                for run in runs:
+                    self._compare("parameters", statement, run.table, expected)
+                    self._outcome.modes.append("parameters")
+        except _VerdictError:
+            self._outcome.case = replace(self._outcome.case, statement=statement)
+            raise
+
+    def _has_result(self, statement):
+        with suppress(*QUERY_ERRORS):
+            self.reference.get_result(statement)
+            return True
+        return False
 
     def _check_id_ranges(self, case, outcome):
         """Ranges that contain the same parts share those parts' cached scans and retained cells."""
@@ -202,13 +249,15 @@ class Checker:
 
     def _run_target(self, mode, statement, run_mode, *arguments):
         try:
-            return run_mode(*arguments)
+            self.on_target_change(True)
+            try:
+                return run_mode(*arguments)
+            finally:
+                self.on_target_change(False)
         except InvalidContractError as error:
-            if mode in (
-                "shared keys",
-                "reuse",
-                "group size",
-            ):  # The query cannot save this step, or share this key
+            # The query cannot save this step, share this key, or have a parameter there.
+            if mode in ("shared keys", "reuse", "group size", "parameters"):
+                self._outcome.modes.append(f"invalid with {mode}")
                 return []
             raise _VerdictError("refused", str(error).partition("\n")[0]) from None
         except RefusedError as error:
@@ -221,15 +270,15 @@ class Checker:
                 statements.append(_select_step(*arguments[:2]))
                 if self.reference.has_data_error(statements[-1]):
                     return []
-            if any(map(self.reference.can_fail, statements)):
+            cause = error
+            while isinstance(cause, RefusedError) and cause.__context__ is not None:
+                cause = cause.__context__
+            if any(self.reference.can_fail(item, cause) for item in statements):
                 raise _VerdictError(
                     "undefined", "a failure depends on the evaluation order"
                 ) from None
             if error.member and any(self._has_failing_filter(s, error.member) for s in statements):
                 raise _VerdictError("refused", "an owner's filter fails on a row") from None
-            cause = error
-            while isinstance(cause, RefusedError) and cause.__context__ is not None:
-                cause = cause.__context__
             if SUM_OVERFLOW_MESSAGE in str(cause) and any(
                 map(self.reference.can_overflow_sum, statements)
             ):
@@ -258,40 +307,9 @@ class Checker:
                     ) from None
                 if find_difference(other, expected, statement.is_ordered):
                     raise _VerdictError("undefined", "the result depends on the order of the rows")
-            if self._has_type_of_unknown_parameter(statement, actual, expected):
-                raise _VerdictError("undefined", "a type depends on a parameter's value")
-            if self._is_try_skipped(statement, actual):
-                raise _VerdictError("undefined", "statistics remove an error that TRY would catch")
             if find_difference(actual, expected, statement.is_ordered, ignores_spelling=True):
                 raise _VerdictError("differing", f"{mode}: {difference}")
             self._outcome.has_other_spelling = True
-
-    def _has_type_of_unknown_parameter(self, statement, actual, expected):
-        """`date_part` is a DOUBLE if the binder folds its argument to NULL, else a BIGINT."""
-        if actual.schema.names != expected.schema.names or actual.schema == expected.schema:
-            return False
-        types = zip(actual.schema.types, expected.schema.types, strict=True)
-        if any(first != second and "double" not in str(second) for first, second in types):
-            return False
-        text = re.sub(r"(?i)\btry\(", "(", statement.reference_sql)  # TRY admits no subquery
-        for name in statement.parameters:
-            sql = re.sub(rf"\${name}\b", f"(SELECT ${name})", text)
-            with suppress(*QUERY_ERRORS):
-                other = self.reference.run(replace(statement, reference_sql=sql))
-                other = other.rename_columns(expected.schema.names)
-                if find_difference(actual, other, statement.is_ordered) is None:
-                    return True
-        return False
-
-    def _is_try_skipped(self, statement, actual):
-        """In `TRY((x + y) % 7 < 8)`, the comparison becomes true, even if the sum overflows."""
-        if not re.search(r"\btry\(", statement.sql, re.IGNORECASE):
-            return False
-        try:
-            other = self.reference.run(statement, disabled_optimizers=["statistics_propagation"])
-        except QUERY_ERRORS:
-            return False
-        return find_difference(actual, other, statement.is_ordered) is None
 
     def _check_reference(self, statement, expected, outcome):
         """The product shares DuckDB's defects, which show as a dependence on its settings."""
@@ -302,7 +320,7 @@ class Checker:
         ):
             if "thread_count" in settings and not is_large and outcome.case.seed % 4:
                 continue  # Few operators divide one vector of rows between threads
-            timer = threading.Timer(_REFERENCE_TIMEOUT_SECONDS, self._interrupt_reference)
+            timer = threading.Timer(_REFERENCE_TIMEOUT_SECONDS, self.reference.connection.interrupt)
             timer.start()
             try:
                 actual = self.reference.run(statement, **settings)
@@ -313,11 +331,6 @@ class Checker:
                 timer.join()
             self._compare(mode, statement, actual, expected)
             outcome.modes.append(mode)
-
-    def _interrupt_reference(self):
-        """A window aggregate can take minutes to notice the interruption."""
-        self.on_slow_reference()
-        self.reference.connection.interrupt()
 
     def _check_flows(self, statement, expected, outcome):
         original = self._target.trace_flows(statement)
@@ -345,6 +358,30 @@ class Checker:
         if run.releases != original.releases:
             raise _VerdictError("differing", "changed cells: other bytes were released")
         outcome.modes.append("changed cells")
+
+
+def _wrap_statement(statement, template):
+    sql, reference_sql = map(template.format, (statement.sql, statement.reference_sql))
+    return replace(statement, sql=sql, reference_sql=reference_sql)
+
+
+def _replace_literals(statement, random):
+    """Return `statement` with parameters for up to two of its literals, wherever they occur."""
+    literals = sorted(set(filter(None, _LITERAL_PATTERN.findall(statement.sql))))
+    chosen = random.sample(literals, min(len(literals), random.randint(1, 2)))
+    names = {text: f"literal_{index}" for index, text in enumerate(chosen)}
+    sql, reference_sql = (
+        _LITERAL_PATTERN.sub(lambda m: f"${names[m[0]]}" if m[0] in names else m[0], text)
+        for text in (statement.sql, statement.reference_sql)
+    )
+    parameters = statement.parameters | {name: _parse_literal(text) for text, name in names.items()}
+    return replace(statement, sql=sql, reference_sql=reference_sql, parameters=parameters)
+
+
+def _parse_literal(text):
+    if text.startswith("'"):
+        return text[1:-1].replace("''", "'")
+    return Decimal(text) if "." in text else int(text)
 
 
 def _use_one_spelling(statement):

@@ -76,6 +76,8 @@ class InProcessTarget:
             api.find_form_defect(FormRequest(request, parameters, tables, uncounted_members))
         api.run_checks(api.find_draft_checks(request).constants, parameters)
         plan = _create_plan(request)
+        if plan.checked_parameters:
+            api.check_parameter_values(request, parameters)
         with self._files:
             inputs, releases = self._release_fragments(
                 plan.fragments, parameters, bool(min_group_size)
@@ -203,19 +205,20 @@ class InProcessTarget:
                 Run(self._compute_result(_create_job(plan, origin_parameters, inputs, steps=steps)))
             ]
             request, parameters = self._create_request(statement)
-            candidates = tuple(ReuseCandidate(step, origin_parameters) for step in plan.steps)
+            # The later contract lists the owners in reverse order.
+            candidates = tuple(ReuseCandidate(s, origin_parameters, False) for s in plan.steps)
             if later := api.create_reuse_plan(ReuseRequest(request, parameters, candidates)):
                 inputs, _ = self._release_fragments(later.fragments, parameters)
                 stored = {
                     s.name: [steps[plan.steps[s.candidate_index].name]] for s in later.reused_steps
                 }
-                runs.append(
-                    Run(
-                        self._compute_result(
-                            _create_job(later, parameters, inputs, saved_steps=stored)
-                        )
-                    )
-                )
+                job = _create_job(later, parameters, inputs[::-1], saved_steps=stored)
+                try:
+                    runs.append(Run(self._compute_result(job)))
+                except RefusedError as error:
+                    if not _is_repeated_as_one_job(error):
+                        raise
+                    runs.append(Run(self.run_plain(statement)[0].table, is_mode_used=False))
         return runs
 
     def run_with_staged_reuse(self, origin, label, statement):

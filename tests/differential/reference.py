@@ -21,8 +21,10 @@ ORDER_COUNT = 8
 SUM_OVERFLOW_MESSAGE = "Overflow in HUGEINT addition"
 # These give the largest running sums of the one column that can reach 128 bits.
 _SORTED_ORDERS = {ORDER_COUNT: "decimal38", ORDER_COUNT + 1: "decimal38 DESC"}
-_LIMIT_PATTERN = re.compile(r"\b(LIMIT|EXISTS)\b", re.IGNORECASE)
-_SEMI_JOIN_PATTERN = re.compile(r"\bSEMI\b", re.IGNORECASE)
+# They return wrong rows; see `consentry.engine.database`. Every result is also compared with that
+# of the reference without any optimizer.
+_DEFECTIVE_OPTIMIZERS = ("statistics_propagation", "top_n_window_elimination")
+_SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI)\b", re.IGNORECASE)
 _INTERVAL_PATTERN = re.compile(r"(?:(-?\d+) months )?(?:(-?\d+) days )?(-?)(\d+)(:.*)")
 
 
@@ -56,10 +58,9 @@ class Reference:
     def run(self, statement, *, order=0, thread_count=1, is_optimized=True, disabled_optimizers=()):
         """Each `order` is another physical order of the rows. Raises `QUERY_ERRORS`."""
         self.use_order(order)
-        if _LIMIT_PATTERN.search(statement.reference_sql):
-            # It can remove a limit over an outer join. EXISTS is planned with a limit.
-            disabled_optimizers = (*disabled_optimizers, "statistics_propagation")
-        # A semi join can lose NULLs as an IEJoin, but not as a nested loop join. The default is 5.
+        needs_statistics = "bitstring_agg" in statement.reference_sql  # For its default range
+        disabled_optimizers = (*disabled_optimizers, *_DEFECTIVE_OPTIMIZERS[needs_statistics:])
+        # Such a join can be wrong as an IEJoin, but not as a nested loop join. The default is 5.
         loop_threshold = 2**62 if _SEMI_JOIN_PATTERN.search(statement.reference_sql) else 5
         self.connection.execute(
             f"SET threads = {thread_count}; SET enable_optimizer = {is_optimized}; "
@@ -74,20 +75,15 @@ class Reference:
         finally:
             self.connection.execute("SET enable_optimizer = true; SET disabled_optimizers = ''")
 
-    def can_fail(self, statement):
-        """Return whether DuckDB fails with another of its plans, which evaluates other rows."""
-        try:
-            self.run(statement, is_optimized=False)
-        except QUERY_ERRORS:
-            return True
-        if statement.sql != statement.reference_sql and self.has_data_error(
-            replace(statement, reference_sql=statement.sql)
-        ):
-            return True  # An ASOF join evaluates its keys for all rows, unlike its replacement
+    def can_fail(self, statement, error):
+        """Return whether another of DuckDB's plans, which evaluates other rows, has `error`."""
         names = self.connection.execute("FROM duckdb_optimizers()").fetchall()
-        # Either of these may skip a row that is read from an escrow's Arrow input.
-        names.append(("statistics_propagation", "join_filter_pushdown"))
-        return any(self.has_data_error(statement, disabled_optimizers=name) for name in names)
+        plans = [(statement, {"is_optimized": False})]
+        if statement.sql != statement.reference_sql:
+            # An ASOF join evaluates its keys for all rows, unlike its replacement.
+            plans.append((replace(statement, reference_sql=statement.sql), {}))
+        plans += ((statement, {"disabled_optimizers": name}) for name in names)
+        return any(self.has_data_error(item, error, **settings) for item, settings in plans)
 
     def can_overflow_sum(self, statement):
         """Return whether a running sum exceeds 128 bits for some order of the rows."""
@@ -99,11 +95,13 @@ class Reference:
                     return True
         return False
 
-    def has_data_error(self, statement, **settings):
+    def has_data_error(self, statement, expected=None, **settings):
+        """With `expected`, the error must be of its kind, such as a Conversion Error."""
         try:
             self.run(statement, **settings)
         except QUERY_ERRORS as error:
-            return is_value_error(error)
+            kinds = {str(item).partition(":")[0] for item in (error, expected or error)}
+            return is_value_error(error) and len(kinds) == 1
         return False
 
     def use_order(self, order):

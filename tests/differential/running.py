@@ -144,7 +144,7 @@ class AllianceTarget:
     def run_with_reuse(self, origin, label, statement, **fields):
         fields["purpose"] = f"case_{uuid.uuid4().hex}"  # No other case reuses this one's step
         _, origin_table = self._run_contract(origin, reuse={"save": [label]}, **fields)
-        run, table = self._run_contract(statement, **fields)
+        run, table = self._run_contract(statement, owners=OWNERS[::-1], **fields)
         return [
             Run(origin_table),
             Run(table, is_mode_used=bool(run.get_status().reused_intermediates)),

@@ -40,7 +40,11 @@ class StubTarget:
         with closing(Reference(self._parts)) as reference:
             return [Run(reference.run(Statement(self._sql, self._sql, {})))]
 
-    run_partitioned = run_with_local_joins = run_with_reuse = run_with_staged_reuse = run_plain
+    def run_with_reuse(self, origin, label, statement):
+        return []
+
+    run_partitioned = run_with_local_joins = run_plain
+    run_with_staged_reuse = run_with_reuse
 
 
 @pytest.mark.parametrize(
@@ -81,6 +85,20 @@ def test_verdict_of_a_mismatch(tmp_path, sql, target_sql, expected_verdict):
         assert checker.check_case(Case(SEED, Statement(sql, sql, {}))).verdict == expected_verdict
 
 
+@pytest.mark.parametrize(
+    ("message", "expected_verdict"),
+    [
+        ("Conversion Error", "undefined"),
+        ("Out of Range Error", "differing"),
+        ("Binder Error", "differing"),
+    ],
+)
+def test_failure_is_accepted_only_if_a_plan_has_its_kind(tmp_path, message, expected_verdict):
+    sql = "SELECT id FROM (SELECT id, name::INTEGER FROM alliance.facts_0)"
+    with closing(Checker(StubTarget(None, message), {}, tmp_path)) as checker:
+        assert checker.check_case(Case(0, Statement(sql, sql, {}))).verdict == expected_verdict
+
+
 def test_unordered_rows_are_matched_by_all_digits():
     table = pyarrow.table({"x": [16777216.0, 16777216.25]})
     assert find_difference(table, table.take([1, 0]), is_ordered=False) is None
@@ -113,7 +131,7 @@ TRY_SQL = f"SELECT id FROM alliance.facts_0 WHERE TRY((id + {2**63 - 6}) % 7 < 8
 @pytest.mark.parametrize(
     ("sql", "target_sql", "expected_verdict"),
     [
-        pytest.param(MONTH_SQL, "SELECT NULL::BIGINT AS month", "undefined", id="unfolded_type"),
+        pytest.param(MONTH_SQL, "SELECT NULL::BIGINT AS month", "differing", id="unfolded_type"),
         pytest.param(MONTH_SQL, "SELECT NULL::INTEGER AS month", "differing", id="other_type"),
         pytest.param(MONTH_SQL, "SELECT 1::BIGINT AS month", "differing", id="other_value"),
         pytest.param(TRY_SQL, "SELECT range AS id FROM range(5)", "differing", id="lost_row"),

@@ -2,7 +2,6 @@
 
 import multiprocessing
 import tempfile
-import time
 import traceback
 from contextlib import suppress
 from pathlib import Path
@@ -14,17 +13,15 @@ from tests.differential.queries import Statement
 from tests.differential.reducer import reduce_case
 from tests.differential.running import AllianceTarget
 
-_CASE_TIMEOUT_SECONDS = 90
-_RUN_COUNT_MAX = 20  # Of a case's query, in all modes and row orders
-_REDUCTION_TIMEOUT_SECONDS = 180
-_SLOW_REFERENCE = "slow reference"  # A worker's request for the following timeout
-_SLOW_REFERENCE_TIMEOUT_SECONDS = 600
+_MODE_TIMEOUT_SECONDS = 90  # For the product's runs in one mode
+_REFERENCE_TIMEOUT_SECONDS = 180  # Between two modes, and for a reduction
 
 
 class Worker:
     def __init__(self, calls, directory, alliance_directory, is_reducing, is_scaled=False):
         self._arguments = (calls, directory, alliance_directory, is_reducing, is_scaled)
         self._is_reducing = is_reducing
+        self._is_target_running = False
         self._process = None
 
     def close(self):
@@ -43,29 +40,27 @@ class Worker:
             )
             self._process.start()
             child_connection.close()
-        started_at = time.monotonic()
         self._connection.send(seed)
-        if (case := self._receive()) is None:
-            return Outcome(
-                Case(seed, Statement("", "", {})),
-                "undefined",
-                "the reference crashed or did not end",
-            )
-        # Creating the case ran its query once, in the reference.
-        reference_seconds = time.monotonic() - started_at
-        timeout_seconds = _CASE_TIMEOUT_SECONDS + _RUN_COUNT_MAX * reference_seconds
-        if (outcome := self._receive(timeout_seconds)) is None:
-            return Outcome(case, "differing", "a crash, or no end")
+        outcome, case = None, self._receive()
+        if case is None or (outcome := self._receive()) is None:
+            case = case or Case(seed, Statement("", "", {}))
+            if self._is_target_running:
+                return Outcome(case, "differing", "a crash, or no end")
+            return Outcome(case, "unfinished", "the reference crashed or did not end")
         if self._is_reducing and outcome.verdict == "differing":
-            return self._receive(_REDUCTION_TIMEOUT_SECONDS) or outcome
+            return self._receive() or outcome
         return outcome
 
-    def _receive(self, timeout_seconds=_CASE_TIMEOUT_SECONDS):
+    def _receive(self):
+        """Return None after a crash or a timeout. The reference never extends the product's."""
+        self._is_target_running = False
         with suppress(EOFError):
-            while self._connection.poll(timeout_seconds):
-                if (message := self._connection.recv()) != _SLOW_REFERENCE:
+            while self._connection.poll(
+                _MODE_TIMEOUT_SECONDS if self._is_target_running else _REFERENCE_TIMEOUT_SECONDS
+            ):
+                if not isinstance(message := self._connection.recv(), bool):
                     return message
-                timeout_seconds = max(timeout_seconds, _SLOW_REFERENCE_TIMEOUT_SECONDS)
+                self._is_target_running = message
             self._process.kill()
         self._process.join()
         assert self._process.exitcode < 0, "a worker raised an exception"
@@ -81,7 +76,7 @@ def _serve(connection, calls, directory, alliance_directory, is_reducing, is_sca
     else:
         target = AllianceTarget(LocalAlliance(alliance_directory), directory, is_scaled=is_scaled)
     checker = Checker(target, calls, directory)
-    checker.on_slow_reference = lambda: connection.send(_SLOW_REFERENCE)
+    checker.on_target_change = connection.send
     while True:
         request = connection.recv()
         case = request if isinstance(request, Case) else checker.create_case(request)
