@@ -6,5 +6,5 @@
 - **Fix:** Workers disable that rewrite.
 - **Cost:** As measured in `../differential-testing.md`: 0.66 s instead of 0.18 s for the first row of each of 100,000 groups, and
   2.43 s instead of 0.41 s for a NEAREST join.
-- **Test:** `tests/integration/engine/test_duckdb_defects.py::test_first_row_of_a_group_keeps_the_sign_of_zero`
+- **Test:** `tests/integration/engine/test_duckdb_defects.py::test_nearest_join_keeps_the_sign_of_zero`
 - **Failed attempts:** None.

@@ -27,6 +27,7 @@ from consentry.escrow.step_access import StepAccess
 from consentry.escrow.step_deletions import StepDeletions
 from consentry.escrow.step_pieces import StepPieces
 from consentry.escrow.stripes import OwnerEstimate
+from consentry.ledger.messages import MESSAGE_BYTES_MAX
 from consentry.model.description import is_data_failure
 from consentry.model.errors import ConflictError, RefusedError, UnavailableError
 from consentry.model.flows import Flows
@@ -257,8 +258,11 @@ class Jobs:
         records = [
             *result.create_records(),
             self._contracts.create_record(entry),
-            *self._saved_steps.create_records(entry, snapshots, reuse, plan, pieces),
         ]
+        # A step without room in this write is not saved. The next sweep deletes its pieces.
+        for record in self._saved_steps.create_records(entry, snapshots, reuse, plan, pieces):
+            if sum(len(item.value) for item in (*records, record)) <= MESSAGE_BYTES_MAX:
+                records.append(record)
         reference = ResultReference(
             resources.member,
             output.result.blob_id,

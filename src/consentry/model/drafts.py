@@ -21,6 +21,7 @@ from consentry.model.durations import parse_duration
 from consentry.model.errors import InvalidContractError
 from consentry.model.parameters import (
     add_type_tags,
+    are_canonical,
     create_parameters,
     get_python_value,
     resolve_type_tags,
@@ -264,7 +265,7 @@ def _validate_computation(contract: Contract) -> None:
         raise InvalidContractError(
             f"the statements or parameters exceed the limit of {DOCUMENT_BYTES_MAX // 1024} KB"
         )
-    if create_parameters({item.name: get_python_value(item) for item in parameters}) != parameters:
+    if not are_canonical(parameters):
         raise InvalidContractError("parameters: not sorted, unique and in canonical form")
     if computation.parameter_types != tuple((item.name, item.type) for item in parameters):
         raise InvalidContractError("parameters: do not match computation.parameter_types")

@@ -74,6 +74,18 @@ def create_parameters(values: Mapping[str, Any]) -> tuple[Parameter, ...]:
     return tuple(parameters.values())
 
 
+def are_canonical(parameters: tuple[Parameter, ...]) -> bool:
+    """Return whether `create_parameters` gives `parameters`, in this release or an earlier one."""
+    expected = create_parameters({item.name: get_python_value(item) for item in parameters})
+    return parameters in (expected, tuple(map(_add_integer_digit, expected)))
+
+
+def _add_integer_digit(parameter: Parameter) -> Parameter:
+    """In the stored contracts of releases up to 0.4.0, 0.25 is a DECIMAL(3,2)."""
+    type_name = re.sub(r"\((\d+),\1\)", lambda m: f"({int(m[1]) + 1},{m[1]})", parameter.type)
+    return msgspec.structs.replace(parameter, type=type_name)
+
+
 def get_python_value(parameter: Parameter) -> Any:
     """Return the value to bind for `parameter`."""
     type_name = parameter.type.removesuffix("[]").partition("(")[0]
@@ -208,7 +220,8 @@ def _get_sql_type(items: list[Any]) -> str:
 
 def _get_decimal_type(items: list[Decimal]) -> str:
     scale = max(0, *(-int(item.as_tuple().exponent) for item in items))
-    width = scale + max(1, *(item.adjusted() + 1 for item in items))
+    # DuckDB counts the zero before the point in 0.05, but not in 0.25.
+    width = scale + max(item.adjusted() + 1 if item.adjusted() >= -1 else 1 for item in items)
     if width > _DECIMAL_WIDTH_MAX:
         raise InvalidContractError(
             f"a decimal of {width} digits exceeds the limit of {_DECIMAL_WIDTH_MAX}"

@@ -167,6 +167,8 @@ class Query(Struct, frozen=True, omit_defaults=True):
     group_checks: tuple[str, ...] = ()
     # `sql` is the author's text, with a correlated subquery or grouping sets: see `EAGER_REWRITES`.
     has_eager_rewrite: bool = False
+    # DuckDB needs distinct counts to order such joins, so the job copies its inputs into tables.
+    has_join_cycle: bool = False
 
 
 class ColumnUsage(Struct, frozen=True):

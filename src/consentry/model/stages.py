@@ -82,6 +82,7 @@ class Stage(Struct, frozen=True, omit_defaults=True):
     estimated_bytes: int = 0  # Of the whole output
     # Each task first saves its piece of these, which `sql` and later steps then read by name.
     steps: tuple[Step, ...] = ()
+    has_join_cycle: bool = False  # As in `Query`
 
     @property
     def is_single(self) -> bool:

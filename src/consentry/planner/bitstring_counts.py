@@ -4,14 +4,19 @@ A fragment has no statistics, and the positions of the bits would depend on rows
 """
 
 from consentry.planner.database import Json, SqlError
-from consentry.planner.syntax import format_expression, iter_nodes, parse_expression
+from consentry.planner.syntax import (
+    format_expression,
+    iter_nodes,
+    list_named_items,
+    parse_expression,
+)
 from consentry.planner.validation import get_position
 
 
 def rewrite_bitstring_counts(root: Json) -> None:
     """Replace `bit_count(bitstring_agg(x))` by a distinct count, and refuse other such calls."""
     for node in list(iter_nodes(root)):
-        for item in node.get("select_list", ()):
+        for item in list_named_items(node):
             if not item["alias"] and any(map(_is_unbounded_call, iter_nodes(item))):
                 item["alias"] = format_expression(item)
         arguments = [argument["expression"] for argument in node.get("arguments", ())]

@@ -33,6 +33,7 @@ from consentry.planner.relations import (
 # With the tables of a comma join read through subqueries, DuckDB 2.0.1 keeps needless cross
 # products for about 1 in 100 chains of six tables, and 1 in 4 of twelve.
 _CROSS_PRODUCT_COUNT_MAX = 3
+_FACT_ROWS_PER_ROW_MIN = 4
 
 RowCounter = Callable[[Relation], float]
 
@@ -41,6 +42,15 @@ def has_many_cross_products(root: Relation) -> bool:
     joins = (item for item in list_relations([root]) if isinstance(item, Join))
     count = sum(join.kind == "INNER" and not join.conditions for join in joins)
     return count > _CROSS_PRODUCT_COUNT_MAX
+
+
+def has_join_cycle(root: Relation) -> bool:
+    """Return whether the equalities of inner joins connect two tables along several paths."""
+    if sum(isinstance(item, Join) and item.kind == "INNER" for item in list_relations([root])) < 2:
+        return False
+    rewriter = _JoinRewriter(root, lambda _: 1)
+    rewriter.rewrite(root)
+    return rewriter.has_cycle
 
 
 def order_joins(root: Relation, estimate_rows: RowCounter = lambda _: 1) -> Relation:
@@ -54,8 +64,32 @@ class _Subtree:
     row_count: float
 
 
+@dataclass(frozen=True)
+class _Cycle:
+    """A table that the statement joins, by several keys, to tables that are already connected.
+
+    One of those keys may have few values, as in `payer.country = payee.country`.
+    """
+
+    table: _Subtree
+    classes: list[tuple[Expression, ...]]  # Of equal expressions, one for each key
+    fact_table: _Subtree | None  # One of the others that is much larger, so that its key suffices
+
+    def is_joined_partly(self, own: _Subtree, other: _Subtree) -> bool:
+        """Return whether joining `own`, which may have the table, would use only some keys."""
+        if not self.table.positions.keys() <= own.positions.keys():
+            return False
+        columns = (own.positions | other.positions).keys() - self.table.positions.keys()
+        if self.fact_table and self.fact_table.positions.keys() <= columns:
+            return False
+        return any(_find_member(members, other) for members in self.classes) and not all(
+            any(get_column_indexes(item) <= columns for item in members) for members in self.classes
+        )
+
+
 class _JoinRewriter:
     def __init__(self, root: Relation, estimate_rows: RowCounter) -> None:
+        self.has_cycle = False
         self._estimate_rows = estimate_rows
         self._consumer_counts = Counter(c for item in list_relations([root]) for c in item.inputs)
         self._shared: dict[Relation, Relation] = {}
@@ -124,6 +158,7 @@ class _JoinRewriter:
             relation = self.rewrite(leaf, graph.take_predicates(positions))
             subtrees.append(_Subtree(relation, positions, self._estimate_rows(relation)))
         tree = graph.join_subtrees(subtrees)
+        self.has_cycle |= bool(graph.cycles)
         remaining = [renumber_columns(p, tree.positions.__getitem__) for p in graph.predicates]
         result = _create_filter(tree.relation, remaining)
         return Project((result,), tuple(result.columns[tree.positions[i]] for i in outputs))
@@ -150,6 +185,7 @@ class _JoinGraph:
     def __init__(self) -> None:
         self.leaves: list[tuple[Relation, list[int]]] = []
         self.predicates: list[Expression] = []  # Those that no relation evaluates yet
+        self.cycles: list[_Cycle] = []
         self._column_count = 0
 
     def add_leaf(self, relation: Relation) -> list[int]:
@@ -177,16 +213,23 @@ class _JoinGraph:
             members: min((s.row_count for s in subtrees if _find_member(members, s)), default=1)
             for members in classes
         }
-        estimates: dict[tuple[_Subtree, _Subtree], tuple[bool, float]] = {}
+        self.cycles = _find_cycles(subtrees, classes)
+        estimates: dict[tuple[_Subtree, _Subtree], tuple[bool, bool, float]] = {}
         while len(subtrees) > 1:
             pairs = list(combinations(subtrees, 2))
             for pair in pairs:
                 if pair not in estimates:
-                    estimates[pair] = self._estimate_join(*pair, value_counts)
+                    is_cross_product, row_count = self._estimate_join(*pair, value_counts)
+                    is_partial = any(
+                        cycle.is_joined_partly(*sides)
+                        for cycle in self.cycles
+                        for sides in (pair, pair[::-1])
+                    )
+                    estimates[pair] = is_cross_product, is_partial, row_count
             pair = min(pairs, key=estimates.__getitem__)
             left, right = sorted(pair, key=lambda subtree: -subtree.row_count)
             subtrees = [subtree for subtree in subtrees if subtree not in pair]
-            subtrees.append(self._join_pair(left, right, classes, estimates[pair][1]))
+            subtrees.append(self._join_pair(left, right, classes, estimates[pair][-1]))
         return subtrees[0]
 
     def _estimate_join(
@@ -229,6 +272,27 @@ class _JoinGraph:
         return _Subtree(
             Join((left.relation, right.relation), "INNER", conditions), positions, row_count
         )
+
+
+def _find_cycles(
+    tables: Sequence[_Subtree], classes: Sequence[tuple[Expression, ...]]
+) -> list[_Cycle]:
+    """`tables` are in the order of the statement."""
+    keys = {table: {c for c in classes if _find_member(c, table)} for table in tables}
+    components: list[list[_Subtree]] = []
+    cycles = []
+    for table in tables:
+        connected = [items for items in components if any(keys[table] & keys[t] for t in items)]
+        for component in connected:
+            partners = [other for other in component if keys[table] & keys[other]]
+            shared = keys[table] & set().union(*map(keys.__getitem__, partners))
+            if not any(shared <= keys[other] for other in partners):  # Else one composite key
+                largest = max(partners, key=lambda other: other.row_count)
+                is_fact_table = largest.row_count >= _FACT_ROWS_PER_ROW_MIN * table.row_count
+                cycles.append(_Cycle(table, list(shared), largest if is_fact_table else None))
+        components = [items for items in components if items not in connected]
+        components.append([*(other for items in connected for other in items), table])
+    return cycles
 
 
 def _is_part_of_graph(relation: Relation) -> bool:

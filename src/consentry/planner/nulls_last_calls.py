@@ -6,7 +6,13 @@ DuckDB 2.0.1 forgets that a key is NULL when it combines the states of two threa
 from copy import deepcopy
 
 from consentry.planner.database import Json
-from consentry.planner.syntax import contains_class, format_expression, iter_nodes, parse_expression
+from consentry.planner.syntax import (
+    contains_class,
+    format_expression,
+    iter_nodes,
+    list_named_items,
+    parse_expression,
+)
 
 # The key is never NULL, and that of a NULL value loses against every other.
 _REPLACEMENTS = {
@@ -17,7 +23,7 @@ _REPLACEMENTS = {
 
 def rewrite_nulls_last_calls(root: Json) -> None:
     for node in iter_nodes(root):  # It descends into each call after its replacement
-        for item in node.get("select_list", ()):
+        for item in list_named_items(node):
             has_call = not item["alias"] and any(map(_find_operands, iter_nodes(item)))
             if has_call and not contains_class(item, "STAR"):
                 item["alias"] = format_expression(item)

@@ -197,7 +197,7 @@ def list_sample_texts(type_name: str) -> tuple[str, str]:
         return "2000-01-01", "2001-02-03"
     if type_name == "VARCHAR":
         return TEXT_SAMPLES[:2]
-    return ("0", "1") if type_name.startswith("DECIMAL") else ("1", "0")
+    return ("0", "0.5") if type_name.startswith("DECIMAL") else ("1", "0")
 
 
 def _replace_expression(replacement: Json, node: Json) -> Json:

@@ -39,7 +39,7 @@ from consentry.planner.group_checks import (
 from consentry.planner.group_filters import filter_small_groups
 from consentry.planner.group_sizes import append_size, measure_groups
 from consentry.planner.inference.reductions import reduce_fragments
-from consentry.planner.join_order import has_many_cross_products
+from consentry.planner.join_order import has_join_cycle, has_many_cross_products
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
 from consentry.planner.relation_sql import (
@@ -234,6 +234,7 @@ class Planner:
             columns,
             group_checks=tuple(checks),
             has_eager_rewrite=has_eager_rewrite,
+            has_join_cycle=has_join_cycle(draft.root),
         )
         if draft.size is None:
             return query

@@ -21,6 +21,7 @@ from consentry.planner.syntax import (
     get_cte_names,
     iter_conjuncts,
     iter_nodes,
+    list_named_items,
     parse_expression,
     parse_query,
     parse_table_reference,
@@ -196,7 +197,7 @@ def _find_renamable_ids(root: Json, reads: list[tuple[Json, TableKey]]) -> set[i
 def _pin_column_names(root: Json, qualified_column_ids: set[int]) -> None:
     """Alias each select item whose default name, its own text, a later rewrite would change."""
     for node in iter_nodes(root):
-        for item in node.get("select_list", ()):
+        for item in list_named_items(node):
             if item["alias"] or item["class"] == "COLUMN_REF":
                 continue
             parts = list(iter_nodes(item, lambda part: "cte_map" in part))

@@ -91,6 +91,13 @@ def _count_inner_modifiers(node: Json) -> int:
     return count if count and types[count - 1] != "DISTINCT_MODIFIER" else 0
 
 
+def list_named_items(node: Json) -> list[Json]:
+    """Return the expressions whose alias, or else whose text, names output columns of `node`."""
+    aggregates = node.get("aggregates", [])  # Of a PIVOT
+    items: list[Json] = aggregates if len(aggregates) > 1 else node.get("select_list", [])
+    return items
+
+
 def iter_conjuncts(expression: Json | None) -> Iterator[Json]:
     if expression is None:
         return

@@ -146,9 +146,23 @@ def _find_problem(node: Json) -> str | None:
             "lag and lead cannot have both an ORDER BY argument and IGNORE NULLS; "
             "put the sort keys in the OVER clause"
         )
+    if any(key["class"] == "PARAMETER" for key in _list_query_keys(node)):
+        # DuckDB refuses it too, but not under the cast that gives it its type.
+        return (
+            "a parameter cannot be a key of ORDER BY, GROUP BY or DISTINCT ON, because it is a "
+            "constant and names no column; choose the column with CASE"
+        )
     if node_class == "STAR" and contains_class(node.get("expr"), "PARAMETER"):
         return "a parameter cannot select columns, because flows do not depend on parameter values"
     return None
+
+
+def _list_query_keys(query: Json) -> list[Json]:
+    keys = list(query.get("group_expressions", ()))
+    for modifier in query.get("modifiers", ()):
+        keys += modifier.get("distinct_on_targets", ())
+        keys += (order["expression"] for order in modifier.get("orders", ()))
+    return keys
 
 
 def _is_volatile(name: str, argument_count: int) -> bool:

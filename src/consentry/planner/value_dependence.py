@@ -24,8 +24,9 @@ from consentry.planner.plan_format import NO_INDEX
 from consentry.planner.statements import Statement
 from consentry.planner.syntax import iter_nodes
 
-# A date part, a JSON path with a wildcard, the last step of such a path, and a format with a zone
-_TEXT_PROBES = ("year", "$[*]", "*", "%z")
+# A date part, a JSON path with a wildcard, the last step of such a path, a format with a zone, and
+# the text that an optional filter turns into NULL
+_TEXT_PROBES = ("year", "$[*]", "*", "%z", "")
 _PLACEHOLDER_PREFIX = f"${RESERVED_PREFIX}_value_"
 _PLACEHOLDER = re.compile(rf"{re.escape(_PLACEHOLDER_PREFIX)}(\d+)")
 

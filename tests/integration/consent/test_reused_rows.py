@@ -52,6 +52,15 @@ def test_retained_rows_without_a_join_key_are_not_evaluated(analyst):
     assert fetch_column(analyst, sql) == [4711]
 
 
+def test_run_is_delivered_if_the_records_of_its_steps_exceed_one_ledger_write(analyst):
+    labels = [f"step_{index}" for index in range(24)]
+    ctes = ", ".join(f"{label} AS (FROM bank_01.payments WHERE id IN $ids)" for label in labels)
+    sql = f"WITH {ctes} SELECT count(*) FROM (FROM {' UNION ALL FROM '.join(labels)})"
+    parameters = {"ids": [1, *range(10**11, 10**11 + 15_000)]}
+    fields = {"purpose": "fraud_many_steps", "parameters": parameters, "reuse": {"save": labels}}
+    assert fetch_column(analyst, sql, **fields) == [24]
+
+
 def test_run_is_recomputed_if_it_fails_on_the_rows_of_a_saved_step(analyst):
     saving_sql = "WITH recent AS (FROM alliance.payments) SELECT count(*) FROM recent"
     fields = {"purpose": "fraud_reuse"}

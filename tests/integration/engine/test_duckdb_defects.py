@@ -65,10 +65,10 @@ def test_distinct_aggregate_applies_the_collation(call):
     assert compute_column(sql) == [2]
 
 
-def test_first_row_of_a_group_keeps_the_sign_of_zero():
+def test_nearest_join_keeps_the_sign_of_zero():
     sql = (
-        "SELECT x FROM (SELECT range AS id, -(range * 0e0) AS x FROM range(4)) "
-        "QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id) <= 2"
+        "SELECT x, b.id FROM range(2) a(id) LEFT JOIN (SELECT range AS id, -(range * 0e0) AS x "
+        "FROM range(4)) b EXACT NEAREST 2 BY DISTANCE abs(a.id - b.id)"
     )
     assert [math.copysign(1, value) for value in compute_column(sql)] == [-1] * 4
 

@@ -5,8 +5,10 @@ from decimal import Decimal
 
 import pytest
 
+from consentry.model import parameters
 from consentry.model.errors import InvalidContractError
 from consentry.model.parameters import create_parameters
+from consentry.model.plan import Parameter
 from consentry.planner import api
 from tests.unit.planner.stage_execution import plan_stages
 from tests.unit.planner.test_constants import check_draft
@@ -111,6 +113,38 @@ def test_ordinary_arguments_keep_the_narrow_plan(alliance, condition):
     assert "dst > 1" in plan.fragments[0].row_filter
     assert alliance.assert_matches_pooled(plan, sql, VALUES) > 0
     check_values(alliance, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT id {PAYMENTS} ORDER BY $text DESC LIMIT 3",
+        f"SELECT id, src {PAYMENTS} UNION SELECT 1, 2 ORDER BY $n",
+        f"SELECT count(*) {PAYMENTS} GROUP BY ROLLUP ($text)",
+        f"SELECT DISTINCT ON ($text) kind {PAYMENTS}",
+    ],
+)
+def test_parameter_is_not_a_constant_sort_or_group_key(alliance, sql):
+    with pytest.raises(InvalidContractError, match="a parameter cannot be a key"):
+        alliance.plan(sql, VALUES)
+
+
+def test_parameter_keeps_the_column_names_of_a_pivot(alliance):
+    sql = f"PIVOT (SELECT kind, src, id {PAYMENTS}) ON kind IN ('card') USING sum(id * $n), count()"
+    assert alliance.assert_matches_pooled(alliance.plan(sql, VALUES), sql, VALUES) > 0
+
+
+@pytest.mark.parametrize("texts", [["0.25"], ["0.05"], ["0.0"], ["0"], ["0.25", "10"], ["-0.5"]])
+def test_decimal_has_the_type_that_duckdb_gives_it(alliance, texts):
+    values = {"first": Decimal(texts[0]), "all": list(map(Decimal, texts))}
+    sql = f"SELECT amount * $first, $all {PAYMENTS}"
+    alliance.assert_matches_pooled(alliance.plan(sql, values), sql, values)
+
+
+def test_stored_decimal_with_an_integer_digit_stays_valid():
+    for width in (2, 3, 4):
+        parameter = Parameter("rate", f"DECIMAL({width},2)", '"0.25"')
+        assert parameters.are_canonical((parameter,)) == (width < 4)
 
 
 def test_options_of_a_pattern_can_be_a_parameter(alliance):

@@ -75,7 +75,7 @@ def test_filter_on_a_scalar_subquery_does_not_hide_its_second_row(alliance):
 
 @pytest.mark.parametrize(
     "condition",
-    ["a.flags + b.flags <> []", "a.code::UNION(n INTEGER) = b.code::UNION(n INTEGER)"],
+    ["a.flags + b.flags <> []", "a.code::UNION(n INT)::VARCHAR = b.code::UNION(n INT)::VARCHAR"],
 )
 def test_null_operand_is_kept_unless_its_operation_is_strict(condition):
     rows = "FROM (VALUES (1, ['x'], 7), (1, NULL, NULL)) v(id, flags, code)"
@@ -115,6 +115,20 @@ def test_stage_plan_with_a_huge_estimate_can_be_encoded(alliance):
     stage_plan = plan_stages(alliance.create_request(sql), alliance.plan(sql), lambda _: 1 << 34)
     assert stage_plan.stages
     assert encode(stage_plan)
+
+
+def test_no_task_reads_all_buckets_of_a_divided_fragment(alliance):
+    """That would take a file for every owner and bucket."""
+    sql = (
+        f"SELECT count(*), (SELECT max(n) FROM (SELECT rank() OVER (ORDER BY src) n {PAYMENTS})) "
+        f"{PAYMENTS} JOIN alliance.accounts ON src = account"
+    )
+    stage_plan = run_stages(alliance, alliance.create_request(sql))
+    alliance.assert_staged_matches_pooled(stage_plan.final, sql)
+    inputs = [item for stage in stage_plan.stages for item in stage.inputs]
+    names = {item.source_name for item in inputs if item.distribution == "broadcast"}
+    assert stage_plan.final.fragments == ()
+    assert names.isdisjoint(layout.fragment_name for layout in stage_plan.layouts)
 
 
 def test_limit_can_end_a_recursion(alliance):

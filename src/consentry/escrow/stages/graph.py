@@ -32,6 +32,21 @@ def format_task_key(name: str, bucket: int) -> str:
     return f"{name}/{bucket}"
 
 
+def omit_repeated_ids(inputs: Sequence[Sequence[TaskOutput]]) -> tuple[tuple[TaskOutput, ...], ...]:
+    """Keep each item of `execution_ids` in one output only. Their union and conflicts remain.
+
+    After an exchange, every output has the id of every earlier task.
+    """
+    listed: dict[str, str] = {}
+
+    def omit_listed(output: TaskOutput) -> TaskOutput:
+        added = {key: item for key, item in output.execution_ids.items() if listed.get(key) != item}
+        listed.update(added)
+        return replace(output, execution_ids=added)
+
+    return tuple(tuple(map(omit_listed, outputs)) for outputs in inputs)
+
+
 class TaskGraph:
     def __init__(self, scheme: Scheme, home: Location, workers: Sequence[Location]) -> None:
         """`home` holds the staged rows, and runs each single task and the final job."""
@@ -199,7 +214,7 @@ class TaskGraph:
         for location, buckets in ready.items():
             for group in group_buckets(buckets, byte_counts, bytes_max, scheme.bucket_count):
                 outputs = tuple(self._select_outputs(item, group) for item in stage.inputs)
-                yield location, Task(stage.name, tuple(group), outputs)
+                yield location, Task(stage.name, tuple(group), omit_repeated_ids(outputs))
 
     def _sum_bucket_bytes(self, stage: Stage) -> Counter[int]:
         piece_bytes: Counter[int] = Counter()

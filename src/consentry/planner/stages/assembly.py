@@ -19,6 +19,7 @@ from consentry.planner.expressions import (
     get_column_indexes,
     has_exact_equality,
 )
+from consentry.planner.join_order import has_join_cycle
 from consentry.planner.lineage import Demand
 from consentry.planner.relation_sql import format_relation
 from consentry.planner.relations import (
@@ -160,6 +161,7 @@ class Assembler:
             all(_is_deterministic(item, demands[item]) for item in list_relations([root])),
             min(round(output.byte_count), _ESTIMATED_BYTES_MAX),
             steps,
+            has_join_cycle(root),
         )
         # Each share of a divided input would save all rows of a step that does not read it.
         saved = (item for item in list_relations([output.relation]) if isinstance(item, Saved))

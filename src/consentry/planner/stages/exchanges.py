@@ -1,6 +1,6 @@
 """Relations with their distribution over tasks, and the exchanges that change it at a cost."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from consentry.model.plan import Column
@@ -66,6 +66,8 @@ class Exchanges:
 
     bucket_count: int
     choices: Mapping[Source, HashKeys]
+    # Fragments that are read by bucket. Whole, each would be a file for every owner and bucket.
+    divided_names: Collection[str] = ()
     cost: float = 0
     outputs: list[Output] = field(default_factory=list)  # Each after those that it reads
     proposals: dict[tuple[Source, HashKeys], None] = field(default_factory=dict)
@@ -125,7 +127,11 @@ class Exchanges:
         leaf = chain.pop()
         if isinstance(leaf, Values):
             return placed
-        if not isinstance(leaf, Read) or leaf.byte_count > 2 * placed.byte_count:
+        if (
+            not isinstance(leaf, Read)
+            or leaf.name in self.divided_names
+            or leaf.byte_count > 2 * placed.byte_count
+        ):
             return read_output(self.write_output(placed, None), is_broadcast=True)
         relation: Relation = replace(leaf, is_broadcast=True)  # A stage would only copy the rows
         for operator in reversed(chain):

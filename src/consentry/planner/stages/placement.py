@@ -1,7 +1,7 @@
 """Distributes each operator of a plan, and searches for the hashes that need the least exchange."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from consentry.model.plan import STAGED_ROW_ID
@@ -113,10 +113,14 @@ class PlacementSearch:
                     proposals |= candidate.exchanges.proposals
                     if candidate.exchanges.cost < best.exchanges.cost:
                         best, has_improved = candidate, True
-        return best
+        leaves = list_relations(output.relation for output in best.exchanges.outputs)
+        names = {leaf.name for leaf in leaves if isinstance(leaf, Read) and not leaf.is_broadcast}
+        return self._place(best.exchanges.choices, names & self.fragments.keys())
 
-    def _place(self, choices: Mapping[Source, HashKeys]) -> Placement:
-        exchanges = Exchanges(self._bucket_count, choices)
+    def _place(
+        self, choices: Mapping[Source, HashKeys], divided_names: Collection[str] = ()
+    ) -> Placement:
+        exchanges = Exchanges(self._bucket_count, choices, divided_names)
         for source, hash_keys in choices.items():
             if isinstance(source, str):
                 cost = _OWNER_HASH_COST + _NULL_BUCKET_COST * (not hash_keys.spreads_nulls)

@@ -35,7 +35,7 @@ from consentry.planner.expressions import (
 )
 from consentry.planner.group_checks import CHECK_COLUMN_NAMES
 from consentry.planner.group_sizes import append_size
-from consentry.planner.join_order import order_joins
+from consentry.planner.join_order import has_join_cycle, order_joins
 from consentry.planner.planning import Draft, Planner, match_steps
 from consentry.planner.predicates import is_hashable, is_key_equality
 from consentry.planner.relations import (
@@ -265,7 +265,12 @@ def _format_query(draft: Draft, relations: Iterator[Relation], measures_groups: 
     else:
         relation = next(relations)
     names = [column.name for column in columns]
-    query = Query(draft.query.name, format_statement(relation, names), columns)
+    query = Query(
+        draft.query.name,
+        format_statement(relation, names),
+        columns,
+        has_join_cycle=has_join_cycle(relation),
+    )
     if not measures_groups:
         return query
     checks = tuple(format_statement(next(relations), CHECK_COLUMN_NAMES) for _ in draft.checks)
