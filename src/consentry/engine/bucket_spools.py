@@ -11,6 +11,7 @@ from consentry.engine.messages import BucketSegment, SegmentFile, group_by_bucke
 from consentry.engine.scanners import Scanners
 from consentry.engine.transfer import Transfer
 from consentry.model.encoding import encode
+from consentry.model.errors import CorruptFileError
 from consentry.runtime.priority import Priority
 
 _IDLE_TIMEOUT_SECONDS = 60.0  # A later request costs another scan
@@ -26,6 +27,7 @@ class BucketSpool:
         self.user_count = 0
         self.idle_timer: asyncio.TimerHandle | None = None
         self.is_complete = False
+        self.is_corrupt = False
         self.scanning = asyncio.create_task(self._scan_rows(scanners, scan, is_compressed))
         self.scanning.add_done_callback(lambda _: self._changed.set())
 
@@ -89,6 +91,9 @@ class BucketSpools:
         try:
             yield spool
             spool.unsent_buckets.difference_update(buckets)
+        except CorruptFileError:
+            spool.is_corrupt = True
+            raise
         finally:
             spool.user_count -= 1
             if not spool.user_count:
@@ -99,7 +104,7 @@ class BucketSpools:
             self._delete_spool(key)
 
     def _release_spool(self, key: bytes, spool: BucketSpool) -> None:
-        if spool.is_complete and spool.unsent_buckets:
+        if spool.is_complete and spool.unsent_buckets and not spool.is_corrupt:
             loop = asyncio.get_running_loop()
             spool.idle_timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._delete_spool, key)
         else:  # So a revocation, which resets every stream, also stops the scan

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import duckdb
 import pyarrow
 
+from consentry.engine import spill_file_system
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import Column, Parameter
 from consentry.model.sql import quote_identifier
@@ -67,6 +68,7 @@ def _get_database() -> Cursor:
     database.execute(SESSION_SQL.replace("SET ", "SET GLOBAL "))
     for name in ("date_sub", "datesub"):
         database.execute(_DATE_SUB_MACRO.format(name))
+    database.register_filesystem(spill_file_system.SpillFileSystem())
     return database
 
 
@@ -86,7 +88,7 @@ def apply_settings(**settings: object) -> None:
 def restrict_database(spill_directory: str, readable_directories: list[str]) -> None:
     """Deny SQL all other files, and every setting that `apply_settings` does not need."""
     apply_settings(
-        temp_directory=spill_directory,
+        temp_directory=spill_file_system.URL_PREFIX + spill_directory,
         allowed_directories=readable_directories,
         allowed_configs=[
             "threads",
@@ -220,5 +222,13 @@ def is_memory_error(error: BaseException) -> bool:
     return isinstance(error, MemoryError) or str(error).startswith("Out of Memory Error")
 
 
+def is_corrupt_spill_error(error: BaseException) -> bool:
+    return spill_file_system.READ_ERROR_TEXT in str(error)
+
+
 def is_storage_error(error: BaseException) -> bool:
-    return str(error).startswith("IO Error") or getattr(error, "errno", None) is not None
+    return (
+        str(error).startswith("IO Error")
+        or spill_file_system.WRITE_ERROR_TEXT in str(error)
+        or getattr(error, "errno", None) is not None
+    )

@@ -23,6 +23,7 @@ from consentry.engine.messages import (
     MemoryLimitError,
     ObjectFile,
     ObjectSummary,
+    Segment,
     SegmentFile,
     StepSummaries,
     TaskRequest,
@@ -323,10 +324,20 @@ class JobRunner:
         query_files: dict[str, io.FileIO],
         target: ObjectFile,
     ) -> tuple[ObjectSummary, StepSummaries]:
-        steps = await worker.call("compute:export_queries", (request, query_files), StepSummaries)
+        segments, steps = await worker.call(
+            "compute:export_queries",
+            (request, query_files),
+            tuple[dict[str, Segment], StepSummaries],
+        )
+        inputs = [SegmentFile(query_files[name], [item]) for name, item in segments.items()]
         # In memory, since an untrusted process could not be believed that the disk is full.
         with create_memory_file("output") as output_file:
-            await self._run_function(job, query_files, output_file)
+            try:
+                await self._run_function(job, query_files, output_file)
+            except RefusedError:
+                await worker.call("compute:verify_files", (inputs,), None)
+                raise
+            await worker.call("compute:verify_files", (inputs,), None)
             # The function's process is gone, so it cannot change the output after it is checked.
             result = await worker.call(
                 "compute:store_function_output",

@@ -26,7 +26,12 @@ from consentry.engine.sockets import (
 )
 from consentry.engine.transfer import LINK_CAPACITY, LinkWriter, Transfer
 from consentry.engine.workers import Worker
-from consentry.model.errors import ConsentryError, OverloadedError, UnavailableError
+from consentry.model.errors import (
+    ConsentryError,
+    CorruptFileError,
+    OverloadedError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError
 from consentry.runtime.priority import Priority, PrioritySemaphore
@@ -144,8 +149,8 @@ class Stream:
         try:
             await write_rows()
         except ConsentryError as error:
-            # Only this node can act on a damaged part. The peer tries another replica.
-            is_corrupt = isinstance(error, CorruptPartError)
+            # Only this node can act on a damaged file. The peer tries another replica.
+            is_corrupt = isinstance(error, CorruptPartError | CorruptFileError)
             reported = UnavailableError(str(error)) if is_corrupt else error
             with contextlib.suppress(UnavailableError):
                 await self._end_stream("sender:send_error", reported.to_info())

@@ -11,14 +11,15 @@ import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from blake3 import blake3
 from msgspec.structs import replace
 
+from consentry.engine.checksums import verify_segments
 from consentry.engine.config import DISK_RESERVE_BYTES, EngineConfig
 from consentry.engine.linux import duplicate_file
 from consentry.engine.messages import SegmentFile
 from consentry.engine.scan_tasks import ScanTask
 from consentry.model.encoding import compute_digest
+from consentry.model.errors import CorruptFileError
 from consentry.runtime.cache import LruCache
 
 _ENTRY_BYTES_MIN = 1 << 20  # Each entry holds a descriptor
@@ -31,7 +32,6 @@ _READ_BYTES = 1 << 20
 @dataclass(slots=True)
 class _Entry:
     data: SegmentFile
-    checksum: bytes
     part_paths: list[str]
     used_at: float
 
@@ -78,17 +78,15 @@ class ScanCache:
         if key is None or (entry := self._entries.get(key)) is None:
             return None
         entry.used_at = asyncio.get_running_loop().time()
-        if await _compute_checksum(entry.data.file) != entry.checksum:
+        if not await _is_intact(entry.data):
             self._entries.discard(key)
         if self._entries.get(key) is not entry:
             return None
         return replace(entry.data, file=duplicate_file(entry.data.file))
 
-    async def add_output(self, key: str, task: ScanTask, data: SegmentFile) -> None:
-        if (checksum := await _compute_checksum(data.file)) is None:
-            return
+    def add_output(self, key: str, task: ScanTask, data: SegmentFile) -> None:
         loop, paths = asyncio.get_running_loop(), [part.path for part in task.scan.parts]
-        entry = _Entry(replace(data, file=duplicate_file(data.file)), checksum, paths, loop.time())
+        entry = _Entry(replace(data, file=duplicate_file(data.file)), paths, loop.time())
         self._entries.put(key, entry, max(data.byte_count, _ENTRY_BYTES_MIN))
         self._timer = self._timer or loop.call_later(_SWEEP_INTERVAL_SECONDS, self._sweep_entries)
 
@@ -134,18 +132,15 @@ def _close_entry(entry: _Entry) -> None:
     asyncio.get_running_loop().run_in_executor(None, entry.data.file.close)
 
 
-async def _compute_checksum(file: io.FileIO) -> bytes | None:
-    """Return None if `file` is unreadable. It may be closed meanwhile."""
+async def _is_intact(data: SegmentFile) -> bool:
+    """The file of `data` may be closed meanwhile."""
 
-    def hash_file(duplicate: io.FileIO) -> bytes:
-        hasher, offset = blake3(), 0
+    def verify_file(duplicate: io.FileIO) -> None:
         with duplicate:
-            while data := os.pread(duplicate.fileno(), _READ_BYTES, offset):
-                hasher.update(data)
-                offset += len(data)
-        return hasher.digest()
+            verify_segments(replace(data, file=duplicate))
 
     try:
-        return await asyncio.to_thread(hash_file, duplicate_file(file))
-    except OSError:
-        return None
+        await asyncio.to_thread(verify_file, duplicate_file(data.file))
+    except (OSError, CorruptFileError):
+        return False
+    return True

@@ -153,7 +153,7 @@ class Scanners:
             return await scanning
         with self.cache.register_scan(key, is_bulk):
             if (output := await scanning).is_last:
-                await self.cache.add_output(key, task, output.data)
+                self.cache.add_output(key, task, output.data)
         return output
 
     def _get_pool(self, is_bulk: bool) -> ExclusivePool:

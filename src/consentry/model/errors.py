@@ -114,6 +114,12 @@ class DiskWriteError(UnavailableError):
     code = "disk_write_failed"
 
 
+class CorruptFileError(UnavailableError):
+    """A node's disk did not return what was written to a new or temporary file."""
+
+    code = "corrupt_file"
+
+
 class SandboxUnavailableError(UnavailableError):
     """This node cannot confine a worker. Another node may."""
 

@@ -23,6 +23,7 @@ from consentry.escrow.waits import get_wait_reason
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
+    CorruptFileError,
     DiskWriteError,
     RefusalReason,
     RefusedError,
@@ -51,6 +52,7 @@ _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0
 _CANCELLATION_SECONDS = 10.0
 _MESSAGE_LENGTH_MAX = 2000
+_CORRUPTION_COUNT_MAX = 5  # Each attempt makes the owners release their rows again
 
 _logger = logging.getLogger(__name__)
 
@@ -98,6 +100,7 @@ class Driver:
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
         self._full_nodes: set[NodeId] = set()  # Those whose disk could not hold this job
+        self._corruption_count = 0
         self._placement: Placement | None = None
         age_seconds = resources.environment.get_time() - run.submitted_at
         self._is_new_run = age_seconds < _DELEGATION_SECONDS  # However long its approval takes
@@ -329,6 +332,12 @@ class Driver:
             except DiskWriteError:
                 self._full_nodes.add(node)
                 raise
+            except CorruptFileError as error:
+                self._corruption_count += 1
+                if self._corruption_count < _CORRUPTION_COUNT_MAX:
+                    raise
+                message = f"the disks of {escrow} have corrupted the job repeatedly: {error}"
+                raise RefusedError(RefusalReason.EXECUTION_FAILED, escrow, message) from None
             except RefusedError as error:
                 if error.reason is not RefusalReason.NO_TRUSTED_ESCROW:
                     raise

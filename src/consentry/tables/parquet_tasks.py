@@ -1,11 +1,14 @@
 """Reads and merges table parts. This module runs in engine workers, never in the node process."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
 import duckdb
 import pyarrow
+from blake3 import blake3
 
-from consentry.engine.database import open_cursor
+from consentry.engine.database import Cursor, open_cursor
+from consentry.engine.linux import create_memory_file
 from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.parquet_checks import check_page_checksums, find_inexact_columns
@@ -50,13 +53,25 @@ def describe_part(path: str) -> PartDescription:
     )
 
 
-def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output_path: str) -> None:
+def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output_path: str) -> str:
     """Write the rows of `parts`, in order, to one Parquet file. Columns are matched by name."""
     with mount_parts(parts), open_cursor() as cursor:
+        return write_part(cursor, f"FROM {format_relation(parts, columns)}", output_path)
+
+
+def write_part(cursor: Cursor, sql: str, output_path: str) -> str:
+    """Write the rows of `sql`, and return the file's checksum from before it reached the disk."""
+    with create_memory_file("part") as file:
         cursor.execute(
-            f"COPY (FROM {format_relation(parts, columns)}) TO $output_path ({PART_FORMAT_SQL})",
-            {"output_path": output_path},
-        )
+            f"COPY ({sql}) TO $path ({PART_FORMAT_SQL}, USE_TMP_FILE false)",
+            {"path": f"/proc/self/fd/{file.fileno()}"},
+        ).fetchall()
+        data = file.readall()
+    try:
+        Path(output_path).write_bytes(data)
+    except OSError as error:
+        raise UnavailableError(f"cannot write a table part: {error.strerror}") from None
+    return blake3(data).hexdigest()
 
 
 def contains_rows(

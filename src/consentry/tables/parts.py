@@ -1,14 +1,16 @@
 """Validated, replicated Parquet files. A part is invisible until a snapshot names it."""
 
 import asyncio
-from collections.abc import AsyncIterable, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
 from typing import TypeVar
+
+from blake3 import blake3
 
 from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
-from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.errors import CorruptFileError, NotFoundError, UnavailableError
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
 from consentry.tables.blobs import ReplicatedBlobStore
@@ -34,15 +36,26 @@ class PartStore:
         self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
 
     async def receive(self, chunks: AsyncIterable[bytes]) -> Upload:
-        return await self._create(lambda blob_id: self._blobs.receive(blob_id, chunks))
+        hasher = blake3()
+
+        async def hash_chunks() -> AsyncIterator[bytes]:
+            async for chunk in chunks:
+                hasher.update(chunk)
+                yield chunk
+
+        async def write_file(blob_id: str) -> str:
+            await self._blobs.receive(blob_id, hash_chunks())
+            return hasher.hexdigest()
+
+        return await self._create(write_file)
 
     async def merge(self, parts: Sequence[Part], columns: tuple[Column, ...]) -> Upload:
         files = await self._blobs.get_part_files([part.blob for part in parts])
 
-        async def write_file(blob_id: str) -> None:
+        async def write_file(blob_id: str) -> str:
             arguments = (files, columns, str(self._blobs.get_path(blob_id)))
             with self._blobs.repair_on_corruption(files):
-                await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, type(None))
+                return await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, str)
 
         return await self._create(write_file)
 
@@ -60,16 +73,23 @@ class PartStore:
                 return await self._engine.run_task(function, (files, *arguments), result_type)
 
     async def rewrite(
-        self, function: str, part: Part, arguments: tuple[object, ...], result_type: type[ResultT]
-    ) -> tuple[Upload, ResultT]:
-        """Create a part with the task `function(file, *arguments, output_path)`."""
+        self, function: str, part: Part, arguments: tuple[object, ...]
+    ) -> tuple[Upload, list[int]]:
+        """Create a part with the task `function(file, *arguments, output_path)`.
+
+        The task returns the part's checksum, and row counts for the caller.
+        """
         results = []
 
-        async def write_file(blob_id: str) -> None:
+        async def write_file(blob_id: str) -> str:
             files = await self._blobs.get_part_files([part.blob])
             task_arguments = (*files, *arguments, str(self._blobs.get_path(blob_id)))
             with self._blobs.repair_on_corruption(files):
-                results.append(await self._engine.run_task(function, task_arguments, result_type))
+                checksum, row_counts = await self._engine.run_task(
+                    function, task_arguments, tuple[str, list[int]]
+                )
+            results.append(row_counts)
+            return checksum
 
         async with self._upkeep_slots:
             return await self._create(write_file), results[0]
@@ -97,12 +117,17 @@ class PartStore:
         key = CLOSED_PREFIX + PART_PREFIX + part.blob.blob_id
         await self._ledger.append([Record(key, b"", self._environment.get_time())])
 
-    async def _create(self, write_file: Callable[[str], Awaitable[None]]) -> Upload:
+    async def _create(self, write_file: Callable[[str], Awaitable[str]]) -> Upload:
+        """`write_file` returns the checksum of its bytes from before it wrote them."""
         blob_id = self._environment.create_id()
         path = str(self._blobs.get_path(blob_id))
         try:
-            await write_file(blob_id)
+            checksum = await write_file(blob_id)
             blob = await self._blobs.describe(blob_id)
+            if blob.checksum != checksum:
+                raise CorruptFileError(
+                    f"the disk of {self._environment.node} has changed a new part"
+                )
             description = await self._engine.run_task(
                 f"{_TASK_MODULE}:describe_part", (path,), PartDescription
             )

@@ -60,7 +60,7 @@ class RowRemover:
             if self._match_counts[part] in (0, part.row_count):
                 return _PartOutcome(lengths if self._match_counts[part] else ())
             upload, counts = await self._parts.rewrite(
-                f"{_TASK_MODULE}:remove_matches", part, (columns, condition, lengths), list[int]
+                f"{_TASK_MODULE}:remove_matches", part, (columns, condition, lengths)
             )
             return _PartOutcome(counts, upload)
 
@@ -82,7 +82,7 @@ class RowRemover:
                 start = sum(item.row_count for item in segments[: counts.index(count)])
                 arguments = (snapshot.table.columns, (start, count, part.row_count - start - count))
                 upload, _ = await self._parts.rewrite(
-                    f"{_TASK_MODULE}:remove_range", part, arguments, type(None)
+                    f"{_TASK_MODULE}:remove_range", part, arguments
                 )
             self._outcomes[part, segments] = _PartOutcome(counts if count else (), upload)
         removal = self._combine_outcomes(snapshot)

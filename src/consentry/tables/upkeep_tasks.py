@@ -19,9 +19,9 @@ from consentry.model.expressions import describe_error, format_expression, parse
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
-from consentry.model.tables import PART_FORMAT_SQL
 from consentry.planner.api import SESSION_SQL
 from consentry.planner.constants import check_table_query
+from consentry.tables.parquet_tasks import write_part
 
 _CONDITION_MEMORY_LIMIT = "1GB"
 
@@ -86,39 +86,40 @@ def remove_matches(
     condition: str,
     segment_lengths: tuple[int, ...],
     output_path: str,
-) -> list[int]:
-    """Write the other rows. Return how many were removed from each segment of consecutive rows."""
+) -> tuple[str, list[int]]:
+    """Write the other rows. Return their checksum, and the removed rows' count by segment."""
     with _report_row_errors(), mount_parts([part]), _connect_confined() as connection:
         sql = (
             f"SELECT {format_expression(condition)} IS TRUE FROM {format_relation([part], columns)}"
         )
         is_removed = connection.sql(sql).to_arrow_table().column(0).combine_chunks()
-    _write_remaining_rows(part, columns, is_removed, output_path)
+    checksum = _write_remaining_rows(part, columns, is_removed, output_path)
     counts = []
     for length in segment_lengths:
         counts.append(is_removed[:length].true_count)
         is_removed = is_removed[length:]
-    return counts
+    return checksum, counts
 
 
 def remove_range(
     part: PartFile, columns: tuple[Column, ...], lengths: tuple[int, int, int], output_path: str
-) -> None:
+) -> tuple[str, list[int]]:
     """`lengths` are the numbers of rows before, in and after the removed range."""
     runs = map(pyarrow.repeat, (False, True, False), lengths)
-    _write_remaining_rows(part, columns, pyarrow.concat_arrays(list(runs)), output_path)
+    is_removed = pyarrow.concat_arrays(list(runs))
+    return _write_remaining_rows(part, columns, is_removed, output_path), [0, lengths[1], 0]
 
 
 def _write_remaining_rows(
     part: PartFile, columns: tuple[Column, ...], is_removed: pyarrow.Array, output_path: str
-) -> None:
+) -> str:
     with mount_parts([part]), open_cursor() as cursor:
         cursor.register("mask", pyarrow.table({"is_removed": is_removed}))
-        cursor.execute(
-            f"COPY (SELECT part.* FROM {format_relation([part], columns)} AS part POSITIONAL JOIN "
-            f"mask WHERE NOT mask.is_removed) TO $output_path ({PART_FORMAT_SQL})",
-            {"output_path": output_path},
+        sql = (
+            f"SELECT part.* FROM {format_relation([part], columns)} AS part "
+            "POSITIONAL JOIN mask WHERE NOT mask.is_removed"
         )
+        return write_part(cursor, sql, output_path)
 
 
 def _connect_confined() -> duckdb.DuckDBPyConnection:

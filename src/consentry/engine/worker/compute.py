@@ -10,8 +10,16 @@ from pathlib import Path
 import pyarrow
 
 from consentry.engine import database
+from consentry.engine.checksums import ChecksumWriter, verify_segments
 from consentry.engine.interface import JOIN_KEY_BYTES_MAX, JoinKeys
-from consentry.engine.messages import ComputeRequest, ObjectFile, ObjectSummary, StepSummaries
+from consentry.engine.messages import (
+    ComputeRequest,
+    ObjectFile,
+    ObjectSummary,
+    Segment,
+    SegmentFile,
+    StepSummaries,
+)
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.conditions import (
     check_group_size,
@@ -95,20 +103,23 @@ def collect_keys(request: ComputeRequest) -> JoinKeys | None:
         return create_join_keys(*session.fetch_row(format_key_list_sql("FROM keys")))
 
 
-def export_queries(request: ComputeRequest, files: dict[str, io.FileIO]) -> StepSummaries:
+def export_queries(
+    request: ComputeRequest, files: dict[str, io.FileIO]
+) -> tuple[dict[str, Segment], StepSummaries]:
     """Write each query's output for a contract function, as an Arrow IPC stream."""
+    writers = {name: ChecksumWriter(file) for name, file in files.items()}
     with _open_job(request) as (session, steps):
         for query in request.plan.queries:
             # A function can return any row that it reads, so its inputs must meet the group size.
             sql = check_group_size(session, query, request.conditions)
             with (
                 session.export_query(sql, query.columns) as (schema, batches),
-                open(files[query.name].fileno(), "wb", closefd=False) as sink,
+                io.BufferedWriter(writers[query.name]) as sink,
                 pyarrow.ipc.new_stream(sink, schema) as writer,
             ):
                 for batch in batches:
                     writer.write_batch(batch)
-        return steps
+        return {name: item.create_segment() for name, item in writers.items()}, steps
 
 
 def store_function_output(
@@ -136,6 +147,23 @@ def store_function_output(
             session.add_source("result", create_table_source(table))
             check_postconditions(session, conditions, table.num_rows)
         return write_result(schema, batches, conditions, target)
+
+
+@contextlib.contextmanager
+def verify_inputs_afterwards(request: ComputeRequest) -> Iterator[None]:
+    """Replace the body's result or error by `CorruptFileError` if a staged input is corrupt.
+
+    An earlier check would not do: the kernel may read a mapped page from the disk at any time.
+    """
+    try:
+        yield
+    finally:
+        verify_files([part.data for part in request.inputs])
+
+
+def verify_files(files: list[SegmentFile]) -> None:
+    for data in files:
+        verify_segments(data)
 
 
 def _get_result_query(request: ComputeRequest) -> Query:
@@ -170,6 +198,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
     optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
     with (
+        verify_inputs_afterwards(request),
         database.disable_optimizers(optimizers),
         database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
         open_job_session(request) as session,

@@ -5,7 +5,6 @@ It runs no SQL. A job reads only its output, so no job sees a key or a cell outs
 
 import contextlib
 import io
-import os
 from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
@@ -14,6 +13,7 @@ from cryptography.exceptions import InvalidTag
 
 from consentry.engine import database
 from consentry.engine.cell_messages import CopyRequest, LoadOutput, LoadRequest, encode_index
+from consentry.engine.checksums import add_checksum, read_segment
 from consentry.engine.encryption import write_fully
 from consentry.engine.interface import SetRead
 from consentry.engine.messages import Segment, SegmentFile
@@ -105,7 +105,7 @@ def _write_segments(file: io.FileIO, segments: Iterable[EncodedSegment]) -> list
     for segment, data in segments:
         file.seek(offset)
         write_fully(file, data)
-        written.append(segment)
+        written.append(add_checksum(segment, data))
         offset += segment.padded_byte_count
     return written
 
@@ -122,7 +122,7 @@ def _list_messages(data: SegmentFile) -> list[_Message]:
 
 
 def _read_message(data: SegmentFile, message: _Message) -> bytes:
-    return b"".join(os.pread(data.file.fileno(), item.byte_count, start) for item, start in message)
+    return b"".join(read_segment(data.file, item, start) for item, start in message)
 
 
 def _list_remote_reads(request: LoadRequest) -> list[SetRead]:

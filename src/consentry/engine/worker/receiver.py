@@ -11,6 +11,7 @@ from consentry.engine.worker import wire
 from consentry.engine.worker.spool import Spool
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.part_files import BLOCK_CHECKSUM_BYTES
 
 _connections = wire.ConnectionTable()
 
@@ -21,9 +22,11 @@ class _Staging:
         self._input_index = self._segment_count = 0
 
     def start_segment(self, input_index: int, segment: Segment) -> None:
-        sizes = [size for size in astuple(segment) if size is not None]
+        sizes = [size for size in astuple(segment) if isinstance(size, int)]
         if not all(0 < size <= wire.SEGMENT_BYTES_MAX for size in sizes):
             raise ValueError(f"a size of {segment} is not between 1 and {wire.SEGMENT_BYTES_MAX}")
+        if len(segment.checksum) > BLOCK_CHECKSUM_BYTES:
+            raise ValueError(f"a segment's checksum has more than {BLOCK_CHECKSUM_BYTES} bytes")
         if self._segment_count >= wire.SEGMENT_COUNT_MAX:
             raise ValueError(f"the stream has more than {wire.SEGMENT_COUNT_MAX} segments")
         if not 0 <= input_index < len(self.spools):

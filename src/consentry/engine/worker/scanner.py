@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from consentry.engine import database
+from consentry.engine.checksums import add_checksum
 from consentry.engine.interface import JoinKeys, Scan, ScanEstimate
 from consentry.engine.linux import set_trim_threshold
 from consentry.engine.messages import ScanOutput
@@ -68,7 +69,7 @@ def continue_scan() -> ScanOutput:
     arrow_bytes = 0
     try:
         for bucket, (segment, data) in _segments:
-            spool.start_segment(segment)
+            spool.start_segment(add_checksum(segment, data))
             spool.write(data)
             buckets.append(bucket)
             arrow_bytes += segment.arrow_byte_count

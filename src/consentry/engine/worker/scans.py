@@ -8,6 +8,7 @@ import duckdb
 import pyarrow
 
 from consentry.engine import database
+from consentry.engine.checksums import create_corruption_error
 from consentry.engine.interface import JoinKeys, Scan
 from consentry.engine.messages import MemoryLimitError
 from consentry.engine.worker.buckets import encode_buckets, format_bucket_query
@@ -67,6 +68,8 @@ def hide_engine_errors(fragment: Fragment, member: str) -> Iterator[None]:
     except (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError) as error:
         if database.is_memory_error(error):
             raise MemoryLimitError("the memory limit") from None
+        if database.is_corrupt_spill_error(error):
+            raise create_corruption_error() from None
         if database.is_storage_error(error):
             raise UnavailableError("the owner's node ran out of disk space") from None
         message = describe_fragment_failure(fragment, member)

@@ -2,10 +2,10 @@
 
 import asyncio
 import io
-import os
 import socket
 from collections.abc import AsyncIterator
 
+from consentry.engine.checksums import read_segment
 from consentry.engine.interface import InputEstimate
 from consentry.engine.messages import Segment
 from consentry.engine.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
@@ -64,9 +64,7 @@ async def send_segment(
 ) -> None:
     """Return once the connection has taken the segment's last byte."""
     with file:
-        data = os.pread(file.fileno(), segment.byte_count, offset)
-    if len(data) != segment.byte_count:
-        raise UnavailableError("a spool file is shorter than its segments")
+        data = read_segment(file, segment, offset)
     await _connections.get(index).queue_segment(input_index, segment, memoryview(data))
 
 

@@ -10,6 +10,7 @@ import duckdb
 import pyarrow
 
 from consentry.engine import database
+from consentry.engine.checksums import create_corruption_error
 from consentry.engine.messages import MemoryLimitError
 from consentry.engine.worker import exact_export
 from consentry.engine.worker.relations import BatchSource
@@ -133,6 +134,8 @@ def translate_error(error: BaseException, sources: list[BatchSource]) -> Excepti
     for source in sources:
         if source.error is not None:
             return source.error
+    if database.is_corrupt_spill_error(error):
+        return create_corruption_error()
     if exact_export.is_inexact_error(error):
         return exact_export.create_inexact_refusal()
     if database.is_memory_error(error):

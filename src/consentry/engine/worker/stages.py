@@ -1,13 +1,13 @@
 """Runs one task of a stage in the compute worker's sandbox, and writes its output by bucket."""
 
 import io
-import os
 from collections.abc import Iterator
 from itertools import chain
 
 import pyarrow
 
 from consentry.engine import database
+from consentry.engine.checksums import add_checksum, read_segment
 from consentry.engine.encryption import write_fully
 from consentry.engine.interface import BucketHash, Relation, StageTask
 from consentry.engine.messages import BucketSegment, StepSummaries, TaskRequest, TaskShare
@@ -16,7 +16,12 @@ from consentry.engine.worker.buckets import (
     encode_buckets,
     format_bucket_query,
 )
-from consentry.engine.worker.compute import add_reused_step, open_job_session, save_steps
+from consentry.engine.worker.compute import (
+    add_reused_step,
+    open_job_session,
+    save_steps,
+    verify_inputs_afterwards,
+)
 from consentry.engine.worker.integer_codec import view_array, wrap_array
 from consentry.engine.worker.segments import EncodedSegment
 from consentry.engine.worker.session import Batches, Session
@@ -32,6 +37,13 @@ def compute_task(
 ) -> tuple[list[BucketSegment], list[StepSummaries]]:
     """Write to `target` the output of each of the request's shares, which also save steps."""
     check_engine_version(request.task.engine_version)
+    with verify_inputs_afterwards(request.job):
+        return _compute_shares(request, target)
+
+
+def _compute_shares(
+    request: TaskRequest, target: io.FileIO
+) -> tuple[list[BucketSegment], list[StepSummaries]]:
     outputs, summaries, offset = [], [], 0
     for share_index, share in enumerate(request.shares):
         values = {TASK_INDEX_PARAMETER: request.first_task_index + share_index}
@@ -45,7 +57,7 @@ def compute_task(
             for bucket, (segment, data) in _iter_output(session, request):
                 target.seek(offset)
                 write_fully(target, data)
-                outputs.append(BucketSegment(bucket, segment, offset))
+                outputs.append(BucketSegment(bucket, add_checksum(segment, data), offset))
                 offset += segment.padded_byte_count
     return outputs, summaries
 
@@ -59,7 +71,7 @@ def concatenate_outputs(
     for file, items in zip(files[1:], outputs[1:], strict=True):
         for item in items:
             target.seek(offset)
-            data = os.pread(file.fileno(), item.segment.byte_count, item.offset)
+            data = read_segment(file, item.segment, item.offset)
             write_fully(target, memoryview(data))
             segments.append(BucketSegment(item.bucket, item.segment, offset))
             offset += item.segment.padded_byte_count
