@@ -17,8 +17,8 @@ from msgspec.structs import astuple, replace
 
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import NodeEntry
+from consentry.ledger.checksums import compute_checksum
 from consentry.ledger.database import open_database
-from consentry.ledger.index import compute_checksum
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.locators import compute_locator
 from consentry.model.consent import Attempt, Permit
@@ -86,6 +86,8 @@ def write_history(alliance: LocalAlliance, history: History) -> None:
                     if peer.member == node.member and peer is not node
                 ],
             )
+            connection.execute("UPDATE redo_log SET checksum = NULL")
+        open_database(_get_path(node), node_counts[node.member]).close()  # Adds the checksums
 
 
 def _get_path(node: NodeEntry) -> Path:

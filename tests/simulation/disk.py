@@ -9,6 +9,7 @@ from functools import cache, reduce
 from types import MappingProxyType
 from typing import NamedTuple
 
+from consentry.ledger.checksums import store_state_checksum
 from consentry.ledger.database import SyncError
 from consentry.ledger.redo_log import BLOCK_BYTES, RedoLog
 from consentry.ledger.schema import Table, apply_changes, prepare_schema
@@ -41,6 +42,7 @@ def create_image(node_count, is_initialized):
     connection.execute("PRAGMA page_size = 1024")
     prepare_schema(connection, node_count, first_frame_id=1)
     connection.execute("UPDATE replica SET is_initialized = ?", (is_initialized,))
+    store_state_checksum(connection)
     return DiskImage(connection.serialize())
 
 
@@ -128,6 +130,8 @@ class SimulatedArchiveFiles:
 
 class SimulatedDatabase:
     """Implements `Database`. A killed process never runs the callback that completes a write."""
+
+    corruption = None
 
     def __init__(self, disk):
         self.connection = disk.image.connect()

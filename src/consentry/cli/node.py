@@ -5,7 +5,15 @@ from typing import TYPE_CHECKING
 
 import click
 
-from consentry.cli.common import EXIT_ERROR, Group, connect, print_fields, print_line, print_result
+from consentry.cli.common import (
+    EXIT_ERROR,
+    Group,
+    connect,
+    print_fields,
+    print_line,
+    print_result,
+)
+from consentry.model.errors import ConflictError
 
 if TYPE_CHECKING:
     from consentry.node.config import NodeConfig
@@ -49,8 +57,16 @@ def status(directory: Path) -> None:
 @click.argument("directory", type=_DIRECTORY)
 @click.argument("backup_directory", type=_DIRECTORY)
 def backup(directory: Path, backup_directory: Path) -> None:
-    """Copy the stopped node in DIRECTORY to BACKUP_DIRECTORY, with its keys and tables."""
-    _copy_node(directory, backup_directory)
+    """Copy the stopped node in DIRECTORY to BACKUP_DIRECTORY, with its keys and tables.
+
+    Exits with 1 if a table part, result or archive file is missing or corrupt.
+    """
+    if defect := _copy_node(directory, backup_directory):
+        raise ConflictError(
+            f"{defect}. Start the node, which copies them from its peers, and repeat the backup "
+            "into a new directory. Keep your earlier backups"
+        )
+    _print_copy(backup_directory)
 
 
 @node.command()
@@ -58,7 +74,9 @@ def backup(directory: Path, backup_directory: Path) -> None:
 @click.argument("directory", type=_DIRECTORY)
 def restore(backup_directory: Path, directory: Path) -> None:
     """Create the node directory DIRECTORY from BACKUP_DIRECTORY."""
-    _copy_node(backup_directory, directory)
+    if defect := _copy_node(backup_directory, directory):
+        print_line(f"{defect}. The node copies them from any peer.", "yellow", stderr=True)
+    _print_copy(directory)
 
 
 @node.command("end-recovery")
@@ -80,10 +98,19 @@ def end_recovery(reason: str) -> None:
     )
 
 
-def _copy_node(source: Path, destination: Path) -> None:
+def _copy_node(source: Path, destination: Path) -> str | None:
+    """Return a description of the files that the copy lacks, if any."""
     from consentry.node.backup import copy_node_directory
 
-    copy_node_directory(source, destination)
+    if not (paths := copy_node_directory(source, destination)):
+        return None
+    return (
+        f"{destination} is incomplete: of the files that its ledger lists, {len(paths)} are "
+        f"missing or corrupt, such as {paths[0]}"
+    )
+
+
+def _print_copy(destination: Path) -> None:
     print_result({"directory": destination}, lambda: print_line(f"Wrote {destination}"))
 
 
@@ -116,4 +143,4 @@ def _probe_node(config: "NodeConfig") -> tuple[str, str]:
         return "storage_error", "it cannot write its ledger; `consentry health` gives the cause"
     if b"no_sandbox" in body:
         return "no_sandbox", "it cannot confine its workers; `consentry health` gives the cause"
-    return "waiting", "it needs more of its member's nodes; `consentry health` names them"
+    return "waiting", "it needs its member's other nodes; `consentry health` gives the cause"

@@ -1,4 +1,4 @@
-"""Writes an output file atomically."""
+"""Writes an output file atomically and durably."""
 
 import os
 import shutil
@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from consentry.model.files import sync_parent, sync_paths
+
 
 @contextmanager
 def replace_file(path: Path) -> Iterator[Path]:
@@ -15,9 +17,11 @@ def replace_file(path: Path) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=".consentry-") as directory:
         partial_path = Path(directory, path.name)
         yield partial_path
+        sync_paths([partial_path])
         if path.exists():
             _copy_permissions(path, partial_path)
         partial_path.replace(path)
+    sync_parent(path)
 
 
 def _copy_permissions(source: Path, target: Path) -> None:

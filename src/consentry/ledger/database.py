@@ -1,9 +1,11 @@
 """The files of a replica: a SQLite database, and the redo log that precedes it."""
 
 import asyncio
+import logging
 import os
 import queue
 import secrets
+import shutil
 import sqlite3
 import threading
 import time
@@ -14,8 +16,15 @@ from pathlib import Path
 from typing import Protocol
 
 from consentry.ledger.archive.files import DIRECTORY_NAME, ArchiveDirectory, ArchiveFiles
+from consentry.ledger.checksums import verify_database
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
-from consentry.ledger.schema import ChangedRows, apply_changes, prepare_schema
+from consentry.ledger.schema import (
+    REPLICA_ROW_KEY,
+    ChangedRows,
+    Table,
+    apply_changes,
+    prepare_schema,
+)
 from consentry.model.errors import ConflictError, UnavailableError
 from consentry.model.files import sync_paths
 from consentry.runtime.cpu import CpuMeter
@@ -30,8 +39,12 @@ _GROWTH_BYTES = 256 << 10
 _REWRITE_CHUNK_BYTES = 1 << 20
 _READER_CACHE_KIB = 400  # Random keys rarely hit it, and the kernel holds the pages anyway
 _WRITER_CACHE_KIB = 4000  # Holds the dirty pages of a checkpoint, and is freed after it
+_WAL_BYTES = 8 << 20  # A larger WAL is copied into the database
+_BUSY_TIMEOUT_MILLISECONDS_MAX = (1 << 31) - 1
 
 StorageCallback = Callable[[Exception | None], None]
+
+_logger = logging.getLogger(__name__)
 
 
 class SyncError(OSError):
@@ -44,6 +57,7 @@ class Database(Protocol):
     connection: sqlite3.Connection  # For reads. It sees each checkpoint atomically
     checkpoint_bytes: int  # The size of a log file at which a checkpoint starts
     archive_files: ArchiveFiles
+    corruption: str | None  # Describes a corrupt record that was found at the start
 
     def read_log(self) -> RedoLog: ...
 
@@ -103,11 +117,18 @@ class FileDatabase:
             path.chmod(0o600)
             self._writer.executescript(
                 "PRAGMA page_size = 4096; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-                "PRAGMA wal_autocheckpoint = 2000; PRAGMA temp_store = MEMORY;"
+                # An automatic checkpoint discards its errors. See `_copy_wal`.
+                f"PRAGMA wal_autocheckpoint = 0; PRAGMA journal_size_limit = {_WAL_BYTES};"
+                "PRAGMA temp_store = MEMORY;"
                 # Overwriting the freed pages would double the writes of a migration.
                 "PRAGMA secure_delete = OFF;"
             )
             prepare_schema(self._writer, node_count, secrets.randbelow(FRAME_ID_LIMIT))
+            self._writer.execute(f"PRAGMA busy_timeout = {_BUSY_TIMEOUT_MILLISECONDS_MAX}")
+            self.corruption = verify_database(self._writer)
+            if self.corruption is not None:
+                _logger.error("%s", self.corruption)
+            self._writer.execute("PRAGMA shrink_memory")
             self.connection = stack.enter_context(closing(_connect(path, _READER_CACHE_KIB, 128)))
             self._log_paths = [Path(f"{path}-redo{index}") for index in range(FILE_COUNT)]
             self._descriptors = []
@@ -115,7 +136,9 @@ class FileDatabase:
                 self._descriptors.append(os.open(log_path, os.O_RDWR | os.O_CREAT, 0o600))
                 stack.callback(os.close, self._descriptors[-1])
             # SQLite has read the WAL from the page cache, and chains later commits behind it.
-            _rewrite_file(Path(f"{path}-wal"))
+            self._wal_path = Path(f"{path}-wal")
+            _rewrite_file(self._wal_path)
+            self._discard_corrupt_log()
             sync_paths([path.parent])
             self._sync_thread = stack.enter_context(closing(_StorageThread("ledger-sync")))
             self._checkpoint_thread = stack.enter_context(
@@ -150,7 +173,13 @@ class FileDatabase:
 
     def write_checkpoint(self, checkpoint: Checkpoint, callback: StorageCallback) -> None:
         def write() -> None:
-            apply_changes(self._writer, checkpoint.changed_rows, checkpoint.frame_id)
+            try:
+                apply_changes(self._writer, checkpoint.changed_rows, checkpoint.frame_id)
+                self._copy_wal()
+            except sqlite3.OperationalError as error:
+                if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_IOERR_FSYNC:
+                    raise SyncError(str(error)) from error
+                raise
             self._writer.execute("PRAGMA shrink_memory")
 
         self._checkpoint_thread.submit(write, callback)
@@ -167,11 +196,34 @@ class FileDatabase:
 
     def set_initialized(self, is_initialized: bool) -> None:
         """Declare whether the replica can have lost nothing. No ledger may be running on it."""
-        self.apply_log()
-        self._writer.execute("UPDATE replica SET is_initialized = ?", (is_initialized,))
+        log = self.read_log()
+        rows = log.pending_rows[Table.REPLICA]
+        stored_row = self._writer.execute("SELECT rowid, * FROM replica").fetchone()
+        _, node_count, _, boot_hash = rows.get(REPLICA_ROW_KEY) or stored_row
+        rows[REPLICA_ROW_KEY] = (REPLICA_ROW_KEY, node_count, is_initialized, boot_hash)
+        apply_changes(self._writer, log.pending_rows, log.frame_id)
 
     def close(self) -> None:
         self._resources.close()
+
+    def _copy_wal(self) -> None:
+        """Copy the whole WAL, if it is large. This waits for a running read.
+
+        SQLite counts the pages of a partial copy as written without syncing them, so it would not
+        write them again after a failed sync.
+        """
+        if self._wal_path.stat().st_size > _WAL_BYTES:
+            self._writer.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+
+    def _discard_corrupt_log(self) -> None:
+        """After the loss of synced frames, the replica counts as restored from a backup."""
+        log = self.read_log()
+        if any(log.has_later_frame(path.read_bytes()) for path in self._log_paths):
+            _logger.error("the redo log is corrupt, so this node has lost its latest records")
+            self.set_initialized(False)
+            for path in self._log_paths:
+                sync_paths([Path(shutil.copy(path, f"{path}.corrupt"))])
+                os.truncate(path, 0)
 
     def _write_frame(self, file_index: int, offset: int, frame: bytes) -> None:
         started_at = time.monotonic()

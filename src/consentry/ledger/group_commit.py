@@ -54,6 +54,7 @@ class GroupCommit:
         self._release_timer: asyncio.TimerHandle | None = None
         self._is_broken = False
         self._read_error: str | None = None  # Until a later sync succeeds
+        self._corruption = database.corruption
         self._log_error: str | None = None
         self._checkpoint_error: str | None = None
         # Each is called before a checkpoint's rows leave `pending_rows`.
@@ -64,7 +65,14 @@ class GroupCommit:
 
     @property
     def error(self) -> str | None:
-        return self._log_error or self._checkpoint_error or self._read_error
+        return self._log_error or self._checkpoint_error or self._corruption or self._read_error
+
+    def report_corruption(self, description: str) -> UnavailableError:
+        """Report `description` until the next boot. The intact records stay available."""
+        if self._corruption is None:
+            _logger.error("%s", description)
+            self._corruption = description
+        return UnavailableError(f"ledger storage failed: {description}")
 
     def read(self, statement: str, parameters: Sequence[object] = ()) -> list[Any]:
         try:
@@ -198,8 +206,7 @@ class GroupCommit:
         else:
             self._changes[:0] = changes
             self._log_error = self._report_failure(cause)
-            if isinstance(cause, SyncError):
-                self._break(f"a sync failed ({cause}); check the disk, then restart the node")
+            self._break_on_sync_error(cause)
         for callback in callbacks:
             callback(None if cause is None else self._create_error())
         if self._is_sync_requested:
@@ -219,6 +226,7 @@ class GroupCommit:
             self._log.finish_checkpoint()
         else:
             self._checkpoint_error = self._report_failure(cause)
+            self._break_on_sync_error(cause)
         if self._checkpoint_waiter is not None:
             _resolve_future(self._checkpoint_waiter, None, None)
         if self._is_sync_requested:
@@ -238,6 +246,10 @@ class GroupCommit:
         if not self._is_broken:
             self._timer = self._loop.call_later(_RETRY_SECONDS, self._handle_timer)
         return str(cause) or type(cause).__name__
+
+    def _break_on_sync_error(self, cause: Exception) -> None:
+        if isinstance(cause, SyncError):
+            self._break(f"a sync failed ({cause}); check the disk, then restart the node")
 
     def _break(self, message: str) -> None:
         self._is_broken = True

@@ -1,7 +1,5 @@
 """Finds a replica's records, which are in the redo log, in SQLite or in the archive."""
 
-import struct
-import zlib
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
 from functools import cache
@@ -12,6 +10,15 @@ from msgspec import Struct
 
 from consentry.ledger.archive.format import MANIFEST_TOPIC
 from consentry.ledger.archive.reader import ArchiveReader
+from consentry.ledger.checksums import (
+    HEADER_COLUMNS,
+    RECORD_CHECKSUM_MASK,
+    compute_checksum,
+    describe_corrupt_row,
+    describe_corruption,
+    is_intact_header,
+    is_intact_record,
+)
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.interface import Record
 from consentry.ledger.locators import compute_locator, compute_locator_range
@@ -21,15 +28,18 @@ from consentry.model.errors import UnavailableError
 
 CACHE_SIZE_MAX = 1024
 _LOOKUP_SIZE_MAX = 32
-_ENTRY_COLUMNS = "sequence, key, checksum, time, records.group_name"  # The start of a row
 _LAST_ENTRY_STATEMENT = (
-    f"SELECT {_ENTRY_COLUMNS} FROM records WHERE locator >= ? AND locator < ?"
+    f"SELECT {HEADER_COLUMNS} FROM records WHERE locator >= ? AND locator < ?"
     " ORDER BY locator DESC LIMIT 1"
 )
 _LAST_CHARACTER = "\U0010ffff"
 _MANIFEST_COUNT_MAX = 1 << 30
-
-_pack_time = struct.Struct("<d").pack
+# Whether the entry of the key index next to a locator differs from its row
+_NEIGHBOR_CHECK = (
+    "(SELECT item.locator IS NOT records.locator FROM records AS item"
+    " LEFT JOIN records USING (sequence) WHERE item.locator {} column1"
+    " ORDER BY item.locator {} LIMIT 1)"
+)
 
 
 class Entry(Struct, frozen=True, gc=False):
@@ -48,11 +58,6 @@ class _ArchivedEntry(Entry, frozen=True):
     record: Record
 
 
-def compute_checksum(record: Record) -> int:
-    """Return a number that distinguishes different contents under one key."""
-    return zlib.crc32(record.value, zlib.crc32(_pack_time(record.time)))
-
-
 def create_record_row(sequence: int, record: Record, checksum: int) -> Row:
     columns = (sequence, record.key, checksum, record.time, record.group)
     return (*columns, record.topic, record.subject, record.value)
@@ -62,7 +67,13 @@ def create_record_row(sequence: int, record: Record, checksum: int) -> Row:
 def _get_lookup_statement(key_count: int) -> str:
     # A join needs no temporary index, unlike `IN`.
     values = ",".join(["(?)"] * key_count)
-    return f"SELECT {_ENTRY_COLUMNS} FROM (VALUES {values}) CROSS JOIN records ON locator = column1"
+    return f"SELECT {HEADER_COLUMNS} FROM (VALUES {values}) CROSS JOIN records ON locator = column1"
+
+
+@cache
+def _get_neighbor_statement(key_count: int) -> str:
+    checks = (_NEIGHBOR_CHECK.format(">=", "ASC"), _NEIGHBOR_CHECK.format("<", "DESC"))
+    return f"SELECT 1 FROM (VALUES {','.join(['(?)'] * key_count)}) WHERE {' OR '.join(checks)}"
 
 
 class RecordIndex:
@@ -92,6 +103,19 @@ class RecordIndex:
         self._archive.add_manifest(record)
         self._manifest_sequence = self._commits.last_sequence
         self.clear_caches()
+
+    def _read_rows(self, statement: str, parameters: Sequence[object]) -> list[Row]:
+        """Verify the `HEADER_COLUMNS` that `statement` selects, and return those of an `Entry`."""
+        rows = self._read(statement, parameters)
+        for row in rows:
+            if not is_intact_header(row):
+                raise self._commits.report_corruption(describe_corrupt_row(row[0]))
+        return [(row[0], row[1], row[2] & RECORD_CHECKSUM_MASK, row[3], row[4]) for row in rows]
+
+    def _verify_absence(self, locators: list[bytes]) -> None:
+        """A search that a corrupt entry of the key index has misled ends next to that entry."""
+        if locators and self._read(_get_neighbor_statement(len(locators)), locators):
+            raise self._commits.report_corruption(describe_corruption("its key index is wrong"))
 
     def _forget_pruned_entries(self) -> None:
         if self._commits.pending_rows[Table.PRUNED_RECORDS]:
@@ -140,12 +164,13 @@ class RecordIndex:
                     unknown.append(key)
         for start in range(0, len(unknown), _LOOKUP_SIZE_MAX):
             chunk = unknown[start : start + _LOOKUP_SIZE_MAX]
-            rows = self._read(_get_lookup_statement(len(chunk)), list(map(compute_locator, chunk)))
-            for row in rows:
-                entries[row[1]] = Entry(*row)
-            for key in chunk:
-                if key not in entries:
-                    entries[key] = self._find_archived_entry(key) if has_archive else None
+            locators = {key: compute_locator(key) for key in chunk}
+            for row in self._read_rows(_get_lookup_statement(len(locators)), [*locators.values()]):
+                if locators.pop(row[1], None) is not None:
+                    entries[row[1]] = Entry(*row)
+            self._verify_absence([*locators.values()])
+            for key in locators:
+                entries[key] = self._find_archived_entry(key) if has_archive else None
 
     def find_entries(self, keys: Sequence[str]) -> list[Entry]:
         """Return the entries of those `keys` that exist."""
@@ -161,7 +186,9 @@ class RecordIndex:
         return [entry for entry in entries if entry is not None]
 
     def _find_last(self, prefix: str) -> Entry | None:
-        rows = self._read(_LAST_ENTRY_STATEMENT, compute_locator_range(prefix))
+        locator_range = compute_locator_range(prefix)
+        self._verify_absence([locator_range[1]])
+        rows = self._read_rows(_LAST_ENTRY_STATEMENT, locator_range)
         entry = Entry(*rows[0]) if rows else None
         keys = self._recent_keys
         start = bisect_left(keys, entry.key if entry else prefix)
@@ -178,8 +205,8 @@ class RecordIndex:
 
     def find_open_entries(self, *groups: str) -> list[Entry]:
         changes = self._commits.pending_rows[Table.OPEN_RECORDS]
-        rows = self._read(
-            f"SELECT {_ENTRY_COLUMNS} FROM open_records JOIN records USING (sequence)"
+        rows = self._read_rows(
+            f"SELECT {HEADER_COLUMNS} FROM open_records JOIN records USING (sequence)"
             f" WHERE open_records.group_name IN ({','.join('?' * len(groups))}) ORDER BY sequence",
             groups,
         )
@@ -218,7 +245,7 @@ class RecordIndex:
         pending_rows = self._pending_rows
         limit = query.limit
         while True:  # Pending rows replace stored ones, which must not shorten the page.
-            stored_rows = self._read(statement, [*parameters, limit])
+            stored_rows = self._read_rows(statement, [*parameters, limit])
             rows = [row for row in stored_rows if row[1] not in pending_rows]
             if len(rows) >= query.limit or len(stored_rows) < limit:
                 break
@@ -233,8 +260,8 @@ class RecordIndex:
 
     def list_log(self, start_sequence: int, limit: int) -> list[Entry]:
         """Return the entries after `start_sequence`. One may precede its replacement."""
-        rows = self._read(
-            f"SELECT {_ENTRY_COLUMNS} FROM records WHERE sequence > ? ORDER BY sequence LIMIT ?",
+        rows = self._read_rows(
+            f"SELECT {HEADER_COLUMNS} FROM records WHERE sequence > ? ORDER BY sequence LIMIT ?",
             (start_sequence, limit),
         )
         end_sequence = rows[-1][0] if rows else start_sequence
@@ -249,6 +276,8 @@ class RecordIndex:
             statement = "SELECT topic, subject, value FROM records WHERE sequence = ?"
             if rows := self._read(statement, (entry.sequence,)):
                 (row,) = rows
+                if not is_intact_record(Record(entry.key, row[-1], entry.time), entry.checksum):
+                    raise self._commits.report_corruption(describe_corrupt_row(entry.sequence))
             elif record := self._archive.find_record(entry.key):  # A checkpoint just pruned it.
                 return record
             else:
@@ -274,7 +303,7 @@ def _create_topic_statement(query: ListTopic) -> tuple[str, list[object]]:
         condition += f" AND (time, key) {comparison} (?, ?)"
         parameters += query.cursor
     return (
-        f"SELECT {_ENTRY_COLUMNS} FROM records INDEXED BY {index}"
+        f"SELECT {HEADER_COLUMNS} FROM records INDEXED BY {index}"
         f" WHERE topic = ?1 AND instr(key, ?2) = 1 AND {condition}"
         f" ORDER BY time {direction}, key {direction} LIMIT ?",
         parameters,

@@ -22,6 +22,7 @@ FRAME_ID_LIMIT = 1 << 63
 # Frames start at multiples of this, so that no write shares a disk sector with a synced frame.
 BLOCK_BYTES = 4096
 
+_FRAME_ID_DISTANCE_MAX = 1 << 48  # Each frame adds at most 1 << 32
 _HEADER = struct.Struct("<QQI")  # Frame id, payload size, CRC-32 of the payload
 _encode_changes = msgspec.msgpack.Encoder().encode
 _decode_changes = msgspec.msgpack.Decoder(list[Change]).decode
@@ -61,6 +62,19 @@ class RedoLog:
         if self.offset and self._read_frame(files[1 - self.file_index], 0) is not None:
             self.switch_file()
             self._replay_file(files[self.file_index])
+
+    def has_later_frame(self, data: bytes) -> bool:
+        """Return whether the file `data` has a successor of the frame at which the replay stopped.
+
+        That frame was then synced, so it is corrupt and not merely torn.
+        """
+        for offset in range(0, len(data) - _HEADER.size, BLOCK_BYTES):
+            frame_id, size, checksum = _HEADER.unpack_from(data, offset)
+            if size and 0 < (frame_id - self.frame_id) % FRAME_ID_LIMIT < _FRAME_ID_DISTANCE_MAX:
+                start = offset + _HEADER.size
+                if zlib.crc32(data[start : start + size]) == checksum:
+                    return True
+        return False
 
     def switch_file(self) -> None:
         """Continue in the other file, and create the checkpoint that will free this one."""

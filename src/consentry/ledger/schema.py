@@ -6,10 +6,16 @@ from enum import IntEnum
 from itertools import chain
 from typing import Any
 
+from consentry.ledger.checksums import (
+    add_missing_checksums,
+    compute_stored_checksum,
+    store_state_checksum,
+    verify_state_checksum,
+)
 from consentry.ledger.locators import compute_locator
 from consentry.model.errors import ConflictError, InvalidRequestError
 
-SCHEMA_VERSION = 4
+SCHEMA_VERSION = 5
 NODE_COUNTS = (1, 3, 5)
 
 # The checkpoint thread competes for the GIL after each statement, so one covers many rows.
@@ -108,6 +114,7 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
         f"{_VERSION_2_ADDITIONS} INSERT INTO redo_log VALUES ({first_frame_id:d});",
         _VERSION_3_CHANGES,
         "",  # Version 4 may have records in the archive, which earlier releases would overlook.
+        "ALTER TABLE redo_log ADD COLUMN checksum INTEGER;",  # NULL until every row is migrated
     ][version:]
     if migrations:
         connection.create_function("compute_locator", 1, compute_locator)
@@ -120,12 +127,14 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
         raise ConflictError(
             f"the ledger was created for {stored_count} nodes, but the member has {node_count}"
         )
+    add_missing_checksums(connection)
 
 
 def apply_changes(connection: sqlite3.Connection, changed_rows: ChangedRows, frame_id: int) -> None:
     """Commit `changed_rows`, which include every frame of the redo log before `frame_id`."""
     with connection:
         connection.execute("BEGIN")
+        verify_state_checksum(connection)  # The new one must not cover corrupt rows.
         for table, (name, key_columns, columns) in TABLE_LAYOUTS.items():
             changes = changed_rows[table]
             deleted_keys = [
@@ -142,12 +151,16 @@ def apply_changes(connection: sqlite3.Connection, changed_rows: ChangedRows, fra
                 deleted_keys,
             )
             rows = [row for row in changes.values() if row is not None]
-            if table is Table.RECORDS:  # The redo log omits the locator.
-                rows = [(*row, compute_locator(row[1])) for row in rows]
+            if table is Table.RECORDS:  # The redo log omits what follows from the other columns.
+                rows = [
+                    (*row[:2], compute_stored_checksum(row), *row[3:], compute_locator(row[1]))
+                    for row in rows
+                ]
             _execute_for_rows(
                 connection, f"INSERT OR REPLACE INTO {name} ({columns}) VALUES {{}}", rows
             )
         connection.execute("UPDATE redo_log SET frame_id = ?", (frame_id,))
+        store_state_checksum(connection)
 
 
 def _execute_for_rows(connection: sqlite3.Connection, template: str, rows: list[Row]) -> None:

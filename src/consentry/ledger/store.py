@@ -6,10 +6,11 @@ from collections.abc import Callable, Sequence
 
 from consentry.ledger.archive.format import MANIFEST_PREFIX
 from consentry.ledger.archive.reader import ArchiveReader
+from consentry.ledger.checksums import compute_checksum
 from consentry.ledger.database import Database
 from consentry.ledger.fingerprints import RecentFingerprints, compute_fingerprint
 from consentry.ledger.group_commit import GroupCommit
-from consentry.ledger.index import Entry, RecordIndex, compute_checksum, create_record_row
+from consentry.ledger.index import Entry, RecordIndex, create_record_row
 from consentry.ledger.interface import CLOSED_PREFIX, Record, get_precedence
 from consentry.ledger.messages import Register
 from consentry.ledger.schema import REPLICA_ROW_KEY, ChangedRows, Row, RowKey, Table

@@ -3,6 +3,7 @@
 import os
 import tempfile
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -42,16 +43,25 @@ def write_versioned_file(path: Path, content: msgspec.Struct, *, mode: int = 0o6
 
 
 def write_file(path: Path, data: bytes, *, mode: int = 0o600) -> None:
-    """Replace `path` atomically. The file never has wider permissions than `mode`."""
+    """Replace `path` atomically and durably. The file never has wider permissions than `mode`."""
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
             file.write(data)
+            file.flush()
             os.fchmod(descriptor, mode)
+            os.fsync(descriptor)
         os.replace(temporary_path, path)
     except BaseException:
         os.unlink(temporary_path)
         raise
+    sync_parent(path)
+
+
+def sync_parent(path: Path) -> None:
+    """Make the name `path` durable, unless the user may write its directory but not read it."""
+    with suppress(PermissionError):
+        sync_paths([path.parent])
 
 
 def sync_tree(directory: Path) -> None:

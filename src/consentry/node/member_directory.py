@@ -52,6 +52,7 @@ class MemberDirectory:
             path.parent.mkdir(parents=True, exist_ok=True)
             write_node_certificate(path, identity, index)
             paths.append(path)
+        sync_tree(self.path / "renewed")
         return paths
 
     def replace_node(

@@ -98,6 +98,7 @@ async def _serve(config: NodeConfig, template: Template | None) -> bool:
 
         async def wait_for_signal() -> None:
             await stop_event.wait()
+            await context.blobs.finish_copies()
 
         initial_rows: ChangedRows | None = await wait_for_first(
             [serve_forever(), wait_for_signal(), context.ledger.wait_until_superseded()]

@@ -49,6 +49,15 @@ class BlobDirectory:
         except FileNotFoundError:
             return None
 
+    def list_missing(self, blobs: list[Blob]) -> list[Blob]:
+        """Return those `blobs` that have no file of their size."""
+        return [
+            blob
+            for blob in blobs
+            if not (file := self.get_fingerprint(blob.blob_id))
+            or file.byte_count != blob.byte_count
+        ]
+
     def describe(self, blob_id: str) -> Blob:
         path = self.get_path(blob_id)
         return Blob(blob_id, path.stat().st_size, compute_checksums(path)[0])

@@ -18,9 +18,15 @@ from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError, PartFile
 from consentry.model.storage import Blob
-from consentry.model.tasks import TaskSet, gather_or_cancel
-from consentry.tables.records import BLOB_GROUP, BLOB_PREFIX, LiveBlob, decode_value
-from consentry.tables.replica import CHUNK_BYTES, BlobReplica, StoreBlob
+from consentry.model.tasks import Backoff, TaskSet, gather_or_cancel
+from consentry.tables.records import (
+    BLOB_GROUP,
+    BLOB_PREFIX,
+    LOST_BLOB_PREFIX,
+    LiveBlob,
+    decode_value,
+)
+from consentry.tables.replica import CHUNK_BYTES, BlobReplica, LostBlobError, StoreBlob
 from consentry.transport.interface import Transport
 
 SWEEP_INTERVAL_SECONDS = 3600.0
@@ -34,6 +40,8 @@ _STORE_TIMEOUT_SECONDS = 20.0
 _TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
 _RESTORE_BATCH_SIZE = 16
+_RESTORE_RETRY_SECONDS_MAX = 20.0
+_FINAL_COPY_TIMEOUT_SECONDS = 10.0
 _DELETION_PREFIX = CLOSED_PREFIX + BLOB_PREFIX
 
 _logger = logging.getLogger(__name__)
@@ -54,6 +62,7 @@ class ReplicatedBlobStore:
         self._orphan_times: dict[tuple[str, float], float] = {}  # By file name and change time
         # Until this is False, the loss of another node's disk may lose the last copy of a blob.
         self.is_restoring = True
+        self.restore_error: str | None = None  # Why the latest attempt has failed
 
     def start(self) -> None:
         """Start converging on the live set. The ledger must be active."""
@@ -63,6 +72,13 @@ class ReplicatedBlobStore:
         self._tasks.start(self.sweep())
         self._tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self.sweep)
         self._tasks.start(self._fetch_unchecked_blobs())
+
+    async def finish_copies(self) -> None:
+        """Try briefly to fetch the blobs that are still under way, since a backup may follow."""
+        if not self.is_restoring and self._unchecked_blobs:
+            with contextlib.suppress(TimeoutError, UnavailableError):
+                async with asyncio.timeout(_FINAL_COPY_TIMEOUT_SECONDS):
+                    await self._fetch_missing_blobs(list(self._unchecked_blobs.values()))
 
     async def stop(self) -> None:
         await self._tasks.stop()
@@ -97,8 +113,10 @@ class ReplicatedBlobStore:
         if not self._is_deleted(blob.blob_id):
             try:
                 await self._replica.acquire(blob)
-            except UnavailableError:
+            except UnavailableError as error:
                 if not await self._ledger.read([_DELETION_PREFIX + blob.blob_id]):
+                    if isinstance(error, LostBlobError):
+                        self._ledger.publish([Record(LOST_BLOB_PREFIX + blob.blob_id, b"", 0.0)])
                     raise
             else:
                 return self.get_path(blob.blob_id)
@@ -159,20 +177,40 @@ class ReplicatedBlobStore:
                 await self._replica.remove(name)
 
     async def _restore_missing_blobs(self) -> None:
-        """Try once to fetch each live blob that has no file. `sweep` retries the failures."""
-        try:
-            file_names = await self._replica.run_io(self._replica.files.list_change_times)
-            blobs = [
-                live.blob
-                for live in self._list_live_blobs()
-                if live.blob.blob_id not in file_names
-                and not (live.expires_at and await self.confirmed_time.has_passed(live.expires_at))
-            ]
-            for offset in range(0, len(blobs), _RESTORE_BATCH_SIZE):
-                batch = blobs[offset : offset + _RESTORE_BATCH_SIZE]
-                await asyncio.gather(*map(self.ensure_local, batch), return_exceptions=True)
-        finally:
-            self.is_restoring = False
+        """Repeat until each live blob has a file, or every node has answered that it has none."""
+        backoff = Backoff(self._environment.random, 1.0, _RESTORE_RETRY_SECONDS_MAX)
+        while self.is_restoring:
+            try:
+                blobs = [
+                    live.blob
+                    for live in self._list_live_blobs()
+                    if not (
+                        live.expires_at and await self.confirmed_time.has_passed(live.expires_at)
+                    )
+                ]
+                await self._fetch_missing_blobs(blobs)
+                self.is_restoring = False
+            except UnavailableError as error:
+                self.restore_error = str(error)
+                await backoff.sleep()
+
+    async def _fetch_missing_blobs(self, blobs: list[Blob]) -> None:
+        """Try each of `blobs` once. Fail if one remains that is neither deleted nor lost."""
+        blobs = await self._replica.run_io(self._replica.files.list_missing, blobs)
+        errors = []
+
+        async def fetch_blob(blob: Blob) -> None:
+            try:
+                await self.ensure_local(blob)
+            except (LostBlobError, NotFoundError):
+                pass
+            except UnavailableError as error:
+                errors.append(error)
+
+        for offset in range(0, len(blobs), _RESTORE_BATCH_SIZE):
+            await gather_or_cancel(map(fetch_blob, blobs[offset : offset + _RESTORE_BATCH_SIZE]))
+        if errors:
+            raise errors[0]
 
     def _list_live_blobs(self) -> list[LiveBlob]:
         return [decode_value(r, LiveBlob) for r in self._ledger.list_open_local(BLOB_GROUP)]

@@ -3,6 +3,7 @@
 | Key               | Value                                                             |
 |-------------------|-------------------------------------------------------------------|
 | `blob/<blob>`     | `LiveBlob`; open until the blob is deleted                        |
+| `lost/<blob>`     | Empty; every node has once answered that it lacks the file        |
 | `part/<blob>`     | `Upload`; open until retention removes the part                   |
 | `snapshot/<id>`   | `Snapshot`                                                        |
 | `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
@@ -26,6 +27,7 @@ FORMAT_VERSION = 1
 
 BLOB_PREFIX = "blob/"
 BLOB_GROUP = "blobs"
+LOST_BLOB_PREFIX = "lost/"
 PART_PREFIX = "part/"
 PART_GROUP = "parts"
 SNAPSHOT_PREFIX = "snapshot/"

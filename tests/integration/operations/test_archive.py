@@ -16,7 +16,7 @@ from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.processes import wait_until
 from consentry.ledger.archive.files import DIRECTORY_NAME
 from consentry.ledger.archive.format import compute_file_digest
-from consentry.ledger.index import compute_checksum
+from consentry.ledger.checksums import compute_checksum
 from consentry.ledger.interface import Record
 from consentry.model.errors import ConflictError
 from consentry.node.backup import copy_node_directory
@@ -67,6 +67,7 @@ def test_archived_history_stays_searchable_and_binding(tmp_path):
             " WHERE instr(key, ?2)",
             (100 * 86400, run.run_id),
         )
+        execute_statement(alliance, index, "UPDATE redo_log SET checksum = NULL")
     audit_rows = execute_statement(
         alliance, 0, "SELECT key, subject FROM records WHERE topic = 'audit' ORDER BY time"
     )

@@ -73,9 +73,9 @@ def test_mismatched_database_is_refused(path):
     with pytest.raises(InvalidRequestError, match="node_count"):
         open_database(path, 2)
     connection = sqlite3.connect(path)
-    connection.execute("PRAGMA user_version = 5")
+    connection.execute("PRAGMA user_version = 6")
     connection.close()
-    with pytest.raises(ConflictError, match="schema version 5"):
+    with pytest.raises(ConflictError, match="schema version 6"):
         open_database(path, 3)
     path.write_bytes(b"not a database" * 100)
     with pytest.raises(UnavailableError, match="cannot open the ledger"):
@@ -116,12 +116,12 @@ def test_opening_syncs_what_a_killed_process_may_have_left(path, monkeypatch):
 
 def test_log_of_schema_version_2_is_replayed(path):
     frame = bytes.fromhex(
-        "07000000000000005300000000000000b4f2c6d9969300a16b9801a16b05cb4000000000000000a167a174a1"
-        "73c40176930192a1670192a167019302a17292a172c40c949301a162029300a000c0909303a16292a162c093"
-        "04029302a16201930501940103c309"
+        "070000000000000057000000000000009a6d4fd9969300a16b9801a16bceaf168fa2cb4000000000000000a1"
+        "67a174a173c40176930192a1670192a167019302a17292a172c40c949301a162029300a000c0909303a16292"
+        "a162c09304029302a16201930501940103c309"
     )
     with closing(sqlite3.connect(path)) as connection, connection:
-        connection.execute("UPDATE redo_log SET frame_id = 7")
+        connection.execute("UPDATE redo_log SET frame_id = 7, checksum = NULL")
     path.with_name("ledger.db-redo1").write_bytes(frame)
 
     async def get_state(store):
@@ -374,7 +374,8 @@ def test_checkpoint_scans_no_large_table(path):
         connection = database.connection
         connection.set_trace_callback(statements.append)
         apply_changes(connection, changed_rows, 1)
-        plans = connection.execute(f"EXPLAIN QUERY PLAN {statements[1]}").fetchall()
+        (deletion,) = [statement for statement in statements if "DELETE" in statement]
+        plans = connection.execute(f"EXPLAIN QUERY PLAN {deletion}").fetchall()
     searches = [plan[3] for plan in plans if "open_records" in plan[3]]
     assert all("PRIMARY KEY (group_name=? AND sequence=?)" in plan for plan in searches), searches
 

@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from consentry.ledger import schema
+from consentry.ledger.checksums import compute_checksum
 from consentry.ledger.database import open_database
 from consentry.ledger.interface import Record
 from consentry.ledger.locators import compute_locator
@@ -35,8 +36,20 @@ def create_old_ledger(path, version):
                 f"{schema._VERSION_2_ADDITIONS} INSERT INTO redo_log VALUES (7);"
             )
         connection.executemany(
-            "INSERT INTO records VALUES (?, ?, 0, ?, ?, ?, ?, ?)",
-            [(10 * r.time, r.key, r.time, r.group, r.topic, r.subject, r.value) for r in RECORDS],
+            "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+            [
+                (
+                    10 * r.time,
+                    r.key,
+                    compute_checksum(r),
+                    r.time,
+                    r.group,
+                    r.topic,
+                    r.subject,
+                    r.value,
+                )
+                for r in RECORDS
+            ],
         )
 
 

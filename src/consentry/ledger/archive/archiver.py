@@ -80,6 +80,8 @@ class Archiver:
     def start(self) -> None:
         """The ledger must be active."""
         self._tasks.start(self._run())
+        # A node that restarts for a nightly backup never reaches the end of the interval.
+        self._tasks.start(self._replication.scrub_files())
         self._tasks.start_periodic(SCRUB_INTERVAL_SECONDS, self._replication.scrub_files)
 
     async def stop(self) -> None:

@@ -57,6 +57,9 @@ class ArchiveReader:
         self._find_files.cache_clear()
         self.needs_repair.set()
 
+    def list_digests(self) -> list[str]:
+        return [digest for item in self.manifests.values() for digest in item.list_digests()]
+
     def clear_caches(self) -> None:
         self._load_records.cache_clear()
         self._find_files.cache_clear()

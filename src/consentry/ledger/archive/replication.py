@@ -39,8 +39,14 @@ class StoreArchiveFile(_ArchiveRequest[None], frozen=True):
     data: bytes
 
 
-class FetchArchiveFile(_ArchiveRequest[bytes], frozen=True):
+class FetchArchiveFile(_ArchiveRequest[bytes | None], frozen=True):
+    """Returns None if the callee has no intact copy."""
+
     digest: str
+
+
+class _LostFileError(UnavailableError):
+    """Every node has answered that it has no intact copy of an archive file."""
 
 
 class ArchiveReplication:
@@ -54,6 +60,7 @@ class ArchiveReplication:
         self._reader = reader
         # Until this is False, the loss of other nodes' disks may lose the last copy of a file.
         self.is_restoring = True
+        self.restore_error: str | None = None  # Why a file that may exist was not restored
 
     def register_handlers(self) -> None:
         self._transport.register(StoreArchiveFile, self._handle_store)
@@ -86,32 +93,29 @@ class ArchiveReplication:
         while True:
             reader.needs_repair.clear()
             is_complete = not reader.manifests or await self._restore_files()
-            self.is_restoring = False
+            self.is_restoring &= self.restore_error is not None
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(None if is_complete else RETRY_SECONDS):
                     await reader.needs_repair.wait()
 
     async def scrub_files(self) -> None:
         """Verify every file. `repair_files` then restores the corrupt ones."""
-        for digest in self._list_digests():
+        for digest in self._reader.list_digests():
             with contextlib.suppress(ArchiveFileError):
                 self._reader.read_verified_file(digest)
             await asyncio.sleep(_SCRUB_PAUSE_SECONDS)
 
-    def _list_digests(self) -> list[str]:
-        manifests = self._reader.manifests.values()
-        return [digest for manifest in manifests for digest in manifest.list_digests()]
-
     async def _restore_files(self) -> bool:
         """Try each file once, and return whether none is left."""
-        unreadable, digests = self._reader.unreadable_digests, self._list_digests()
+        unreadable, digests = self._reader.unreadable_digests, self._reader.list_digests()
         unreadable.intersection_update(digests)  # A peer may have asked for any file.
         try:
             remaining = unreadable | (set(digests) - await self._reader.files.list_digests())
         except OSError as error:
             _logger.error("cannot list the archive: %s", error)
+            self.restore_error = str(error)
             return False
-        failed_digests = set()
+        errors = []
         queue = sorted(remaining)
         while remaining:
             # Files that a lookup has needed come first.
@@ -122,14 +126,16 @@ class ArchiveReplication:
             try:
                 await self.restore_file(digest)
             except UnavailableError as error:
-                failed_digests.add(digest)
-                last_error = error
-        if failed_digests:
-            _logger.error("cannot restore %d archive files: %s", len(failed_digests), last_error)
-        return not failed_digests
+                errors.append(error)
+        if errors:
+            _logger.error("cannot restore %d archive files: %s", len(errors), errors[-1])
+        causes = (str(error) for error in errors if not isinstance(error, _LostFileError))
+        self.restore_error = next(causes, None)
+        return not errors
 
     async def restore_file(self, digest: str) -> None:
         """Copy the file from a peer. An index can also be rebuilt from its data files."""
+        has_every_answer = True
         for peer in list(self._peers):
             try:
                 request = FetchArchiveFile(digest)
@@ -137,11 +143,15 @@ class ArchiveReplication:
             except ConsentryError:
                 self._peers.remove(peer)  # A silent peer must not delay every file.
                 self._peers.append(peer)
-            else:
+                has_every_answer = False
+                continue
+            if data is not None:
                 return await self._write_file(digest, data)
         for manifest in list(self._reader.manifests.values()):
             if manifest.index_digest == digest:
                 return await self._write_file(digest, await self._rebuild_index(manifest))
+        if has_every_answer:
+            raise _LostFileError(f"no node has an intact archive file {digest}")
         raise UnavailableError(f"no reachable node has an intact archive file {digest}")
 
     async def _rebuild_index(self, manifest: Manifest) -> bytes:
@@ -164,7 +174,10 @@ class ArchiveReplication:
     async def _handle_store(self, peer: Peer, request: StoreArchiveFile) -> None:
         await self._write_file(request.digest, request.data)
 
-    def _handle_fetch(self, peer: Peer, request: FetchArchiveFile) -> bytes:
+    def _handle_fetch(self, peer: Peer, request: FetchArchiveFile) -> bytes | None:
         if not request.digest.isalnum():
             raise ArchiveFileError(request.digest)
-        return self._reader.read_verified_file(request.digest)
+        try:
+            return self._reader.read_verified_file(request.digest)
+        except ArchiveFileError:
+            return None

@@ -82,6 +82,11 @@ async def get_metrics(call: Call) -> web.Response:
     return web.Response(body=call.metrics.encode(), headers={"Content-Type": METRICS_MEDIA_TYPE})
 
 
+def _describe_copy(files: str, error: str | None) -> str:
+    message = f"copying {files} from the member's other nodes"
+    return message if error is None else f"{message}; the latest attempt failed: {error}"
+
+
 def _get_state(context: NodeContext) -> tuple[NodeState, str]:
     status = context.ledger.get_status()
     if status.storage_error is not None:
@@ -93,9 +98,9 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
     if 2 * len(suspected_nodes) > len(nodes):
         return "no_quorum", f"no answer from {', '.join(suspected_nodes)}"
     if context.blobs.is_restoring:
-        return "recovering", "copying table parts and results from the member's other nodes"
+        return "recovering", _describe_copy("table parts and results", context.blobs.restore_error)
     if context.ledger.archive.is_restoring:
-        return "recovering", "copying archive files from the member's other nodes"
+        return "recovering", _describe_copy("archive files", context.ledger.archive.restore_error)
     if (sandbox_error := context.engine.get_sandbox_error()) is not None:
         return "no_sandbox", sandbox_error
     if context.services.hold.is_held_locally:  # Still ready, since officers need its API.

@@ -1,0 +1,110 @@
+"""The checksums that a replica stores in SQLite, which has none of its own.
+
+The low 32 bits of `records.checksum` cover the record's time and value, and are equal on all
+replicas. The high bits cover the other columns. `redo_log.checksum` covers the other tables.
+"""
+
+import sqlite3
+import struct
+import zlib
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from consentry.ledger.interface import Record
+from consentry.ledger.locators import compute_locator
+
+RECORD_CHECKSUM_MASK = 0xFFFFFFFF
+HEADER_COLUMNS = "sequence, key, checksum, time, records.group_name, topic, subject"
+
+_MIGRATION_BATCH_SIZE = 10_000
+_STATE_STATEMENTS = (
+    "SELECT frame_id FROM redo_log",
+    "SELECT group_name, count(*), total(sequence) FROM open_records GROUP BY 1 ORDER BY 1",
+    *(f"SELECT * FROM {name} ORDER BY 1" for name in ("replica", "registers", "boots", "cursors")),
+)
+
+_pack_time = struct.Struct("<d").pack
+
+
+def compute_checksum(record: Record) -> int:
+    """Return a number that distinguishes different contents under one key."""
+    return zlib.crc32(record.value, zlib.crc32(_pack_time(record.time)))
+
+
+def compute_stored_checksum(row: Sequence[Any]) -> int:
+    """Return `records.checksum` for a row that starts with `HEADER_COLUMNS`."""
+    checksum: int = row[2] & RECORD_CHECKSUM_MASK
+    header = msgspec.msgpack.encode((row[0], row[1], checksum, float(row[3]), *row[4:7]))
+    return zlib.crc32(header) >> 1 << 32 | checksum
+
+
+def is_intact_header(row: Sequence[Any]) -> bool:
+    has_numbers = isinstance(row[2], int) and isinstance(row[3], float)
+    return has_numbers and row[2] == compute_stored_checksum(row)
+
+
+def is_intact_record(record: Record, checksum: int) -> bool:
+    return isinstance(record.value, bytes) and compute_checksum(record) == checksum
+
+
+def store_state_checksum(connection: sqlite3.Connection) -> None:
+    connection.execute("UPDATE redo_log SET checksum = ?", (_compute_state_checksum(connection),))
+
+
+def verify_state_checksum(connection: sqlite3.Connection) -> None:
+    stored_rows = connection.execute("SELECT checksum FROM redo_log").fetchall()
+    if stored_rows != [(_compute_state_checksum(connection),)]:
+        raise sqlite3.DatabaseError(describe_corruption("its state has a wrong checksum"))
+
+
+def _compute_state_checksum(connection: sqlite3.Connection) -> int:
+    tables = [connection.execute(statement).fetchall() for statement in _STATE_STATEMENTS]
+    return zlib.crc32(msgspec.msgpack.encode(tables))
+
+
+def add_missing_checksums(connection: sqlite3.Connection) -> None:
+    """Finish the migration to schema version 5, in steps that need little free space."""
+    if connection.execute("SELECT checksum FROM redo_log").fetchone() != (None,):
+        return
+
+    def migrate_checksum(locator: bytes, *row: Any) -> Any:
+        return compute_stored_checksum(row) if locator == compute_locator(row[1]) else row[2]
+
+    connection.create_function("migrate_checksum", -1, migrate_checksum)
+    sequence = 0
+    statement = "SELECT min(sequence) FROM records WHERE sequence >= ?"
+    while (start := connection.execute(statement, (sequence,)).fetchone()[0]) is not None:
+        sequence = start + _MIGRATION_BATCH_SIZE
+        connection.execute(
+            f"UPDATE records SET checksum = migrate_checksum(locator, {HEADER_COLUMNS})"
+            " WHERE sequence >= ? AND sequence < ?",
+            (start, sequence),
+        )
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    store_state_checksum(connection)
+
+
+def verify_database(connection: sqlite3.Connection) -> str | None:
+    """Read the whole database. Return the description of a corrupt record, if there is one.
+
+    Raises `sqlite3.DatabaseError` for any other damage, which a query might not notice.
+    """
+    (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if result != "ok":
+        raise sqlite3.DatabaseError(describe_corruption(result))
+    verify_state_checksum(connection)
+    for row in connection.execute(f"SELECT {HEADER_COLUMNS}, value FROM records"):
+        record = Record(row[1], row[-1], row[3])
+        if not (is_intact_header(row) and is_intact_record(record, row[2] & RECORD_CHECKSUM_MASK)):
+            return describe_corrupt_row(row[0])
+    return None
+
+
+def describe_corrupt_row(sequence: int) -> str:
+    return describe_corruption(f"the record with sequence={sequence} has a wrong checksum")
+
+
+def describe_corruption(defect: str) -> str:
+    return f"the ledger is corrupt ({defect}); replace the node, or restore it from a backup"

@@ -1,0 +1,61 @@
+"""A replacement is restoring until it has each blob that any node may have."""
+
+import asyncio
+import errno
+import shutil
+
+from consentry.tables.blob_files import BlobDirectory
+
+
+async def replace_disk(machine):
+    machine.restore()
+    shutil.rmtree(machine.directory)
+    machine.boot()
+    await asyncio.sleep(60)
+    assert machine.ledger.is_active
+
+
+def test_replacement_with_a_full_disk_keeps_restoring(simulate, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def run_scenario(machines):
+        blob = await machines[0].commit_blob(b"part")
+        await asyncio.sleep(2)
+        with monkeypatch.context() as patch:
+            patch.setattr(BlobDirectory, "install", fail_write)
+            await replace_disk(machines[2])
+            assert machines[2].blobs.is_restoring
+            assert "No space left" in machines[2].blobs.restore_error
+        await asyncio.sleep(30)
+        assert not machines[2].blobs.is_restoring
+        assert machines[2].list_files() == [blob.blob_id]
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_blob_counts_as_lost_only_after_every_node_has_answered(simulate):
+    async def run_scenario(machines):
+        blob = await machines[0].commit_blob(b"part")
+        await asyncio.sleep(10)
+        machines[3].crash()
+        for machine in machines:
+            (machine.directory / blob.blob_id).unlink()
+        await replace_disk(machines[4])
+        assert machines[4].blobs.is_restoring
+        machines[3].boot()
+        await asyncio.sleep(60)
+        assert not any(machine.blobs.is_restoring for machine in machines)
+
+    simulate(run_scenario)
+
+
+def test_stopping_node_fetches_a_blob_that_it_has_missed(simulate):
+    async def run_scenario(machines):
+        blob = await machines[0].commit_blob(b"part")
+        await asyncio.sleep(2)
+        (machines[2].directory / blob.blob_id).unlink()
+        await machines[2].process.create_task(machines[2].blobs.finish_copies())
+        assert machines[2].list_files() == [blob.blob_id]
+
+    simulate(run_scenario, node_count=3)

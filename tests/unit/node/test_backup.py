@@ -1,0 +1,120 @@
+"""`node backup` succeeds only if the copy has what its ledger lists."""
+
+import asyncio
+import errno
+import os
+
+import pytest
+from click.testing import CliRunner
+
+from consentry.cli.main import main
+from consentry.ledger.archive.format import Manifest, compute_file_digest, encode_index
+from consentry.ledger.database import open_database
+from consentry.ledger.interface import Record
+from consentry.ledger.store import Store
+from consentry.model.encoding import encode
+from consentry.model.storage import TableInfo
+from consentry.node import backup
+from consentry.node.member_directory import MemberDirectory
+from consentry.node.provisioning import Endpoint
+from consentry.tables.blob_files import BlobDirectory
+from consentry.tables.records import CatalogVersion, LiveBlob, Part, Snapshot
+
+PART, UNUSED_PART, RESULT, EXPIRED_RESULT, LOST_RESULT = (str(digit) * 32 for digit in range(5))
+EXPIRY_TIMES = {PART: None, UNUSED_PART: None, RESULT: 1e11, EXPIRED_RESULT: 1.0, LOST_RESULT: 1e11}
+INDEX = encode_index([1])
+INDEX_DIGEST = compute_file_digest(INDEX)
+
+
+@pytest.fixture
+def member(tmp_path):
+    member = MemberDirectory(tmp_path / "member")
+    member.initialize("bank_01", [Endpoint("127.0.0.1", 7400, 7401, 7402)])
+    return member
+
+
+@pytest.fixture
+def directory(member):
+    directory = member.get_node_directory(0)
+    files = BlobDirectory(directory / "blobs")
+    records = [Record(f"lost/{LOST_RESULT}", b"", 0.0)]
+    for blob_id, expires_at in EXPIRY_TIMES.items():
+        files.get_path(blob_id).write_text(blob_id)
+        value = encode(LiveBlob(files.describe(blob_id), expires_at))
+        records.append(Record(f"blob/{blob_id}", value, 0.0, "blobs"))
+    table = TableInfo("payments", (), "s", 1, 32, 0.0, "admin")
+    records += [
+        Record("snapshot/s", encode(Snapshot(table, (Part(files.describe(PART), 1),))), 0.0),
+        Record("catalog/1", encode(CatalogVersion(1, {"payments": "s"})), 0.0, topic="catalog"),
+        Record("policy/1", b"the policy", 0.0),
+        Manifest(INDEX_DIGEST, ()).create_record(0.0),
+    ]
+
+    async def store_records():
+        store = Store(open_database(directory / "ledger.db", 1))
+        await store.archive.files.write_file(INDEX_DIGEST, INDEX)
+        store.store_records(records)
+        await store.commits.close()
+
+    asyncio.run(store_records())
+    return directory
+
+
+def run_node_command(*arguments):
+    return CliRunner().invoke(main, ["node", *map(str, arguments)])
+
+
+@pytest.mark.parametrize("is_corrupt", [False, True])
+@pytest.mark.parametrize("name", [f"blobs/{PART}", f"blobs/{RESULT}", f"archive/{INDEX_DIGEST}"])
+def test_incomplete_backup_fails_and_can_still_be_restored(directory, tmp_path, name, is_corrupt):
+    path = directory / name
+    if is_corrupt:
+        path.write_bytes(b"x" + path.read_bytes()[1:])
+    else:
+        path.unlink()
+    result = run_node_command("backup", directory, tmp_path / "backup")
+    assert (result.exit_code, name in result.output) == (1, True), result.output
+    result = run_node_command("restore", tmp_path / "backup", tmp_path / "restored")
+    assert (result.exit_code, name in result.output) == (0, True), result.output
+
+
+def test_backup_needs_no_file_that_nothing_uses(directory, tmp_path):
+    for blob_id in (UNUSED_PART, EXPIRED_RESULT, LOST_RESULT):
+        (directory / "blobs" / blob_id).unlink()
+    assert run_node_command("backup", directory, tmp_path / "backup").exit_code == 0
+
+
+def test_backup_of_a_corrupt_record_fails(directory, tmp_path):
+    path = directory / "ledger.db"
+    path.write_bytes(path.read_bytes().replace(b"the policy", b"the police"))
+    result = run_node_command("backup", directory, tmp_path / "backup")
+    assert (result.exit_code, "ledger.db" in result.output) == (1, True), result.output
+
+
+def test_failed_write_is_reported_before_sqlite_can_discard_it(directory, tmp_path, monkeypatch):
+    """Linux reports the error to the first sync of the file only."""
+    errors = [OSError(errno.EIO, "Input/output error")]
+
+    def sync_file(descriptor):
+        if errors and os.readlink(f"/dev/fd/{descriptor}").endswith("ledger.db"):
+            raise errors.pop()
+
+    def open_and_discard_error(*arguments):
+        errors.clear()
+        return open_database(*arguments)
+
+    monkeypatch.setattr(os, "fsync", sync_file)
+    monkeypatch.setattr(backup, "open_database", open_and_discard_error)
+    assert run_node_command("backup", directory, tmp_path / "backup").exit_code == 1
+    assert not (tmp_path / "backup" / "node.toml").exists()
+
+
+def test_snapshot_on_read_only_storage_can_be_restored(directory, tmp_path, monkeypatch):
+    def open_for_reading(path, mode):
+        if mode != "r":
+            raise OSError(errno.EROFS, "Read-only file system")
+        return open(path)
+
+    (directory / "node.lock").touch()
+    monkeypatch.setattr("consentry.node.locking.open", open_for_reading, raising=False)
+    assert run_node_command("restore", directory, tmp_path / "restored").exit_code == 0
