@@ -2,7 +2,7 @@
 
 import click
 
-from consentry.cli.common import Command, connect, print_result, print_table
+from consentry.cli.common import Command, connect, print_result, print_table, print_unavailable
 
 
 @click.command(cls=Command)
@@ -18,3 +18,4 @@ def catalog(members: tuple[str, ...]) -> None:
             owners.setdefault((table.name, columns), []).append(member_catalog.member)
     rows = ((name, columns, ", ".join(names)) for (name, columns), names in sorted(owners.items()))
     print_result(catalogs, lambda: print_table(("Table", "Columns", "Members"), rows))
+    print_unavailable(catalogs.unavailable_members)

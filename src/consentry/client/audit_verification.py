@@ -1,6 +1,9 @@
 """Verifies an audit export offline, against member files."""
 
+import math
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from functools import partial
 from typing import BinaryIO, TypeVar
 
@@ -23,9 +26,11 @@ from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
 from consentry.model.identity import MemberInfo, Roster
 from consentry.model.records import (
+    TARGET_SIZE_PREFIX,
     DecisionRecord,
     PermitRecord,
     PermitSet,
+    ReleaseClosure,
     ReleaseRecord,
     get_sequence_key,
 )
@@ -35,8 +40,13 @@ ValueT = TypeVar("ValueT", bound=Struct)
 # With the names of those who approved for the exporter, and the snapshots that it permitted
 _VerifiedAttempt = tuple[Attempt, Contract, tuple[str, ...], dict[str, str]]
 
+# By member: one roster for each of its files. A member that was created anew has several.
+_Signers = dict[str, list[Roster]]
+
+CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between the nodes of the exporter
 LINE_BYTES_MAX = 64 * 1024 * 1024
 PROBLEM_COUNT_MAX = 100
+_RECENT_PERMIT_COUNT = 1000  # A `target_size` record is written together with its permit
 
 _decode_line = msgspec.json.Decoder(ExportLine).decode
 
@@ -81,9 +91,11 @@ def verify_export(
     `file` is read twice, so that `on_release` sees nothing from an export whose chain or seal is
     invalid.
     """
-    roster = Roster(members)
-    header, last_hash = _verify_integrity(file, roster)
-    verifier = _ReleaseVerifier(header.member, roster)
+    signers: _Signers = defaultdict(list)
+    for member in members:
+        signers[member.name].append(Roster([member]))
+    header, last_hash, revocation_times = _verify_integrity(file, signers)
+    verifier = _ReleaseVerifier(header.member, signers, revocation_times)
     record_count = release_count = problem_count = 0
     problems = []
     is_batch_complete = False
@@ -96,10 +108,11 @@ def verify_export(
         elif isinstance(line, RecordLine):
             is_batch_complete = True
             record_count += 1
-            if not line.key.startswith("release/"):
-                continue
-            release_count += 1
             try:
+                if not line.key.startswith("release/"):
+                    verifier.verify_other_record(line)
+                    continue
+                release_count += 1
                 trace = verifier.verify_release(line)
             except (InvalidExportError, PermissionDeniedError, msgspec.DecodeError) as error:
                 problem_count += 1
@@ -146,12 +159,17 @@ def _iter_lines(file: BinaryIO) -> Iterator[tuple[int, ExportLine]]:
                 f"the hash chain breaks at line {line_number}: this line or the one before it "
                 "was edited, or lines were removed, inserted or reordered here"
             )
+        # No hash covers the last line, so it must hold nothing but the seal.
+        if isinstance(line, SealLine) and b"".join(data.split()) != msgspec.json.encode(line):
+            raise InvalidExportError(f"the seal in line {line_number} was edited")
         last_hash = compute_line_hash(data)
         yield line_number, line
 
 
-def _verify_integrity(file: BinaryIO, roster: Roster) -> tuple[HeaderLine, str]:
-    """Return the header and the sealed hash."""
+def _verify_integrity(
+    file: BinaryIO, signers: _Signers
+) -> tuple[HeaderLine, str, dict[str, float]]:
+    """Return the header, the sealed hash, and when each revocation was acknowledged."""
     lines = (line for _, line in _iter_lines(file))
     header = next(lines, None)
     if not isinstance(header, HeaderLine):
@@ -161,28 +179,53 @@ def _verify_integrity(file: BinaryIO, roster: Roster) -> tuple[HeaderLine, str]:
             f"unsupported export format_version {header.format_version}; "
             f"this version of Consentry reads 1 to {EXPORT_FORMAT_VERSION}"
         )
-    if header.member not in roster:
+    if header.member not in signers:
         raise InvalidExportError(f"the member file of the exporter, {header.member}, is required")
-    line = next((line for line in lines if isinstance(line, SealLine)), None)
-    if line is None:
+    revocation_times: dict[str, float] = {}
+    for line in lines:
+        if isinstance(line, SealLine):
+            break
+        if isinstance(line, RecordLine) and line.key.startswith("closed/scope/"):
+            revocation_times[line.key] = min(line.time, revocation_times.get(line.key, line.time))
+    else:
         raise InvalidExportError("the export is truncated: it does not end with a seal")
     if next(lines, None) is not None:
         raise InvalidExportError("lines were added after the seal")
     try:
-        seal = verify_signature(line.seal, ExportSeal, roster)
+        seal = _verify_document(line.seal, ExportSeal, signers)
     except PermissionDeniedError as error:
         raise InvalidExportError(f"the seal does not match the member file: {error}") from None
     if line.seal.member != header.member or seal.last_hash != line.previous_hash:
         raise InvalidExportError(f"the lines differ from those that {header.member} sealed")
-    return header, seal.last_hash
+    return header, seal.last_hash, revocation_times
+
+
+def _verify_document(signed: Signed, document_type: type[ValueT], signers: _Signers) -> ValueT:
+    *other_rosters, roster = signers.get(signed.member) or [Roster([])]
+    for other_roster in other_rosters:
+        with suppress(PermissionDeniedError):
+            return verify_signature(signed, document_type, other_roster)
+    return verify_signature(signed, document_type, roster)
+
+
+def _keeps_filter(row_filter: str | None, approved_filter: str | None) -> bool:
+    """A plan may add terms, and a disjunction has parentheses only beside another term."""
+    if approved_filter in (None, row_filter):
+        return True
+    terms = set((row_filter or "").split(" AND "))
+    texts = (f"{approved_filter}", f"({approved_filter})")
+    return any(terms.issuperset(text.split(" AND ")) for text in texts)
 
 
 class _ReleaseVerifier:
     """Checks the releases of one member against the evidence of the current batch."""
 
-    def __init__(self, member: str, roster: Roster) -> None:
+    def __init__(self, member: str, signers: _Signers, revocation_times: dict[str, float]) -> None:
         self._member = member
-        self._roster = roster
+        self._signers = signers
+        self._revocation_times = revocation_times
+        self._revoked_at: dict[str, float] = {}  # By attempt id, like `_attempts`
+        self._recent_permits: deque[RecordLine] = deque(maxlen=_RECENT_PERMIT_COUNT)
         self._evidence: dict[str, Raw] = {}
         # The streams of one attempt share its signatures, which dominate the cost.
         self._attempts: dict[str, _VerifiedAttempt] = {}
@@ -194,6 +237,20 @@ class _ReleaseVerifier:
     def clear_evidence(self) -> None:
         self._evidence.clear()
         self._attempts.clear()
+        self._revoked_at.clear()
+
+    def verify_other_record(self, line: RecordLine) -> None:
+        """Compare a `target_size` with its permit, unless that precedes the export's period."""
+        if line.key.startswith("permit/"):
+            self._recent_permits.appendleft(line)
+        elif line.key.startswith(TARGET_SIZE_PREFIX):
+            release = msgspec.json.decode(line.value, type=ReleaseRecord)
+            prefix = f"permit/{release.attempt_id}/"
+            permit = next((p for p in self._recent_permits if p.key.startswith(prefix)), None)
+            if permit is not None:
+                attempt = msgspec.json.decode(permit.value, type=PermitRecord).attempt
+                if release.destination != attempt.holder:
+                    raise InvalidExportError(f"{release.destination} does not hold the permit")
 
     def verify_release(self, line: RecordLine) -> ReleaseTrace:
         release = msgspec.json.decode(line.value, type=ReleaseRecord)
@@ -222,7 +279,19 @@ class _ReleaseVerifier:
             raise InvalidExportError(f"the permits are not for a delivery by {self._member}")
         elif not is_recipient(attempt.recipient or "", contract.recipients):
             raise InvalidExportError(f"{attempt.recipient} is not a recipient of the contract")
+        self._verify_time(line, release)
         return ReleaseTrace(line.time, release, approved_by, contract.approvers)
+
+    def _verify_time(self, line: RecordLine, release: ReleaseRecord) -> None:
+        delay_seconds = line.time - self._revoked_at.get(release.attempt_id, math.inf)
+        if delay_seconds <= CLOCK_SKEW_SECONDS_MAX:
+            return
+        # A node that has missed a revocation logs a release, which the other nodes then refuse.
+        if self._get_evidence(f"closed/{line.key}", ReleaseClosure) != ReleaseClosure(0, False):
+            raise InvalidExportError(
+                f"its time is {delay_seconds:.0f} s after the acknowledgment of a revocation, "
+                "which only a wrong clock at one of the member's nodes could explain"
+            )
 
     def _verify_attempt(self, attempt_id: str) -> _VerifiedAttempt:
         # 1. The permit set describes this attempt.
@@ -253,7 +322,13 @@ class _ReleaseVerifier:
         if self._member not in contract.approvers:
             return attempt, contract, (), {}
         # 4. The exporter recorded its own permit and its approval.
-        self._get_evidence(f"permit/{attempt_id}/{permits[self._member].variant}", PermitRecord)
+        permit_key = f"permit/{attempt_id}/{permits[self._member].variant}"
+        scopes = self._get_evidence(permit_key, PermitRecord).scopes
+        keys = (
+            f"closed/{item.revocation_key}" for item in scopes if item.scope.kind != "retention"
+        )
+        times = (self._revocation_times.get(key, math.inf) for key in keys)
+        self._revoked_at[attempt_id] = min(times, default=math.inf)
         decision_key = get_sequence_key(f"decision/{attempt.contract_id}/", 0)
         decision = self._get_evidence(decision_key, DecisionRecord)
         if not decision.is_approved:
@@ -271,12 +346,14 @@ class _ReleaseVerifier:
         if attempt.kind != "execution" or attempt.escrow != attempt.holder.member:
             raise InvalidExportError("the permits are not for an execution at the destination")
         if not any(
-            fragment.table == release.table and set(release.columns) <= set(fragment.source_columns)
+            fragment.table == release.table
+            and set(release.columns) <= set(fragment.source_columns)
+            and _keeps_filter(release.row_filter, fragment.row_filter)
             for fragment in contract.get_fragments(self._member)
         ):
             raise InvalidExportError(
                 f"no flow of the contract covers table={release.table}, "
-                f"columns={list(release.columns)}"
+                f"columns={list(release.columns)}, row_filter={release.row_filter}"
             )
         if release.snapshot_id != snapshots.get(release.table or ""):
             raise InvalidExportError("the permits are for another snapshot of the table")
@@ -320,7 +397,7 @@ class _ReleaseVerifier:
         return msgspec.json.decode(self._evidence[key], type=value_type)
 
     def _open_document(self, signed: Signed, document_type: type[ValueT]) -> ValueT:
-        if signed.member in self._roster:
-            return verify_signature(signed, document_type, self._roster)
+        if signed.member in self._signers:
+            return _verify_document(signed, document_type, self._signers)
         self.unverified_members.add(signed.member)
         return decode(signed.payload, document_type)

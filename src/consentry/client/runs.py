@@ -9,6 +9,7 @@ from consentry.client.documents import Contract, Document, encode_contract, repl
 from consentry.client.endpoint import Endpoint
 from consentry.client.notebook import Explanation, RunStatus
 from consentry.client.session import ClientBase, Deadline, Listing, Session, quote
+from consentry.model.membership import RosterView
 from consentry.model.storage import Catalog
 from consentry.model.views import RunState
 
@@ -92,10 +93,15 @@ class AsyncRun:
 
 
 class RunMethods(ClientBase):
-    async def list_catalogs(self, members: Sequence[str] = ()) -> list[Catalog]:
+    async def list_catalogs(self, members: Sequence[str] = ()) -> Listing[Catalog]:
         """Return the tables and columns that `members`, by default all, publish."""
         query = {"members": ",".join(members) or None}
-        return await self._session.request("GET", "/v1/catalogs", list[Catalog], query=query)
+        if not members:
+            roster = await self._session.request("GET", "/v1/roster", RosterView)
+            members = [entry.member.name for entry in roster.entries]
+        catalogs = await self._session.request("GET", "/v1/catalogs", list[Catalog], query=query)
+        listed_members = {catalog.member for catalog in catalogs}
+        return Listing(catalogs, (name for name in members if name not in listed_members))
 
     async def explain(self, contract: Contract | Document) -> Explanation:
         """Return the contract's flows, approvers and expected decisions. Proposes nothing."""

@@ -43,6 +43,7 @@ from consentry.model.records import (
     get_slot_key,
     get_slot_prefix,
 )
+from consentry.model.runs import get_requester
 from consentry.model.signing import Signed
 from consentry.model.storage import TableInfo
 from consentry.model.views import ExpectedDecision
@@ -269,12 +270,12 @@ class Approvals:
 
     async def _handle_withdrawal(self, peer: Peer, request: WithdrawReview) -> None:
         resources = self._resources
-        entry = await self._contracts.get_contract(request.contract_id)
-        if peer.member != entry.contract.requester:
-            raise PermissionDeniedError(f"{peer.member} is not the requester of the contract")
-        key = get_review_prefix(request.contract_id) + request.run_id
-        if await resources.find_record(key) is not None:
-            await resources.ledger.append([resources.create_closure(key)], is_urgent=False)
+        if peer.member != get_requester(request.run_id):
+            raise PermissionDeniedError(f"{peer.member} is not the requester of the run")
+        # The closure may precede the review, whose proposal can still be in flight.
+        closure = resources.create_closure(get_review_prefix(request.contract_id) + request.run_id)
+        resources.charge_records([peer.member], [closure])
+        await resources.ledger.append([closure], is_urgent=False)
 
     def _propose_decision(
         self,

@@ -38,6 +38,7 @@ from consentry.model.records import (
     AUDIT_INDEX_TOPIC,
     AUDIT_TOPIC,
     TARGET_SIZE_PREFIX,
+    PermitRecord,
     PermitSet,
     ReleaseRecord,
     get_audit_index_fields,
@@ -48,6 +49,8 @@ from consentry.model.views import AuditRecord
 
 # A batch occupies the event loop for a few milliseconds.
 BATCH_RECORD_COUNT = 250
+# Releases up to 0.4.0 indexed all records of a stream under the period of its first one.
+_INDEX_OVERLAP_SECONDS = 5.0
 
 
 class _Search(msgspec.Struct, frozen=True):
@@ -83,7 +86,7 @@ class AuditLog:
         def is_match(item: AuditRecord) -> bool:
             return (
                 kind in (None, item.kind)
-                and destination in (None, item.destination)
+                and destination in (None, item.destination, *item.details.get("key_receivers", ()))
                 and (table is None or table.lower() == item.table)
             )
 
@@ -206,7 +209,8 @@ class AuditLog:
         """Advance `cursor` to the next period with a match for `term`; None if there is none."""
         index_cursor = None
         if cursor is not None:
-            start = get_audit_index_fields(term, cursor[0])["time"]
+            time = cursor[0] if is_descending else cursor[0] - _INDEX_OVERLAP_SECONDS
+            start = get_audit_index_fields(term, time)["time"]
             index_cursor = (start + AUDIT_INDEX_PERIOD_SECONDS if is_descending else start, "")
         periods = await self._ledger.list_records(
             AUDIT_INDEX_TOPIC,
@@ -218,13 +222,13 @@ class AuditLog:
         if not periods:
             return None
         if is_descending:
-            period_end = (periods[0].time + AUDIT_INDEX_PERIOD_SECONDS, "")
+            period_end = (periods[0].time + AUDIT_INDEX_PERIOD_SECONDS + _INDEX_OVERLAP_SECONDS, "")
             return min(cursor or period_end, period_end)
         period_start = (periods[0].time, "")
         return max(cursor or period_start, period_start)
 
     async def _read_evidence(self, batch: Sequence[Record]) -> list[Record]:
-        """Return the contracts, decisions, permits and closures behind the releases in `batch`."""
+        """Return the contracts, decisions, permits, closures and revocations of its releases."""
         releases = [
             decode(record.value, ReleaseRecord)
             for record in batch
@@ -236,6 +240,11 @@ class AuditLog:
         for record in evidence.values():
             keys += self._get_own_permit_keys(decode(record.value, PermitSet))
         evidence |= await self._read_records([*keys, *_get_closure_keys(batch)])
+        permits = [item for key, item in evidence.items() if key.startswith(PERMIT_PREFIX)]
+        scopes = (scope for item in permits for scope in decode(item.value, PermitRecord).scopes)
+        evidence |= await self._read_records(
+            CLOSED_PREFIX + scope.revocation_key for scope in scopes
+        )
         for start in range(0, len(contract_ids), CONTRACTS_PER_READ):
             group = contract_ids[start : start + CONTRACTS_PER_READ]
             evidence |= await self._read_records(map(get_contract_key, group))

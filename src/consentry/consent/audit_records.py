@@ -96,6 +96,7 @@ def _read_release(record: Record) -> _Fields:
         "partition": release.partition,
         "recipient": release.recipient,
         "retention": msgspec.to_builtins(release.retention),
+        "key_receivers": list(release.key_receivers) or None,
     }
     return {
         "kind": release.kind,

@@ -31,6 +31,11 @@ class ContractStatus(Struct, frozen=True):
     scopes: tuple[ScopeGeneration, ...] = ()  # Without a decision: those of an approval made now
 
 
+_WITHDRAWN = ContractStatus(
+    "withdrawn", "its run was cancelled or refused before a decision of this member"
+)
+
+
 class ContractStates:
     def __init__(self, resources: Resources, decisions: Decisions, validity: Validity) -> None:
         self._resources = resources
@@ -65,14 +70,16 @@ class ContractStates:
                 revocation := await self._resources.find_record(item.revocation_key)
             ):
                 return _add_revocation(ContractStatus("pending"), revocation)
+        prefix = get_review_prefix(entry.contract_id)
         if review is None:
-            return ContractStatus("pending")
+            closures = await ledger.read_last(
+                [f"{CLOSED_PREFIX}{prefix}{entry.contract.requester}."]
+            )
+            return _WITHDRAWN if closures else ContractStatus("pending")
         if ledger.get_local(CLOSED_PREFIX + review.key) is not None:
-            prefix = get_review_prefix(entry.contract_id)
             reviews = ledger.list_open_local(REVIEW_GROUP)
             if not any(record.key.startswith(prefix) for record in reviews):
-                message = "its run was cancelled or refused before a decision of this member"
-                return ContractStatus("withdrawn", message)
+                return _WITHDRAWN
         return ContractStatus("pending", decode(review.value, ReviewRecord).message)
 
     async def _describe_decided(self, entry: SignedContract, record: Record) -> ContractStatus:

@@ -63,8 +63,8 @@ class RequestApproval(Request[ApprovalReply], frozen=True):
 class WithdrawReview(Request[None], frozen=True):
     """Requester to approver: a hint that this run was refused, and needs no officer any more."""
 
-    contract_id: str
-    run_id: str
+    contract_id: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$")]
+    run_id: Annotated[str, Meta(pattern=r"^[\w.-]{1,128}$")]
 
 
 class DecisionPreview(Struct, frozen=True):

@@ -173,9 +173,13 @@ class ReleaseLog:
             )
             for item in releases
         ]
-        records.append(resources.create_record(_get_permit_set_key(attempt_id), permit_set))
-        terms = dict.fromkeys(term for item in releases for term in item.list_index_terms())
-        return records + [Record(**get_audit_index_fields(t, records[0].time)) for t in terms]
+        index_records = dict.fromkeys(
+            Record(**get_audit_index_fields(term, record.time))
+            for record, item in zip(records, releases, strict=True)
+            for term in item.list_index_terms()
+        )
+        evidence = resources.create_record(_get_permit_set_key(attempt_id), permit_set)
+        return [*records, evidence, *index_records]
 
     def get_open_record(self, key: str) -> ReleaseRecord | None:
         release = self._open_releases.get(key)

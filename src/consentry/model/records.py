@@ -38,6 +38,7 @@ id, if any, as their subject.
 | `withdrawn/<contract>/<approver>`        | Empty: the escrow keeps no object of it      |
 | `later_refusal/<run>`                    | `ErrorInfo`: an approver revoked the result  |
 | `recipient/run/<run> <recipient>`        | Empty; indexes a run by its recipient        |
+| `recipient_index_complete`               | Empty: older runs have those entries too     |
 | `void/<n>`                               | Voids each earlier approval                  |
 | `hold/<epoch>/<nonce>`                   | `HoldRecord`; `event/hold_ended.<epoch>`     |
 | `older_attempts_closed/<epoch>/<member>` | Empty: all nodes of that member confirmed    |
@@ -231,10 +232,12 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     partition: str | None = None  # Such as "2 of 5". Only in records of releases up to 0.3.0
     recipient: str | None = None  # Delivery only: "<member>/<user>"
     retention: RetentionNote | None = None
+    key_receivers: tuple[str, ...] = ()  # The escrow may send these owners the rows' join keys
 
     def list_index_terms(self) -> list[str]:
         table_terms = [f"table={self.table}"] if self.table else []
-        return [f"destination={self.destination.member}", *table_terms]
+        members = (self.destination.member, *self.key_receivers)
+        return [*(f"destination={member}" for member in members), *table_terms]
 
 
 class ReleaseClosure(Struct, frozen=True):

@@ -11,13 +11,16 @@ from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
 from consentry.engine.interface import OutgoingStream
 from consentry.model.consent import get_permitted_snapshots
+from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError
+from consentry.model.plan import Plan
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord, RetentionNote
 from consentry.model.tasks import gather_or_cancel
 from consentry.owner.cells import create_cell_release, select_cell_terms
 from consentry.owner.scans import add_bucket_hash, create_release_scan
 from consentry.owner.stripes import estimate_inputs
+from consentry.protocol.containment import find_key_flow
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
 from consentry.transport.dispatch import DECODE_ERRORS
 
@@ -106,6 +109,9 @@ class FragmentSender:
                     stream_id=stream_id,
                     buckets=str(buckets) if buckets else None,
                     retention=note,
+                    key_receivers=self._list_key_receivers(contract, released, scan.fragment.name)
+                    if is_unmeasured and not estimates
+                    else (),
                 )
                 for scan, note in zip(scans, notes, strict=True)
             ]
@@ -116,6 +122,12 @@ class FragmentSender:
                     await stream.send_estimates(estimates)
                 else:
                     await stream.send(scans)
+
+    def _list_key_receivers(self, contract: Contract, plan: Plan, name: str) -> tuple[str, ...]:
+        flows = (flow for flow in plan.key_flows if flow.source_fragment == name)
+        approved = filter(None, (find_key_flow(contract.plan, plan, flow) for flow in flows))
+        receivers = contract.get_key_receivers(*approved)
+        return tuple(member for member in receivers if member != self._resources.member)
 
     @asynccontextmanager
     async def _log_releases(

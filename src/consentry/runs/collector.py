@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from consentry.consent.contracts import SignedContract
-from consentry.consent.messages import ApprovalReply, RequestApproval, WithdrawReview
+from consentry.consent.messages import ApprovalReply, RequestApproval
 from consentry.consent.resources import Resources
 from consentry.escrow.waits import get_wait_reason
 from consentry.model.consent import Approval
@@ -55,12 +55,6 @@ class ApprovalCollector:
         """Make the driver ask its approvers again now."""
         self._changed.set()
         self._changed = asyncio.Event()
-
-    async def withdraw_reviews(self) -> None:
-        """Ask the approvers to remove this refused run from their officers' pending lists."""
-        request = WithdrawReview(self._run.contract_id, self._run.run_id)
-        calls = [self._router.call_approver(member, request) for member in self._reviewers]
-        await asyncio.gather(*calls, return_exceptions=True)
 
     async def collect_own_approval(self, entry: SignedContract) -> None:
         """The requester's own member goes first, since parameters can name suspects."""

@@ -38,13 +38,16 @@ from consentry.model.runs import (
     get_requester,
     get_run_key,
 )
+from consentry.model.tasks import retry_while_unavailable
 from consentry.model.views import RunStatus
 from consentry.runs.driver import Driver, read_outcome
 from consentry.runs.open_runs import RUN_GROUP, OpenRuns
 from consentry.runs.polling import ApprovalPoller
+from consentry.runs.recipient_index import index_run
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
+from consentry.runs.withdrawals import Withdrawals
 from consentry.runtime.cache import LruCache
 from consentry.runtime.overload import get_confirmation_seconds
 from consentry.transport.hedging import call_member, hedge
@@ -130,11 +133,13 @@ class Coordinator:
         self._user_run_counts: Counter[str] = Counter()
         self._open_runs = OpenRuns(resources.ledger)
         self._poller = ApprovalPoller(resources)
+        self._withdrawals = Withdrawals(resources, contracts, router)
 
     def start(self) -> None:
         resources = self._resources
         self._window.start()
         self._open_runs.start()
+        self._withdrawals.start()
         ChangeLog(resources).start()
         resources.transport.register(WaitForRun, self._handle_wait)
         resources.transport.register(TakeOverRuns, self._handle_takeover)
@@ -167,6 +172,8 @@ class Coordinator:
             )
 
             async def drive_to_outcome() -> None:
+                random = self._resources.environment.random
+                await retry_while_unavailable(random, lambda: index_run(self._resources, run))
                 self.finish_run(run, await driver.drive_run())
 
             task = self._resources.tasks.start(drive_to_outcome())
@@ -183,17 +190,23 @@ class Coordinator:
         report = create_report(run, outcome)
         if self._finished.get(run.run_id) is None:
             self._finished.put(run.run_id, report)
+            if outcome.refusal is not None:
+                self._withdraw_run(run, outcome.refusal.reason is RefusalReason.CANCELLED)
             if (active := self._active.get(run.run_id)) is not None:
-                if active.driver.has_called_escrow and outcome.result is None:
-                    active.driver.cancel_jobs()
-                    self._resources.tasks.start(self._permits.stop_executions(run.run_id))
-                if outcome.result is None:
-                    self._resources.tasks.start(active.driver.collector.withdraw_reviews())
                 active.task.cancel()
                 status = report.status
                 self.statistics.add_run(status)
                 _logger.info("run %s", status.reason or status.state, extra={"run_id": run.run_id})
         return report
+
+    def _withdraw_run(self, run: RunRecord, is_cancelled: bool) -> None:
+        """Any node can record a cancellation, also one that knows nothing of the run's progress."""
+        driver, tasks = self.get_driver(run.run_id), self._resources.tasks
+        if is_cancelled or (driver and driver.has_called_escrow):
+            tasks.start(self._withdrawals.cancel_jobs(run))
+            tasks.start(self._permits.stop_executions(run.run_id))
+        decided_members = list(driver.collector.approvals) if driver else []
+        tasks.start(self._withdrawals.withdraw_reviews(run, decided_members))
 
     def get_driver(self, run_id: str) -> Driver | None:
         active = self._active.get(run_id)

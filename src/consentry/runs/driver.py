@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -14,7 +13,6 @@ from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import (
     EXECUTION_TIMEOUT_SECONDS,
-    CancelRun,
     ExecuteRun,
     ExecutionReply,
     ReportWait,
@@ -50,7 +48,6 @@ from consentry.transport.hedging import hedge
 
 _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0
-_CANCELLATION_SECONDS = 10.0
 _MESSAGE_LENGTH_MAX = 2000
 _CORRUPTION_COUNT_MAX = 5  # Each attempt makes the owners release their rows again
 
@@ -137,21 +134,6 @@ class Driver:
         if result.escrow in self._called_escrows and not self.has_expected_result.is_set():
             self.expected_result = result
             self.has_expected_result.set()
-
-    def cancel_jobs(self) -> None:
-        """Tell every node of the called escrows that the run is refused."""
-        resources, request = self._resources, CancelRun(self.run.run_id)
-
-        async def notify_node(node: NodeId) -> None:
-            call_node = partial(resources.transport.call, node, request)
-            with suppress(TimeoutError):
-                async with asyncio.timeout(_CANCELLATION_SECONDS):
-                    await retry_while_unavailable(resources.environment.random, call_node)
-
-        for escrow in self._called_escrows:
-            if escrow in resources.environment.roster:
-                for node in resources.transport.rank_nodes(escrow):
-                    resources.tasks.start(notify_node(node))
 
     async def drive_run(self) -> Outcome:
         resources = self._resources

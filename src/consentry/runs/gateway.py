@@ -1,6 +1,8 @@
 """What an analyst asks of the gateway: explain, submit, status and cancel."""
 
+import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 from consentry.consent.contracts import Contracts, SignedContract
@@ -9,7 +11,12 @@ from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.contract import ContractDraft, is_recipient
 from consentry.model.drafts import draft_to_document
 from consentry.model.encoding import compute_digest, decode
-from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
+from consentry.model.errors import (
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.identity import User
 from consentry.model.runs import Outcome, RunRecord, get_requester, get_run_key
 from consentry.model.storage import Catalog
@@ -21,8 +28,11 @@ from consentry.runs.drafting import Drafter
 from consentry.runs.driver import commit_outcome
 from consentry.runs.explanation import explain_contract
 from consentry.runs.listing import ListReceivedRuns, ReceivedRuns, matches_search, select_newest
+from consentry.runs.recipient_index import RUN_TOPIC, index_run
 from consentry.runs.refusals import add_later_refusals
-from consentry.runs.submissions import RUN_TOPIC, Submission, Submissions
+from consentry.runs.submissions import Submission, Submissions
+
+_EVENTS_TIMEOUT_SECONDS = 0.5
 
 
 class Gateway:
@@ -166,10 +176,20 @@ class Gateway:
         refusal = RefusedError(
             RefusalReason.CANCELLED, member, f"{user.name} cancelled the run. Submit it again."
         )
-        event = RunEvent(resources.environment.get_time(), "refused", member)
-        proposal = Outcome(refusal=refusal.to_info(), events=(event,))
+        events = await self._read_events(run)
+        events.append(RunEvent(resources.environment.get_time(), "refused", member))
+        proposal = Outcome(refusal=refusal.to_info(), events=tuple(events))
+        await index_run(resources, run)
         outcome = await commit_outcome(resources, run_id, proposal)
         return self._coordinator.finish_run(run, outcome).status
+
+    async def _read_events(self, run: RunRecord) -> list[RunEvent]:
+        """Return the events that only the run's driver has, or none if that node is silent."""
+        with suppress(TimeoutError, UnavailableError):
+            async with asyncio.timeout(_EVENTS_TIMEOUT_SECONDS):
+                report = await self._coordinator.wait_for_run(run.run_id, run.user, 0.0)
+            return [event for event in report.status.events if event.name != "submitted"]
+        return []
 
 
 def _may_supervise(user: User) -> bool:

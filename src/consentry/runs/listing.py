@@ -1,19 +1,19 @@
 """Finds the runs that name a user as a recipient, at every member."""
 
+import asyncio
 from collections.abc import Sequence
 from typing import Annotated
 
 from msgspec import Meta
 
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import Record
 from consentry.model.api import PAGE_SIZE_MAX
-from consentry.model.runs import RunRecord, get_requester, get_run_key
+from consentry.model.runs import RunRecord, get_requester
 from consentry.model.tasks import gather_or_cancel
 from consentry.runs.coordination import Coordinator, RunReport
+from consentry.runs.recipient_index import RECIPIENT_TOPIC, complete_index, get_index_key
 from consentry.transport.interface import Peer, Request
 
-_RECIPIENT_TOPIC = "recipient"
 _TIMEOUT_SECONDS = 3.0
 
 Cursor = tuple[float, str]  # The submission time and the id of a run
@@ -32,35 +32,16 @@ def matches_search(run: RunRecord, search: str) -> bool:
     return search.strip().casefold() in f"{run.title}\n{run.run_id}\n{run.contract_id}".casefold()
 
 
-def create_recipient_records(run: RunRecord) -> list[Record]:
-    """Return the index entries of `run`. Its requester already finds it under the run's topic."""
-    requester = f"{get_requester(run.run_id)}/{run.user}"
-    return [
-        Record(
-            f"{_get_index_key(run.run_id)} {name}",
-            b"",
-            run.submitted_at,
-            topic=_RECIPIENT_TOPIC,
-            subject=name,
-        )
-        for name in run.recipients
-        if name != requester
-    ]
-
-
 def select_newest(reports: Sequence[RunReport], limit: int) -> list[RunReport]:
     unique = {(item.status.submitted_at, item.status.run_id): item for item in reports}
     return [unique[position] for position in sorted(unique, reverse=True)[:limit]]
-
-
-def _get_index_key(run_id: str) -> str:
-    return f"{_RECIPIENT_TOPIC}/{get_run_key(run_id)}"
 
 
 class ReceivedRuns:
     def __init__(self, resources: Resources, coordinator: Coordinator) -> None:
         self._resources = resources
         self._coordinator = coordinator
+        self._completion: asyncio.Task[None] | None = None
 
     def start(self) -> None:
         self._resources.transport.register(ListReceivedRuns, self._handle_request)
@@ -85,6 +66,9 @@ class ReceivedRuns:
         return await self._list_own_reports(peer.member, request)
 
     async def _list_own_reports(self, member: str, request: ListReceivedRuns) -> list[RunReport]:
+        if self._completion is None or self._completion.done():
+            self._completion = self._resources.tasks.start(complete_index(self._resources))
+        await asyncio.shield(self._completion)  # A long history outlasts the caller's timeout.
         recipient = f"{member}/{request.user}"
         lists = await gather_or_cancel(
             self._search_index(subject, recipient, request) for subject in (member, recipient)
@@ -94,17 +78,17 @@ class ReceivedRuns:
     async def _search_index(
         self, subject: str, recipient: str, request: ListReceivedRuns
     ) -> list[RunReport]:
-        cursor = request.cursor and (request.cursor[0], _get_index_key(request.cursor[1]))
+        cursor = request.cursor and (request.cursor[0], get_index_key(request.cursor[1]))
         reports: list[RunReport] = []
         while len(reports) < request.limit:
             records = await self._resources.ledger.list_records(
-                _RECIPIENT_TOPIC,
+                RECIPIENT_TOPIC,
                 subject=subject,
                 cursor=cursor,
                 limit=request.limit,
                 is_descending=True,
             )
-            run_ids = [item.key.removeprefix(_get_index_key("")).split()[0] for item in records]
+            run_ids = [item.key.removeprefix(get_index_key("")).split()[0] for item in records]
             runs = await gather_or_cancel(map(self._coordinator.get_run, run_ids))
             page = await gather_or_cancel(
                 self._coordinator.get_report(run.run_id, request.user, 0.0)

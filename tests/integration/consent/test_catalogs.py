@@ -16,3 +16,11 @@ def test_catalog_lists_a_member_only_while_it_is_revoked(alliance, analyst, kind
     officer.reinstate(**{kind: "bank_05"})
     assert get_revoked_members(analyst) == ("bank_03",)
     officer.reinstate(**{kind: "bank_03"})
+
+
+def test_catalog_list_names_the_members_that_did_not_answer(create_module_alliance):
+    alliance = create_module_alliance(bank_count=2, nodes_per_bank=1, synthetic_row_count=0)
+    alliance.kill_node("bank_02", 0)
+    for members in ((), ("bank_02",)):
+        catalogs = alliance.connect("bank_01").list_catalogs(members)
+        assert catalogs.unavailable_members == ("bank_02",)

@@ -59,6 +59,13 @@ def test_owners_release_only_matching_rows(alliance, analyst, pooled):
     } == {("watchlist", ("account_id",), owner) for owner in OWNERS}
 
 
+def test_owner_finds_its_join_keys_by_their_receiver(alliance, analyst, pooled):
+    run = assert_pooled_result(analyst, pooled, create_key_contract())
+    records = alliance.connect("bank_02", "auditor").iter_audit_records(destination="bank_03")
+    found = {(item.kind, item.table) for item in records if item.contract_id == run.contract_id}
+    assert found == {("release", "watchlist")}
+
+
 def test_empty_key_set_gives_an_empty_result(analyst, pooled):
     assert_pooled_result(analyst, pooled, create_key_contract("AND w.category = 'none of them'"))
 

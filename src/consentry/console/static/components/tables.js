@@ -72,12 +72,7 @@ export async function createPagedTable({
   }
 
   const render = ({ items, unavailable_members: members }) => [
-    members.length > 0 &&
-      createNotice(
-        "warning",
-        "This list is incomplete.",
-        `No answer from ${formatNames(members, 8)}.`,
-      ),
+    createUnavailableNotice(members),
     items.length ? createTable(columns, items) : emptyState,
   ];
   const view = await createLiveView({
@@ -102,4 +97,9 @@ export function createLocalPagedTable(columns, items) {
   const pager = createPager(showPage);
   showPage(0);
   return [content, pager];
+}
+
+export function createUnavailableNotice(members) {
+  const text = `No answer from ${formatNames(members, 8)}.`;
+  return members.length > 0 && createNotice("warning", "This list is incomplete.", text);
 }

@@ -1,7 +1,7 @@
 import { mergeCatalogs } from "../components/catalog.js";
 import { createField } from "../components/forms.js";
 import { createEmptyState } from "../components/notices.js";
-import { createTable } from "../components/tables.js";
+import { createTable, createUnavailableNotice } from "../components/tables.js";
 import { createCard, createPageHeader, createSubtext } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
 import { formatCount, formatNames } from "../core/format.js";
@@ -32,7 +32,13 @@ function createTableCard({ name, members, columns }) {
 }
 
 export async function renderPage({ signal }) {
-  const tables = mergeCatalogs(await callApi("GET", "catalogs", { signal }));
+  const [catalogs, roster] = await Promise.all(
+    ["catalogs", "roster"].map((path) => callApi("GET", path, { signal })),
+  );
+  const unavailableMembers = roster.entries
+    .map(({ member }) => member.name)
+    .filter((name) => !catalogs.some(({ member }) => member === name));
+  const tables = mergeCatalogs(catalogs);
   const cards = div({ class: "card-grid" });
   function showTables(searchText) {
     const isMatch = ({ name }) => name.toLowerCase().includes(searchText.trim().toLowerCase());
@@ -59,6 +65,7 @@ export async function renderPage({ signal }) {
         input({ type: "search", oninput: (event) => showTables(event.target.value) }),
       ),
     ),
+    createUnavailableNotice(unavailableMembers),
     cards,
   ];
 }
