@@ -1,6 +1,7 @@
 """The analyst's commands."""
 
 import os
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -28,12 +29,16 @@ from consentry.cli.common import (
 from consentry.cli.flows import print_flows
 
 if TYPE_CHECKING:
+    import pyarrow
+
     from consentry.client.blocking import Run
+    from consentry.client.session import Deadline
     from consentry.model.contract import ContractDraft
     from consentry.model.views import Explanation, RunStatus
 
 PROGRESS_INTERVAL_SECONDS = 0.5
 TRANSFER_TIMEOUT_SECONDS = 60.0
+START_TIMEOUT_SECONDS_MIN = 3.0  # For the permits of a ready run, even with `--timeout 0`
 
 
 def _check_output(_context: click.Context, _parameter: object, path: Path | None) -> Path | None:
@@ -243,19 +248,21 @@ def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: fl
     # Arrow imports NumPy, whose BLAS would start one spinning thread per core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from consentry.cli import results  # Arrow loads while the run proceeds
+    from consentry.client.session import Deadline
 
-    _wait_with_progress(pending_run, timeout_seconds)
+    deadline = Deadline(timeout_seconds)
+    _wait_with_progress(pending_run, deadline)
+    batches = _iter_batches(pending_run, deadline)
     summary = {"run_id": pending_run.run_id, "contract_id": pending_run.contract_id}
     if output is not None:
         with get_console(stderr=True).status("Downloading"):
-            batches = pending_run.iter_batches(TRANSFER_TIMEOUT_SECONDS)
             row_count = results.write_batches(batches, output)
         print_result(
             {**summary, "row_count": row_count, "output": output},
             lambda: print_line(f"Wrote {row_count:,} rows to {output}"),
         )
         return
-    table = results.collect_batches(pending_run.iter_batches(TRANSFER_TIMEOUT_SECONDS))
+    table = results.collect_batches(batches)
     if is_json():
         rows = results.convert_to_records(table)
         print_json({**summary, "row_count": table.num_rows, "rows": rows})
@@ -263,12 +270,26 @@ def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: fl
         results.print_rows(table)
 
 
-def _wait_with_progress(pending_run: "Run", timeout_seconds: float | None) -> None:
-    from consentry.client.session import Deadline
+def _iter_batches(ready_run: "Run", deadline: "Deadline") -> Iterator["pyarrow.RecordBatch"]:
+    """Raise `RunPendingError` unless the delivery starts before `deadline`."""
+    from consentry.model.errors import RunPendingError
+
+    start_seconds = max(deadline.get_timeout_seconds(), START_TIMEOUT_SECONDS_MIN)
+    batches = ready_run.iter_batches(TRANSFER_TIMEOUT_SECONDS, start_timeout_seconds=start_seconds)
+    try:
+        first_batch = next(batches)
+    except TimeoutError as error:
+        raise RunPendingError(
+            f"run {ready_run.run_id} is ready, but its delivery has not started: {error}"
+        ) from None
+    yield first_batch
+    yield from batches
+
+
+def _wait_with_progress(pending_run: "Run", deadline: "Deadline") -> None:
     from consentry.model.errors import RunPendingError
 
     console = get_console(stderr=True)
-    deadline = Deadline(timeout_seconds)
     previous_text = failure = ""
     with console.status("") as spinner:
         while not pending_run.status.is_finished:

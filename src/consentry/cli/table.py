@@ -1,5 +1,6 @@
 """`consentry table`: load, list, change and drop the member's own tables."""
 
+import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -124,6 +125,7 @@ def load_table(
         raise click.UsageError("--source-table and --query need a postgresql:// SOURCE")
     schema = _read_schema(schema_path) if schema_path else {}
     names = [name.strip() for name in column_names.split(",")] if column_names else []
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Removes the temporary files too
     client = connect()
     with _show_progress() as report_progress:
         info = client.load_table(

@@ -9,6 +9,7 @@ import aiohttp
 from consentry.client.endpoint import Endpoint
 from consentry.client.files import replace_file
 from consentry.client.session import ClientBase
+from consentry.client.worker_threads import run_in_thread
 from consentry.model.views import AuditRecord
 
 
@@ -51,7 +52,7 @@ class AuditMethods(ClientBase):
             async with response:
                 with partial_path.open("wb") as file:
                     while chunk := await self._read_export_chunk(endpoint, response):
-                        await asyncio.to_thread(file.write, chunk)
+                        await run_in_thread(file.write, chunk)
 
     async def _read_export_chunk(
         self, endpoint: Endpoint, response: aiohttp.ClientResponse

@@ -10,7 +10,8 @@ import msgspec
 from consentry.model.contract import ContractDraft
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
 from consentry.model.drafts import draft_to_document, load_draft, parse_draft
-from consentry.model.errors import InvalidContractError, InvalidPolicyError
+from consentry.model.errors import InvalidContractError, InvalidPolicyError, InvalidRequestError
+from consentry.model.repetition import format_compact_draft
 
 Contract = ContractDraft
 
@@ -33,7 +34,13 @@ def _read_draft(contract: Contract | Document) -> Contract:
 
 
 def encode_contract(contract: Contract | Document) -> bytes:
-    return msgspec.json.encode(draft_to_document(_read_draft(contract)))
+    draft = _read_draft(contract)
+    content = msgspec.json.encode(draft_to_document(draft))
+    try:
+        load_document(content)
+    except InvalidRequestError:  # JSON's quotes and type tags exceed a limit that the draft meets.
+        return format_compact_draft(draft).encode()
+    return content
 
 
 def replace_parameters(contract: Contract | Document, values: Mapping[str, Any]) -> Contract:

@@ -2,14 +2,15 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING
 
 import aiohttp
 
 from consentry.client.endpoint import Endpoint, Query
-from consentry.client.session import Deadline, Session, quote
+from consentry.client.session import Deadline, Session, quote, restart_timeout
+from consentry.client.worker_threads import run_in_thread
 from consentry.model.errors import ConsentryError, RunPendingError
 
 if TYPE_CHECKING:
@@ -33,7 +34,7 @@ class _Download:
     def is_complete(self) -> bool:
         return self._response is not None and self._response.content.at_eof()
 
-    async def read(self, offset: int, deadline: Deadline) -> bytes:
+    async def read(self, offset: int, deadline: Deadline, on_skip: Callable[[], None]) -> bytes:
         """Return bytes from `offset` on, or none at the end of a complete response."""
         while self._response is None:
             await self._open(deadline)
@@ -45,6 +46,7 @@ class _Download:
             self._offset += len(chunk)
             if self._offset > offset or not chunk:
                 return chunk[start:]
+            on_skip()
 
     async def _open(self, deadline: Deadline) -> None:
         self._fetch_id = secrets.token_hex(16)
@@ -80,18 +82,28 @@ class ResultStream:
         self._offset = 0
         self._is_complete = False
 
-    async def read(self, deadline: Deadline) -> bytes:
-        """Return the next bytes, or none once the whole result has arrived."""
+    async def read(self, deadline: Deadline, *, is_per_wait: bool = False) -> bytes:
+        """Return the next bytes, or none once the whole result has arrived.
+
+        With `is_per_wait`, the bytes that another node repeats after a failover restart the wait.
+        """
         if self._is_complete:
             return b""
         current, self._download = self._download, None
         downloads = {current.endpoint: current} if current else {}
 
+        timeout, timeout_seconds = asyncio.timeout(None), deadline.get_timeout_seconds()
+
+        def extend_wait() -> None:
+            if is_per_wait:
+                restart_timeout(timeout, timeout_seconds)
+
         async def read_from(endpoint: Endpoint) -> tuple[_Download, bytes]:
             if endpoint not in downloads:
                 downloads[endpoint] = _Download(self._session, endpoint, self._run_id)
             try:
-                return downloads[endpoint], await downloads[endpoint].read(self._offset, deadline)
+                download = downloads[endpoint]
+                return download, await download.read(self._offset, deadline, extend_wait)
             except Exception:
                 downloads.pop(endpoint).close()
                 raise
@@ -99,7 +111,8 @@ class ResultStream:
         try:
             self._download, chunk = await self._session.run(
                 read_from,
-                deadline.get_timeout_seconds(),
+                timeout_seconds,
+                timeout=timeout,
                 first=current.endpoint if current else None,
             )
         finally:
@@ -125,23 +138,26 @@ async def fetch_table(
     async with aclosing(ResultStream(session, run_id)) as stream:
         while chunk := await stream.read(deadline):
             data += chunk
-    return await asyncio.to_thread(_read_table, data)
+    return await run_in_thread(_read_table, data)
 
 
 async def iter_batches(
-    session: Session, run_id: str, timeout_seconds: float | None
+    session: Session,
+    run_id: str,
+    timeout_seconds: float | None,
+    start_timeout_seconds: float | None,
 ) -> AsyncGenerator["pyarrow.RecordBatch"]:
     async with aclosing(ResultStream(session, run_id)) as stream:
         # The wait for the run may be long, so it must not occupy a thread.
-        first_chunk = await stream.read(Deadline(timeout_seconds))
+        first_chunk = await stream.read(Deadline(start_timeout_seconds))
         async with aclosing(_BlockingFile(stream, first_chunk, timeout_seconds)) as file:
-            reader = await asyncio.to_thread(_open_reader, file)
+            reader = await run_in_thread(_open_reader, file)
             batch_count = 0
-            while (batch := await asyncio.to_thread(_read_batch, reader)) is not None:
+            while (batch := await run_in_thread(_read_batch, reader)) is not None:
                 batch_count += 1
                 yield batch
         # Arrow accepts a stream that stops between batches; only HTTP proves that it is complete.
-        while await stream.read(Deadline(timeout_seconds)):
+        while await stream.read(Deadline(timeout_seconds), is_per_wait=True):
             pass
     if batch_count == 0:
         import pyarrow
@@ -198,7 +214,7 @@ class _BlockingFile:
     async def _fill(self, byte_count: int) -> None:
         self._fill_task = asyncio.current_task()
         while len(self._buffer) < byte_count and not self.closed:
-            chunk = await self._stream.read(Deadline(self._timeout_seconds))
+            chunk = await self._stream.read(Deadline(self._timeout_seconds), is_per_wait=True)
             if not chunk:
                 return
             self._buffer += chunk

@@ -9,7 +9,9 @@ from consentry.client.documents import Contract, Document, encode_contract, repl
 from consentry.client.endpoint import Endpoint
 from consentry.client.notebook import Explanation, RunStatus
 from consentry.client.session import ClientBase, Deadline, Listing, Session, quote
+from consentry.model.errors import NotFoundError, PermissionDeniedError
 from consentry.model.membership import RosterView
+from consentry.model.parameters import resolve_type_tags
 from consentry.model.storage import Catalog
 from consentry.model.views import RunState
 
@@ -70,14 +72,18 @@ class AsyncRun:
         return await results.fetch_table(self._session, self.run_id, timeout_seconds)
 
     def iter_batches(
-        self, timeout_seconds: float | None = None
+        self, timeout_seconds: float | None = None, *, start_timeout_seconds: float | None = None
     ) -> AsyncGenerator["pyarrow.RecordBatch"]:
         """Wait for the run and stream its result. An empty result is one empty batch.
 
-        `timeout_seconds` limits each wait for data. The iteration ends normally only after the
-        complete result.
+        `timeout_seconds` limits each wait for data, and `start_timeout_seconds`, if given, the
+        first wait instead. The iteration ends normally only after the complete result.
         """
-        return results.iter_batches(self._session, self.run_id, timeout_seconds)
+        if start_timeout_seconds is None:
+            start_timeout_seconds = timeout_seconds
+        return results.iter_batches(
+            self._session, self.run_id, timeout_seconds, start_timeout_seconds
+        )
 
     async def fetch_pandas(self, timeout_seconds: float | None = None) -> Any:
         """Return the result as a pandas DataFrame with Arrow types, which keep integers exact."""
@@ -176,5 +182,19 @@ class RunMethods(ClientBase):
         idempotency_key: str | None = None,
     ) -> AsyncRun:
         """Propose the contract of `run_id` again, with the given `parameters` replaced."""
-        draft = await self.get_draft((await self.get_run(run_id)).contract_id)
+        status = (await self.get_run(run_id)).status
+        try:
+            draft = await self.get_draft(status.contract_id)
+        except NotFoundError:
+            if status.requester.startswith(f"{self._session.profile.member}/"):
+                raise
+            raise PermissionDeniedError(
+                f"only the approvers of run {run_id} have its contract, and "
+                f"{self._session.profile.member} is only a recipient; ask {status.requester} to "
+                "run it again"
+            ) from None
+        # The tags would count against the limits of a document.
+        draft["parameters"] = {
+            name: resolve_type_tags(value) for name, value in draft.get("parameters", {}).items()
+        }
         return await self.submit(replace_parameters(draft, parameters or {}), idempotency_key)

@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import secrets
+import socket
 import ssl
 import time
 import urllib.parse
@@ -38,6 +39,24 @@ KEEPALIVE_SECONDS = 240.0  # Below the node's, so that the client closes idle co
 CLOSE_TIMEOUT_SECONDS = 2.0
 LONG_POLL_SECONDS = 20.0
 RESPONSE_GRACE_SECONDS = 0.5
+# A connection fails once the node's machine has acknowledged nothing for this long.
+ACKNOWLEDGMENT_TIMEOUT_SECONDS = 15
+
+
+def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """A crashed host or a firewall can drop a connection without a reset, while probes succeed."""
+    tcp_socket = socket.socket(*address[:3])
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    interval_seconds = ACKNOWLEDGMENT_TIMEOUT_SECONDS // 3
+    options = {
+        "TCP_KEEPIDLE": interval_seconds,
+        "TCP_KEEPALIVE": interval_seconds,  # Its name on macOS
+        "TCP_KEEPINTVL": interval_seconds,
+        "TCP_USER_TIMEOUT": 1000 * ACKNOWLEDGMENT_TIMEOUT_SECONDS,
+    }
+    for name in options.keys() & vars(socket).keys():
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), options[name])
+    return tcp_socket
 
 
 def quote(path_segment: str) -> str:
@@ -91,7 +110,10 @@ class Session:
     def _http(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
-                ssl=self._ssl_context, limit=0, keepalive_timeout=KEEPALIVE_SECONDS
+                ssl=self._ssl_context,
+                limit=0,
+                keepalive_timeout=KEEPALIVE_SECONDS,
+                socket_factory=_create_socket,
             ),
             headers={"Authorization": f"Bearer {self.profile.token}"},
             timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_TIMEOUT_SECONDS),
@@ -190,12 +212,13 @@ class Session:
         timeout_seconds: float | None = None,
         *,
         first: Endpoint | None = None,
+        timeout: asyncio.Timeout | None = None,
     ) -> ResultT:
         """Return the first outcome of `operation` that is not an `UnavailableError`.
 
         It starts at another node whenever it fails or its node goes silent. A silent node may only
         be slow, so its attempt continues until there is an outcome. `timeout_seconds` defaults to
-        the session's, and may be `math.inf`.
+        the session's, and may be `math.inf`. A caller that passes `timeout` can reschedule it.
         """
         if self._is_closed:
             raise ConsentryError("the client is closed")
@@ -203,9 +226,10 @@ class Session:
             timeout_seconds = self.timeout_seconds
         attempts: dict[asyncio.Task[ResultT], Endpoint] = {}
         errors: dict[Endpoint, UnavailableError] = {}
-        timeout = asyncio.timeout(None if timeout_seconds == math.inf else timeout_seconds)
+        timeout = timeout or asyncio.timeout(None)
         try:
             async with timeout:
+                restart_timeout(timeout, timeout_seconds)
                 return await self._hedge(operation, first, attempts, errors)
         except TimeoutError:
             if not timeout.expired():
@@ -289,6 +313,11 @@ class Session:
         for endpoint in self.endpoints:
             endpoint.cancel_probe()
         await self._http.close()
+
+
+def restart_timeout(timeout: asyncio.Timeout, seconds: float) -> None:
+    if seconds != math.inf and not timeout.expired():
+        timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 
 
 async def _run_after(

@@ -2,18 +2,23 @@
 
 import asyncio
 import os
+import socket
 import sys
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
-from functools import wraps
+from concurrent import futures
+from functools import partial, wraps
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import uvloop
 
+from consentry.client.worker_threads import run_in_thread
 from consentry.model.errors import ConsentryError
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
+
+_SIGNAL_POLL_SECONDS = 0.5
 
 
 def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -22,10 +27,16 @@ def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any])
         loop.default_exception_handler(context)
 
 
+class _EventLoop(uvloop.Loop):
+    async def getaddrinfo(self, host: Any, port: Any, **options: Any) -> Any:
+        """Avoid libuv's thread pool: a forked child would try to join it at exit, and crash."""
+        return await run_in_thread(partial(socket.getaddrinfo, host, port, **options))
+
+
 class LoopThread:
     def __init__(self) -> None:
         self._process_id = os.getpid()
-        self._loop = uvloop.new_event_loop()
+        self._loop = _EventLoop()
         self._loop.set_exception_handler(_handle_loop_error)
         self._thread = threading.Thread(
             target=self._loop.run_forever, name="consentry-client", daemon=True
@@ -38,6 +49,9 @@ class LoopThread:
             raise ConsentryError("a client does not survive a fork; call connect in this process")
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
+            # Importing Polars installs a SIGINT handler that resumes a wait without a timeout.
+            while futures.wait([future], _SIGNAL_POLL_SECONDS).not_done:
+                pass
             return future.result()
         finally:
             future.cancel()  # Stops the request after a KeyboardInterrupt

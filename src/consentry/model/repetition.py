@@ -2,16 +2,19 @@
 
 import json
 import re
+from contextlib import suppress
 
 from msgspec import Struct
 
 from consentry.model.contract import Contract, ContractDraft, ReuseDraft
-from consentry.model.drafts import draft_to_document
-from consentry.model.parameters import get_python_value
+from consentry.model.drafts import draft_to_document, parse_parameter
+from consentry.model.errors import InvalidContractError
+from consentry.model.parameters import create_parameters, get_python_value
 from consentry.model.plan import RESULT_QUERY
 
 # JSON leaves these unescaped, and YAML rejects them or reads them as a line break.
 _YAML_SPECIAL_CHARACTERS = re.compile("[\x7f-\x9f\u2028\u2029\ufeff\ufffe\uffff]")
+_PLAIN_TEXT = re.compile(r"[\w+](?:[\w ./@+-]*\w)?")
 
 
 class DraftForm(Struct, frozen=True):
@@ -78,6 +81,29 @@ def create_form(draft: ContractDraft) -> DraftForm:
         draft.sql or "",
         "\n".join(lines),
     )
+
+
+def format_compact_draft(draft: ContractDraft) -> str:
+    """Return YAML without the quotes and type tags that the parameters do not need."""
+    document = draft_to_document(draft)
+    lines = ["parameters:"]
+    for name, tagged in document.pop("parameters", {}).items():
+        text, value = _format_value(tagged), draft.parameters[name]
+        if isinstance(value, list):
+            plain_text = f"[{','.join(map(_format_item, value))}]"
+            with suppress(InvalidContractError):
+                parsed = parse_parameter(name, plain_text)
+                if create_parameters({name: parsed}) == create_parameters({name: value}):
+                    text = plain_text
+        lines.append(f" {name}: {text}")
+    lines += (f"{name}: {_format_value(value)}" for name, value in document.items())
+    return "\n".join(lines)
+
+
+def _format_item(value: object) -> str:
+    if value is None or (isinstance(value, str) and not _PLAIN_TEXT.fullmatch(value)):
+        return _format_value(value)
+    return str(value)
 
 
 def _format_value(value: object) -> str:

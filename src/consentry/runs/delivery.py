@@ -315,7 +315,8 @@ class Deliveries:
                     raise ConflictError(f"run {run_id} has not committed its announced result")
 
         if key in self._fetches or resources.ledger.get_local(key) is not None:
-            raise InvalidRequestError(f"fetch_id {fetch_id} was already used")
+            # HTTP libraries and browsers repeat a GET by themselves when its connection breaks.
+            raise UnavailableError(f"fetch_id {fetch_id} was already used; send a new one")
         fetch = self._fetches[key] = Fetch(
             resources,
             self._attempts,

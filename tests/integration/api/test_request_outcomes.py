@@ -73,7 +73,7 @@ class Cases:
             "max_runs": 5,
         }
 
-    def _submit_pending_run(self):
+    def submit_pending_run(self):
         self._load_table()
         run = self._analyst.submit(self._create_contract())
         wait_until(
@@ -85,13 +85,13 @@ class Cases:
         return Case("analyst", self._load_table, {}, self._create_contract())
 
     def start_run(self):
-        return Case("analyst", None, {"contract_id": self._submit_pending_run().contract_id})
+        return Case("analyst", None, {"contract_id": self.submit_pending_run().contract_id})
 
     def cancel_run(self):
-        return Case("analyst", None, {"run_id": self._submit_pending_run().run_id})
+        return Case("analyst", None, {"run_id": self.submit_pending_run().run_id})
 
     def approve_contract(self):
-        arguments = {"contract_id": self._submit_pending_run().contract_id[:8]}
+        arguments = {"contract_id": self.submit_pending_run().contract_id[:8]}
         self._officer.apply_policy({**POLICY, "trusted_escrows": []})
         return Case(
             "officer",
@@ -102,7 +102,7 @@ class Cases:
         )
 
     def reject_contract(self):
-        arguments = {"contract_id": self._submit_pending_run().contract_id}
+        arguments = {"contract_id": self.submit_pending_run().contract_id}
         return Case("officer", None, arguments, {}, audit_kind="rejection")
 
     def revoke_scope(self):
@@ -275,3 +275,15 @@ def test_repeated_load_is_recognized_after_its_encoding_has_changed(alliance, tm
     pq.write_table(ROWS, path)  # The load that creates the table sends the file unchanged.
     first = admin.load_table("repeated", path, idempotency_key="january")
     assert admin.load_table("repeated", path, idempotency_key="january") == first
+
+
+def test_repeated_fetch_id_is_a_retryable_error(alliance):
+    run = Cases(alliance).submit_pending_run()
+    alliance.connect(BANK, "officer").approve(run.contract_id)
+    assert run.wait(60).state == "ready"
+    profile, fetch_id = alliance.connect(BANK).profile, secrets.token_hex(16)
+    path = f"/v1/runs/{run.run_id}/result?fetch_id={fetch_id}"
+    assert send_request(profile, "GET", path).status == 200
+    send_request(profile, "POST", f"/v1/fetches/{fetch_id}/receipt")
+    wait_until(lambda: send_request(profile, "GET", path).status != 200)
+    assert send_request(profile, "GET", path).error_code == "unavailable"

@@ -1,7 +1,9 @@
 import os
 import pwd
 import shutil
+import signal
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -9,6 +11,8 @@ import adbc_driver_postgresql.dbapi as postgresql
 import pytest
 
 from consentry import InvalidRequestError, PostgresSource
+from consentry.client.profile import write_profile
+from tests.unit.api.stubs import StubMember, wait_until
 from tests.unit.loading.conversion import convert
 
 SETUP_STATEMENTS = [
@@ -155,3 +159,43 @@ def test_invalid_password_is_not_quoted():
     with pytest.raises(InvalidRequestError, match="percent-encoded") as error:
         convert(PostgresSource("postgresql://loader:secret%zz@127.0.0.1:1/core", table="t"))
     assert "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_ends_a_load_that_waits_for_the_server(uri, tmp_path, signal_number):
+    member = StubMember(tmp_path / "member", node_count=1)
+    write_profile(profile_path := tmp_path / "profile.toml", member.get_profile("admin"))
+    member.stop()
+    source = (
+        "import signal, tempfile; from consentry.cli.main import main; "
+        "signal.signal(signal.SIGINT, signal.default_int_handler); "
+        f"tempfile.tempdir = '{tmp_path}'; main()"
+    )
+    query = f"SELECT pg_sleep(600)::text AS signal_{signal_number:d}"
+    arguments = [
+        "--profile",
+        profile_path,
+        "table",
+        "load",
+        "slow",
+        uri,
+        "--query",
+        query,
+        "--mode",
+        "replace",
+    ]
+    process = subprocess.Popen([sys.executable, "-c", source, *arguments])
+    try:
+        with postgresql.connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+            sql = (
+                "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ $1"
+            )
+            wait_until(
+                lambda: cursor.execute(sql, (f"signal_{signal_number:d}",)).fetchone()[0], 60
+            )
+        assert list(tmp_path.glob("consentry-load-*"))
+        process.send_signal(signal_number)
+        assert process.wait(30) == 1
+    finally:
+        process.kill()
+    assert not list(tmp_path.glob("consentry-load-*"))

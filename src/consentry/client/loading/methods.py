@@ -2,9 +2,9 @@
 
 import asyncio
 import io
+import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TYPE_CHECKING, TypeVar
 
@@ -17,6 +17,7 @@ from consentry.client.loading.options import (
     ProgressCallback,
 )
 from consentry.client.session import ClientBase, quote
+from consentry.client.worker_threads import run_in_thread, start_thread
 from consentry.model.errors import InvalidRequestError, NotFoundError, StaleRequestError
 from consentry.model.storage import TableInfo
 from consentry.model.tables import (
@@ -81,14 +82,23 @@ class TableMethods(ClientBase):
             raise InvalidRequestError("schema must map column names to DuckDB types")
         table = await self._find_table(name) if mode == "append" else None
         mapping = ColumnMapping(rename or {}, columns, schema or {}, time_zone, derive or {})
-        report_progress = on_progress or (lambda progress: None)
+        has_ended = threading.Event()
+
+        def report_progress(progress: LoadProgress) -> None:
+            if has_ended.is_set():  # Stops the thread that reads the source
+                raise asyncio.CancelledError
+            if on_progress is not None:
+                on_progress(progress)
 
         def iter_encoded_parts() -> Generator["EncodedPart"]:
             from consentry.client.loading.parts import iter_parts
 
             yield from iter_parts(data, mapping, csv or CsvOptions(), table, report_progress)
 
-        part_ids = await self._upload_parts(iter_encoded_parts(), report_progress)
+        try:
+            part_ids = await self._upload_parts(iter_encoded_parts(), report_progress)
+        finally:
+            has_ended.set()
         path = f"/v1/tables/{name}/loads"
 
         async def commit_load(snapshot_id: str | None) -> TableInfo:
@@ -195,14 +205,22 @@ class TableMethods(ClientBase):
         self, parts: Generator["EncodedPart"], report_progress: ProgressCallback
     ) -> tuple[str, ...]:
         """Encode `parts` in a thread while earlier ones upload, and return their ids in order."""
-        loop = asyncio.get_running_loop()
-        executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="consentry-load")
+        lock = threading.Lock()
+
+        def read_part() -> "EncodedPart | None":
+            with lock:
+                return next(parts, None)
+
+        def close_parts() -> None:
+            with lock:
+                parts.close()
+
         uploads: deque[asyncio.Task[UploadedPart]] = deque()
         part_ids = []
         row_count = source_row_count = 0
         try:
             while True:
-                part = await loop.run_in_executor(executor, next, parts, None)
+                part = await run_in_thread(read_part)
                 if part is not None:
                     source_row_count = part.source_row_count
                     uploads.append(asyncio.create_task(self._upload_part(part.data)))
@@ -216,8 +234,7 @@ class TableMethods(ClientBase):
                 if part is None:
                     break
         finally:
-            executor.submit(parts.close)  # Removes the temporary files after a pending `next`
-            executor.shutdown(wait=False)
+            start_thread(close_parts)  # Removes the temporary files after a pending `read_part`
             for upload in uploads:
                 upload.cancel()
             await asyncio.gather(*uploads, return_exceptions=True)

@@ -1,13 +1,16 @@
 """Reads a PostgreSQL table or query in one read-only transaction."""
 
 import re
+from concurrent import futures
+from dataclasses import replace
 from typing import Any
 
 import adbc_driver_postgresql.dbapi as postgresql
 
 from consentry.client.loading.arrow_source import open_stream
-from consentry.client.loading.options import PostgresSource
+from consentry.client.loading.options import LoadProgress, PostgresSource
 from consentry.client.loading.source import Source, Workspace
+from consentry.client.worker_threads import start_thread
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 
@@ -30,11 +33,31 @@ _NATIVE_TYPES = frozenset(
 _DATE_TYPES = frozenset({"date", "timestamp without time zone", "timestamp with time zone"})
 _TIMESTAMP_END = "294247-01-01"  # Arrow's microseconds overflow in that year.
 _PASSWORD_PATTERN = re.compile(r"://[^:/@]*:(.+)@|[?&]password=([^&]+)")
+_PROGRESS_INTERVAL_SECONDS = 0.2
 _PRECISION_MAX = 38  # A wider type is inferred from its values.
 _DECIMAL_TYPES = frozenset({"numeric", "money"})
 
 
 def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
+    """Nothing interrupts the driver's wait for the server, so a daemon thread does the reading.
+
+    This thread keeps reporting progress, which raises once the load has been cancelled.
+    """
+    latest = LoadProgress("reading")
+
+    def record_progress(progress: LoadProgress) -> None:
+        nonlocal latest
+        workspace.report_progress(latest := progress)
+
+    future = start_thread(
+        _read_source, replace(workspace, report_progress=record_progress), source, is_daemon=True
+    )
+    while futures.wait([future], _PROGRESS_INTERVAL_SECONDS).not_done:
+        workspace.report_progress(latest)
+    return future.result()
+
+
+def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
     try:
         with postgresql.connect(source.uri) as connection, connection.cursor() as cursor:
             cursor.execute("SET TRANSACTION READ ONLY")

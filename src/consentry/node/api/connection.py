@@ -58,7 +58,8 @@ class ClientConnection(web.RequestHandler):
         The event loop may hold bytes while the kernel's queue is empty, but writes them when it
         next polls. So two samples in different iterations must agree that nothing was sent.
         """
-        if fetch.is_closed or not self.is_open:
+        # The socket closes one loop iteration before `connection_lost` closes the fetch.
+        if fetch.is_closed or not self.is_open or self._socket.fileno() < 0:
             return
         count = _get_acknowledged_count(self._socket)
         if count is not None and count == previous_count:
