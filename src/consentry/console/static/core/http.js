@@ -31,11 +31,12 @@ export function encodeQuery(query) {
 /** Return the successful `Response`, or throw `ApiError`. A `body` that is no string becomes JSON. */
 export async function sendRequest(token, method, path, { query = {}, body, signal } = {}) {
   // A browser sends a request again by itself if its connection closes without a response.
-  if (method !== "GET") query = { request_id: createRandomId(), ...query };
+  const headers = method === "GET" ? {} : { "Consentry-Request-Id": createRandomId() };
+  if (token) headers.Authorization = `Bearer ${token}`;
   const request = new Request(`/v1/${path}${encodeQuery(query)}`, {
     method,
     signal,
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers,
     body: typeof body === "object" ? JSON.stringify(body) : body,
   });
   const response = await fetch(request).catch(throwTransferError);
