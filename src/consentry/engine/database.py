@@ -34,13 +34,18 @@ _SLOW_REWRITE = "distinct_aggregate_rewrite"
 # of ASCII text. The second drops the sign of -0.0 and NaN.
 _DEFECTIVE_REWRITES = "statistics_propagation,top_n_window_elimination"
 _DISABLED_REWRITES = f"{_DEFECTIVE_REWRITES},{_SLOW_REWRITE}"
-# DuckDB 2.0.1 skips row groups as if `date_sub` were monotonic, which it is not at the end of a
-# month. It does so only for a constant `part`.
-_DATE_SUB_MACRO = (
-    "CREATE MACRO {}(part, startdate, enddate) AS "
-    "system.main.date_sub(CASE WHEN startdate IS NOT NULL AND enddate IS NOT NULL THEN part END, "
-    "startdate, enddate)"
-)
+# These hide two functions from rules of DuckDB 2.0.1. Given a constant `part`, it skips row groups
+# as if `date_sub` were monotonic, which it is not at the end of a month. And it turns a comparison
+# of `date_trunc('hour', <date>)` into a range of dates with a wrong bound.
+_MACROS = {
+    ("date_sub", "datesub"): (
+        "(part, startdate, enddate) AS system.main.date_sub("
+        "CASE WHEN startdate IS NOT NULL AND enddate IS NOT NULL THEN part END, startdate, enddate)"
+    ),
+    ("date_trunc", "datetrunc"): (
+        '(part, "timestamp") AS coalesce(system.main.date_trunc(part, "timestamp"), NULL)'
+    ),
+}
 _COLLATE_PATTERN = re.compile(r"\bCOLLATE\b", re.IGNORECASE)
 _SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI)\b", re.IGNORECASE)
 _NESTED_LOOP_THRESHOLD_DEFAULT = 5  # DuckDB's default
@@ -66,8 +71,8 @@ def _get_database() -> Cursor:
         }
     )
     database.execute(SESSION_SQL.replace("SET ", "SET GLOBAL "))
-    for name in ("date_sub", "datesub"):
-        database.execute(_DATE_SUB_MACRO.format(name))
+    for names, definition in _MACROS.items():
+        database.execute("; ".join(f"CREATE MACRO {name}{definition}" for name in names))
     database.register_filesystem(spill_file_system.SpillFileSystem())
     return database
 

@@ -11,6 +11,7 @@ from consentry.planner.expressions import (
     UNKNOWN_TYPE_PREFIX,
     Expression,
     get_column_indexes,
+    is_comparison,
     iter_subexpressions,
 )
 from consentry.planner.relations import OWNER_COLUMN, Scan, get_readable_columns
@@ -167,9 +168,16 @@ def _format_conjunction(
 
 
 def _format_term(term: Expression, sql: str) -> str:
-    """The Parquet reader of DuckDB 2.0.1 fails on a comparison of a struct's field with NULL."""
-    has_struct = any(part.type.startswith("STRUCT") for part in iter_subexpressions(term))
-    return f"(coalesce({sql}, false))" if has_struct else f"({sql})"
+    """Hide a call of an unlisted function from the bounds of row groups.
+
+    DuckDB 2.0.1 derives wrong bounds for some, such as `date_part` of a TIMESTAMP_NS, and fails on
+    a comparison of a struct's field with NULL.
+    """
+    has_unlisted_call = any(
+        part.kind == "function" and not is_comparison(part) and has_partial_operation(part)
+        for part in iter_subexpressions(term)
+    )
+    return f"(coalesce({sql}, false))" if has_unlisted_call else f"({sql})"
 
 
 def _create_filter_term(scan: Scan, predicate: Expression) -> FilterTerm:

@@ -36,6 +36,10 @@ def rewrite_nulls_last_calls(root: Json) -> None:
                 column.update(operand)
             keys = ("function_name", "qualified_name", "schema", "catalog", "arguments")
             node.update({key: call[key] for key in keys})
+            # With DISTINCT, a sort key must be an argument. Only its ties matter here.
+            for order in node.get("arg_orders") or node.get("order_bys", {}).get("orders", ()):
+                if format_expression(order["expression"]) == format_expression(operands["val"]):
+                    order["expression"] = deepcopy(call["arguments"][1]["expression"])
 
 
 def _find_operands(node: Json) -> dict[str, Json]:

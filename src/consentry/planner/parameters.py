@@ -154,7 +154,8 @@ class ParameterUses:
         for node in iter_nodes(self._root):
             operands = _get_operands(node)
             classes = {operand["class"] for operand in operands}
-            if "PARAMETER" in classes and classes - {"PARAMETER", "CONSTANT"}:
+            types = {self.get_type(item) for item in operands if item["class"] == "PARAMETER"}
+            if types and (classes - {"PARAMETER", "CONSTANT"} or types - {"VARCHAR", NULL_TYPE}):
                 number = numbers.setdefault(format_expression(node | {"alias": ""}), len(numbers))
                 contexts.update(dict.fromkeys(map(id, operands), number))
         return contexts

@@ -13,9 +13,10 @@ from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.parquet_checks import check_page_checksums, find_inexact_columns
 from consentry.model.part_files import PartFile
+from consentry.model.part_options import choose_part_options
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
-from consentry.model.tables import PART_FORMAT_SQL, check_column_names
+from consentry.model.tables import check_column_names
 
 _READ_PART = "read_parquet($paths, hive_partitioning = false)"
 
@@ -63,7 +64,7 @@ def write_part(cursor: Cursor, sql: str, output_path: str) -> str:
     """Write the rows of `sql`, and return the file's checksum from before it reached the disk."""
     with create_memory_file("part") as file:
         cursor.execute(
-            f"COPY ({sql}) TO $path ({PART_FORMAT_SQL}, USE_TMP_FILE false)",
+            f"COPY ({sql}) TO $path ({choose_part_options(cursor, sql)}, USE_TMP_FILE false)",
             {"path": f"/proc/self/fd/{file.fileno()}"},
         ).fetchall()
         data = file.readall()

@@ -133,8 +133,8 @@ def _connect_confined() -> duckdb.DuckDBPyConnection:
             "autoinstall_known_extensions": False,
             "autoload_known_extensions": False,
             "python_enable_replacements": False,
-            # In DuckDB 2.0.1, these misjudge ILIKE and `date_sub`, and fail on a struct's field.
-            "disabled_optimizers": "filter_pushdown,statistics_propagation",
+            # In DuckDB 2.0.1, these misjudge ILIKE and date functions, or fail on a struct's field.
+            "disabled_optimizers": "expression_rewriter,filter_pushdown,statistics_propagation",
         }
     )
     connection.register_filesystem(PartFileSystem())

@@ -3,12 +3,14 @@
 import math
 
 import duckdb
+import pyarrow.parquet
 import pytest
 
 from consentry.engine.worker.session import open_session
 from consentry.model.plan import PlanRequest, TableSchema
 from consentry.planner.api import create_plan
-from consentry.tables.upkeep_tasks import count_matches
+from consentry.tables.parquet_tasks import merge_parts
+from consentry.tables.upkeep_tasks import count_matches, remove_range
 from tests.integration.engine.harness import create_part_scan, read_scan
 
 ROWS_SQL = """FROM (VALUES
@@ -36,6 +38,9 @@ def compute_column(sql, thread_count=1):
         ("opened_at", "date_sub('month', opened_at, TIMESTAMP '2026-04-30 12:00') < 3", [2]),
         ("opened_at", "datesub('month', TIMESTAMP '2026-04-30 12:00', opened_at) = -2", [2]),
         ("payer", "payer.code IS NOT DISTINCT FROM NULL", [1, 3]),
+        ("opened_at::TIMESTAMP_NS AS t", "extract(year FROM t) = 2026", [1, 2, 3]),
+        ("opened_at::DATE AS d", "date_trunc('hour', d) > '2026-01-30'", [3]),
+        ("opened_at::DATE AS d", "datetrunc('minute', d) = '2026-01-30'", [1, 2]),
         ("payer", "payer.code IN (5, NULL)", [2]),
     ],
 )
@@ -48,6 +53,14 @@ def test_owner_selects_and_deletes_the_matching_rows(tmp_path, column, condition
     for _ in range(3):  # The second scan decodes the part into a table
         assert read_scan(scan)[0].to_pylist() == expected_ids
     assert count_matches(scan.parts, scan.table_columns, condition) == [len(expected_ids)]
+
+
+def test_table_of_a_job_is_filtered_by_a_part_of_nanoseconds():
+    with open_session({}, 1, 1 << 30) as session:
+        session.create_table("result", f"SELECT id, opened_at::TIMESTAMP_NS AS t {ROWS_SQL}")
+        session.drop_relations_except("result")
+        reader = session.open_reader("FROM result WHERE extract(year FROM t) = 2026")
+        assert reader.read_all().num_rows == 3
 
 
 def test_anti_join_on_ranges_drops_every_matched_row():
@@ -81,3 +94,15 @@ def test_combined_states_prefer_a_key_that_is_not_null(name):
         "OVER (ORDER BY range ROWS BETWEEN 200 PRECEDING AND 200 FOLLOWING) FROM range(300)"
     )
     assert compute_column(sql) == [150]
+
+
+@pytest.mark.parametrize("template", ["{}", "[{}::FLOAT]"])
+def test_rewritten_part_keeps_the_sign_of_each_nan(tmp_path, template):
+    value = template.format("if(range % 2 = 0, 'nan'::DOUBLE, -'nan'::DOUBLE)")
+    scan = create_scan(tmp_path / "part.parquet", f"SELECT {value} AS x FROM range(200)")
+    merge_parts(scan.parts, scan.table_columns, str(tmp_path / "merged"))
+    remove_range(scan.parts[0], scan.table_columns, (0, 2, 198), str(tmp_path / "shortened"))
+    for name, pair_count in (("merged", 100), ("shortened", 99)):
+        column = pyarrow.parquet.read_table(tmp_path / name)[0].combine_chunks()
+        values = (column if template == "{}" else column.flatten()).to_pylist()
+        assert [math.copysign(1, item) for item in values] == [1, -1] * pair_count

@@ -93,6 +93,7 @@ def test_value_that_changes_a_type_is_refused_if_no_probe_does(alliance):
     [
         "src IN $ids OR kind IN $kinds OR src IN $none",
         "kind = ANY($kinds)",
+        "$since >= $day",
         "kind LIKE $text || '%' OR memo = lower($quoted)",
         "regexp_matches(kind, $text, $options)",
         "date_diff('day', $since::DATE, paid_at::DATE) > $n",

@@ -89,6 +89,7 @@ def test_null_operand_is_kept_unless_its_operation_is_strict(condition):
     [
         "arg_min_nulls_last(id, v)",
         "arg_max_nulls_last(id, -v) FILTER (id > 0)",
+        "arg_min_nulls_last(DISTINCT id, v ORDER BY id, v)",
         "id.arg_min_nulls_last(v)",
         "arg_min_nulls_last(val := v, arg := id)",
         "arg_min_nulls_last(id, v, 1)",

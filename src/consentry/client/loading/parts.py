@@ -27,9 +27,10 @@ from consentry.client.loading.options import (
 from consentry.client.loading.projection import Projection
 from consentry.client.loading.source import Source, Workspace, check_unchanged, normalize_header
 from consentry.model.errors import InvalidRequestError
+from consentry.model.part_options import choose_part_options
 from consentry.model.sql import quote_literal
 from consentry.model.storage import TableInfo
-from consentry.model.tables import PART_BYTES_TARGET, PART_FORMAT_SQL, PART_ROWS_TARGET
+from consentry.model.tables import PART_BYTES_TARGET, PART_ROWS_TARGET
 
 _BATCH_ROW_COUNT = 8192
 _PART_ARROW_BYTES_TARGET = 2 * PART_BYTES_TARGET
@@ -155,7 +156,8 @@ def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPa
         with workspace.connection.cursor() as cursor:
             for batches in _group_batches(reader):
                 cursor.register("part", pyarrow.Table.from_batches(batches, reader.schema))
-                cursor.execute(f"COPY part TO {quote_literal(str(path))} ({PART_FORMAT_SQL})")
+                options = choose_part_options(cursor, "FROM part")
+                cursor.execute(f"COPY part TO {quote_literal(str(path))} ({options})")
                 yield EncodedPart(path.read_bytes(), projection.row_count)
     except (duckdb.Error, pyarrow.ArrowException, OSError):
         projection.check_values()

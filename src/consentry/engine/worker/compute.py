@@ -203,6 +203,7 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
         database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
         open_job_session(request) as session,
     ):
+        session.copies_sources = any(query.has_join_cycle for query in request.plan.queries)
         for reused_step in request.plan.reused_steps:
             add_reused_step(session, request, reused_step)
         add_staged_sources(session, request)

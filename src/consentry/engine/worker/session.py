@@ -36,10 +36,11 @@ class Session:
         self.executor = executor
         self.prefetcher = executor if thread_count > 1 else None
         self.sources: list[BatchSource] = []
+        self.copies_sources = False  # DuckDB has distinct counts only for its own tables
         self._cursor = cursor
         self._parameters = parameters
         self._view_names: list[str] = []
-        self._table_names: set[str] = set()
+        self._table_names: dict[str, str] = {}  # By the name under which SQL reads the rows
 
     def add_source(self, name: str, source: BatchSource, columns: Sequence[Column] = ()) -> None:
         """Expose `source` as `name`, casting `columns` whose type Arrow does not preserve."""
@@ -48,7 +49,11 @@ class Session:
         casts = [column for column in columns if re.search(r"(ENUM|TUPLE)\(", column.type)]
         casts += source.casts
         source_name = f"{name}_arrow" if casts else name
-        self._register(source_name, source)
+        if self.copies_sources:
+            self._register(f"{name}_stream", source)
+            self.create_table(source_name, f"FROM {quote_identifier(f'{name}_stream')}")
+        else:
+            self._register(source_name, source)
         if casts:
             replacements = database.format_casts(casts)
             self.add_view(
@@ -63,9 +68,9 @@ class Session:
     def drop_relations_except(self, table_name: str) -> None:
         while self._view_names:
             self._cursor.unregister(self._view_names.pop())
-        for name in self._table_names - {table_name}:
-            self._cursor.execute(f"DROP TABLE {quote_identifier(name)}").fetchall()
-        self._table_names &= {table_name}
+        for name in self._table_names.keys() - {table_name}:
+            dropped_name = self._table_names.pop(name)
+            self._cursor.execute(f"DROP TABLE {quote_identifier(dropped_name)}").fetchall()
 
     def create_table(self, name: str, sql: str, column_names: Sequence[str] = ()) -> None:
         aliases = f"({', '.join(map(quote_identifier, column_names))})" if column_names else ""
@@ -74,7 +79,23 @@ class Session:
         database.submit_query(
             self._cursor, sql, values, lambda: self._cursor.execute(statement, values).fetchall()
         )
-        self._table_names.add(name)
+        self._table_names[name] = name
+        self._hide_nanosecond_bounds(name)
+
+    def _hide_nanosecond_bounds(self, name: str) -> None:
+        """DuckDB 2.0.1 would skip the wrong row groups for `date_part` of a TIMESTAMP_NS."""
+        view, table = map(quote_identifier, (name, f"{name}_rows"))
+        items = ", ".join(
+            "coalesce({0}, NULL) AS {0}".format(quote_identifier(column_name))
+            for column_name, type_name, *_ in self._cursor.execute(f"DESCRIBE {view}").fetchall()
+            if "_NS" in type_name
+        )
+        if items:
+            self._table_names[name] = f"{name}_rows"
+            self._cursor.execute(
+                f"ALTER TABLE {view} RENAME TO {table}; "
+                f"CREATE TEMP VIEW {view} AS SELECT * REPLACE ({items}) FROM {table}"
+            ).fetchall()
 
     def fetch_row(self, sql: str) -> tuple[Any, ...]:
         """Return the row of an aggregate query that has no parameters."""

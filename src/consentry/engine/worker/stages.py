@@ -48,6 +48,7 @@ def _compute_shares(
     for share_index, share in enumerate(request.shares):
         values = {TASK_INDEX_PARAMETER: request.first_task_index + share_index}
         with open_job_session(request.job, values) as session:
+            session.copies_sources = request.task.stage.has_join_cycle
             for item, relation in zip(
                 request.task.stage.inputs, request.job.relations, strict=True
             ):

@@ -1,0 +1,25 @@
+"""Chooses how DuckDB writes a part. Only the client and workers import this module."""
+
+import duckdb
+
+from consentry.model.sql import quote_identifier
+from consentry.model.tables import PART_FORMAT_SQL
+
+
+def choose_part_options(cursor: duckdb.DuckDBPyConnection, sql: str) -> str:
+    """Return the options of COPY for the rows of the query `sql`, which this may evaluate."""
+    # In a dictionary, DuckDB 2.0.1 gives every NaN the sign of the first.
+    return PART_FORMAT_SQL + (", DICTIONARY_SIZE_LIMIT 0" if _has_negative_nan(cursor, sql) else "")
+
+
+def _has_negative_nan(cursor: duckdb.DuckDBPyConnection, sql: str) -> bool:
+    conditions = [
+        f"(isnan({column}) AND signbit({column}))"
+        if type_name in ("FLOAT", "DOUBLE")
+        else f"contains({column}::VARCHAR, '-nan')"
+        for name, type_name, *_ in cursor.execute(f"DESCRIBE {sql}").fetchall()
+        if "FLOAT" in type_name or "DOUBLE" in type_name
+        for column in [quote_identifier(name)]
+    ]
+    query = f"SELECT bool_or({' OR '.join(conditions)}) FROM ({sql})"
+    return bool(conditions and cursor.execute(query).fetchall()[0][0])
