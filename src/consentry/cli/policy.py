@@ -107,7 +107,7 @@ def _confirm_effects(client: "Client", document: "Document") -> int:
 def _describe_effects(effects: "PolicyPreview") -> str:
     lines = []
     for label, group in (
-        ("Waiting contracts that it approves", effects.approved),
+        ("Waiting or suspended contracts that it approves", effects.approved),
         ("Waiting contracts that it rejects for good", effects.rejected),
         ("Approved contracts that it ends", effects.ended),
     ):

@@ -113,11 +113,9 @@ class Policies:
         decode(encode(policy), Policy)  # A version that no node can read must never be stored.
 
         async def create_successor() -> Record:
-            if postconditions := tuple(policy.list_postconditions()):
-                await resources.engine.check_postconditions(postconditions, None)
             current = await self.get_policy()
             if expected_version in (None, current.version):
-                await self._check_names(policy)
+                await self.check_policy(policy)
                 return await self._create_successor(user, policy, current, text)
             # A caller that sends no `request_id` may be repeating the request that is in force.
             if (expected_version, policy) == (current.version - 1, current.policy):
@@ -139,7 +137,20 @@ class Policies:
             f"apply the same policy, or run `consentry policy approve {proposal.proposal_id}`"
         )
 
-    async def _check_names(self, policy: Policy) -> None:
+    async def find_proposer(
+        self, user: User, policy: Policy, current: PolicyVersion
+    ) -> tuple[tuple[str, ...], str | None]:
+        """Return the changes that need two officers, and another officer who has proposed them."""
+        if current.policy.required_officers < 2:
+            return (), None
+        loosenings = tuple(list_loosenings(current.policy, policy))
+        proposals = await self.list_proposals(current.version) if loosenings else []
+        users = (item.user for item in proposals if item.policy == policy)
+        return loosenings, next((name for name in users if name != user.name), None)
+
+    async def check_policy(self, policy: Policy) -> None:
+        if postconditions := tuple(policy.list_postconditions()):
+            await self._resources.engine.check_postconditions(postconditions, None)
         tables = await self._resources.tables.list_tables()
         check_names(
             policy,
@@ -151,21 +162,15 @@ class Policies:
         self, user: User, policy: Policy, current: PolicyVersion, text: str | None
     ) -> Record:
         """Return the record of the next version, or of a proposal if that needs another officer."""
-        resources, first_officer = self._resources, None
-        if current.policy.required_officers > 1 and (
-            loosenings := tuple(list_loosenings(current.policy, policy))
-        ):
-            users = [
-                p.user for p in await self.list_proposals(current.version) if p.policy == policy
-            ]
-            first_officer = next((name for name in users if name != user.name), None)
-            if first_officer is None:
-                now = resources.environment.get_time()
-                proposal = PolicyProposal(current.version, policy, user.name, now, loosenings, text)
-                key = f"{_PROPOSAL_PREFIX}{proposal.proposal_id}.{user.name}"
-                return (await resources.ledger.read([key])).get(key) or resources.create_record(
-                    key, proposal, topic=_PROPOSAL_TOPIC, subject=str(current.version)
-                )
+        resources = self._resources
+        loosenings, first_officer = await self.find_proposer(user, policy, current)
+        if loosenings and first_officer is None:
+            now = resources.environment.get_time()
+            proposal = PolicyProposal(current.version, policy, user.name, now, loosenings, text)
+            key = f"{_PROPOSAL_PREFIX}{proposal.proposal_id}.{user.name}"
+            return (await resources.ledger.read([key])).get(key) or resources.create_record(
+                key, proposal, topic=_PROPOSAL_TOPIC, subject=str(current.version)
+            )
         version, generation = current.version + 1, current.retention_generation
         if current.policy.retained_inputs and list_loosenings(policy, current.policy):
             generation = version

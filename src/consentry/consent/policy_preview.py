@@ -13,6 +13,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.validity import Validity, find_local_decision, is_in_force, read_decisions
 from consentry.model.api import AffectedContract, AffectedContracts, PolicyPreview
 from consentry.model.encoding import decode
+from consentry.model.identity import User
 from consentry.model.records import (
     AUDIT_TOPIC,
     COVERAGE_TOPIC,
@@ -42,8 +43,11 @@ class PolicyPreviews:
         self._coverage = coverage
         self._validity = validity
 
-    async def preview_policy(self, policy: Policy) -> PolicyPreview:
+    async def preview_policy(self, user: User, policy: Policy) -> PolicyPreview:
+        """Raises what applying `policy` would raise for its names and postconditions."""
+        await self._policies.check_policy(policy)
         current = await self._policies.get_policy()
+        loosenings, first_officer = await self._policies.find_proposer(user, policy, current)
         effects: defaultdict[str, list[AffectedContract]] = defaultdict(list)
         async for entry in self._coverage.iter_pending():
             evaluation = await self._decisions.evaluate_rules(entry.contract, policy)
@@ -53,20 +57,26 @@ class PolicyPreviews:
         async for contract_id, approval in self._iter_approvals():
             contract = (await self._contracts.get_contract(contract_id)).contract
             renewal = await self._validity.preview_renewal(contract, approval, policy)
-            if not renewal.is_approved:
+            present = await self._validity.apply_current_policy(contract_id, approval, current)
+            if not present.is_approved:
+                if renewal.is_approved:
+                    message = "its suspension would end"
+                    effects["approve"].append(
+                        AffectedContract(contract_id, contract.title, message)
+                    )
+            elif not renewal.is_approved:
                 effects["end"].append(
                     AffectedContract(contract_id, contract.title, renewal.message)
                 )
-            elif escrows := await self._list_dropped_escrows(contract_id, approval, renewal):
+            elif escrows := await self._list_dropped_escrows(contract_id, present, renewal):
                 message = f"its results at {', '.join(escrows)} would no longer be delivered"
                 effects["end"].append(AffectedContract(contract_id, contract.title, message))
-        return PolicyPreview(
-            current.version,
-            *(
-                AffectedContracts(len(items), tuple(items[:_LISTED_CONTRACT_COUNT_MAX]))
-                for items in (effects["approve"], effects["reject"], effects["end"])
-            ),
+        approved, rejected, ended = (
+            AffectedContracts(len(items), tuple(items[:_LISTED_CONTRACT_COUNT_MAX]))
+            for items in (effects["approve"], effects["reject"], effects["end"])
         )
+        is_proposal = bool(loosenings) and first_officer is None
+        return PolicyPreview(current.version, approved, rejected, ended, is_proposal)
 
     async def _list_dropped_escrows(
         self, contract_id: str, approval: DecisionRecord, renewal: DecisionRecord

@@ -128,7 +128,15 @@ class Validity:
         if is_evaluated(approval, current.version):
             return approval
         entry = await self._contracts.get_contract(contract_id)
-        return await self.preview_renewal(entry.contract, approval, current.policy)
+        contract, tables = entry.contract, entry.contract.get_tables(self._resources.member)
+        is_unexpired = contract.expires_at > self._resources.environment.get_time()
+        if (
+            is_unexpired
+            and not is_evaluated(approval, 0)
+            and any(map(current.policy.has_column_limits, tables))
+        ):
+            contract = await self._contracts.plans.add_current_uses(contract_id, contract)
+        return await self.preview_renewal(contract, approval, current.policy)
 
     async def _handle_request(
         self, peer: Peer, request: PreviewDeliveries

@@ -97,9 +97,10 @@ class PolicyPreview(Struct, frozen=True):
     """What a policy would do if it replaced `base_version` now."""
 
     base_version: int
-    approved: AffectedContracts  # Contracts that wait for an officer
-    rejected: AffectedContracts  # The same
+    approved: AffectedContracts  # Contracts that wait for an officer, or are suspended
+    rejected: AffectedContracts  # Contracts that wait for an officer
     ended: AffectedContracts  # Approved contracts, whose runs and fetches it would refuse
+    needs_second_officer: bool = False  # Applying it would only record a proposal
 
 
 class UserInfo(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import pytest
 
+import consentry
 from tests.integration.consent.helpers import (
     assert_refused,
     create_contract,
@@ -64,6 +65,20 @@ def test_policy_preview_predicts_each_effect(alliance, analyst, officer, apply_p
     info = officer.get_contract(ended.contract_id)
     assert (info.state, info.decided_by, info.revoked_by) == ("revoked", ("rule:fraud",), "policy")
     assert officer.preview_revocation(purpose=purposes[2]).contract_count == 0
+
+
+def test_policy_preview_shows_only_what_applying_changes(alliance, analyst, officer, apply_policy):
+    purpose = create_purpose()
+    run = submit_ready_run(analyst, purpose=purpose)
+    rules = [create_rule(purpose, "review"), *create_policy()["rules"]]
+    apply_policy("bank_02", rules=rules, required_officers=2)
+    preview = officer.preview_policy(create_policy(rules=rules, required_officers=2))
+    assert (preview.ended.count, preview.needs_second_officer) == (0, False)
+    preview = officer.preview_policy(create_policy())
+    assert run.contract_id in list_ids(preview.approved)
+    assert preview.needs_second_officer
+    with pytest.raises(consentry.InvalidPolicyError, match="acounts"):
+        officer.preview_policy(create_policy(tables={"acounts": {"min_group_size": 5}}))
 
 
 def test_revoked_run_and_contract_name_the_revoker(alliance, analyst, officer):

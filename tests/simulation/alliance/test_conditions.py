@@ -12,7 +12,12 @@ from consentry.policy import evaluation
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance import planner
 from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.test_planner_upgrade import finish_run
+from tests.simulation.alliance.test_planner_upgrade import (
+    create_plan,
+    finish_run,
+    understate_uses,
+    upgrade_members,
+)
 from tests.simulation.alliance.users import ANALYST, OFFICER, Analyst
 from tests.simulation.alliance.workload import ESCROW, MEMBERS, OWNERS, REQUESTER
 from tests.simulation.mutation import Edit, apply_mutation
@@ -150,6 +155,23 @@ async def fetch_after_an_upgrade():
         state = await workload.officers[OWNERS[0]].get_state(analyst.status.contract_id)
         assert not await analyst.fetch_result(REQUESTER)
         assert (state, analyst.refusals[0][0]) == ("suspended", RefusalReason.POLICY_VIOLATION)
+
+
+def test_status_shows_a_use_that_an_earlier_release_missed(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, draft = workload.world, workload.create_draft()
+            [(_, table), *_] = planner.find_tables([("", draft.sql)])
+            tables = {table: {"columns": {"account_id": ["join"]}}}
+            await apply_policy(world, OWNERS[0], 1, rules=[RULE], tables=tables)
+            with mock.patch.object(decisions, "EVALUATION_VERSION", 0):
+                analyst = await finish_run(world, lambda item: item.submit(draft))
+            await upgrade_members(world, monkeypatch, MEMBERS, create_plan)
+            officer = workload.officers[OWNERS[0]]
+            assert await officer.get_state(analyst.status.contract_id) == "suspended"
+
+    monkeypatch.setattr(planner, "create_plan", understate_uses)
+    run_simulation(run_scenario())
 
 
 def test_approval_of_an_earlier_release_is_evaluated_again():

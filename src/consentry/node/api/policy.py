@@ -43,7 +43,7 @@ async def apply_policy(
 @router.route("POST", "/v1/policy/preview", roles=("officer", "auditor"), decides_outcome=False)
 async def preview_policy(call: Call, body: Policy) -> PolicyPreview:
     """Return the contracts that a policy would approve, reject and end, without applying it."""
-    return await call.context.services.policy_previews.preview_policy(body)
+    return await call.context.services.policy_previews.preview_policy(call.user, body)
 
 
 @router.route("GET", "/v1/policy/proposals", roles=("officer", "auditor", "admin"))

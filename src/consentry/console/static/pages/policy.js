@@ -49,7 +49,9 @@ async function openApplicationDialog(text, baseVersion) {
     reloadRoute();
   }
   openFormDialog({
-    title: `Apply this policy as version ${baseVersion + 1}?`,
+    title: preview.needs_second_officer
+      ? "Propose this policy to a second officer?"
+      : `Apply this policy as version ${baseVersion + 1}?`,
     content: createPolicyPreview(preview),
     submitLabel: "Apply",
     submitClass: preview.rejected.count + preview.ended.count ? "destructive" : "primary",
