@@ -88,11 +88,13 @@ class SizeRules:
     counts_per_call: bool = False  # Only the rows that an aggregate call does not skip
     limited_tables: Collection[tuple[str | None, str]] = ()  # (owner, table) pairs
 
+    def is_limited(self, source: Source) -> bool:
+        keys = ((table.owner, table.table) for table in source.tables)
+        return source.is_table_row and any(key in self.limited_tables for key in keys)
+
     def is_protected(self, source: Source) -> bool:
         """Return whether `source` is a row of a table with a subject or a limit."""
-        keys = ((table.owner, table.table) for table in source.tables)
-        is_limited = any(key in self.limited_tables for key in keys)
-        return source.is_table_row and (source.has_subject or is_limited)
+        return self.is_limited(source) or (source.is_table_row and source.has_subject)
 
 
 _DEFAULT_RULES = SizeRules()
@@ -273,8 +275,7 @@ def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> M
     extended = replace(relation, inputs=(child.relation,), expressions=tuple(outputs.expressions))
     added = extended.columns[outputs.offset :][: len(relation.expressions)]
     result = _project(extended, child.visible_columns + added, sources, feeds)
-    has_rows = any(source.is_table_row for source in sources)
-    return replace(result, has_single_rows=has_rows)
+    return replace(result, has_single_rows=result.has_table_rows)
 
 
 def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules) -> Measured:
@@ -285,22 +286,35 @@ def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules)
     )
     joined = replace(join, inputs=(left.relation, right.relation), conditions=conditions)
     visible = left.visible_columns + joined.columns[offset:][: len(join.types) - width]
-    has_left_rows, has_right_rows = (any(s.is_table_row for s in x.sources) for x in (left, right))
     if not join.outputs_right:
-        tested = [left.feeds[i] for i in get_column_indexes(*join.conditions) if i < width]
-        mark_feeds = [frozenset[int]().union(*tested)] if join.kind == "MARK" else []
-        result = _project(joined, visible, left.sources, left.feeds + mark_feeds)
-        selects_constants = has_right_rows and not all(tested)
-        if has_left_rows or not (selects_constants or any(map(rules.is_protected, right.sources))):
-            return result
-        tables = frozenset(table for source in right.sources for table in source.tables)
-        return replace(result, sources=[*result.sources, Source(tables)], has_single_rows=True)
+        return _measure_semi_join(joined, visible, left, right, rules)
     sources = [s.map_expressions(lambda item: shift_columns(item, offset)) for s in right.sources]
     feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
     result = _project(joined, visible, left.sources + sources, left.feeds + feeds)
+    has_left_rows = left.has_table_rows
     if join.kind == "SINGLE" or join.is_correlated:  # A lookup table may name the groups
         has_left_rows = any(map(rules.is_protected, left.sources))
-    return replace(result, has_single_rows=has_left_rows or has_right_rows)
+    return replace(result, has_single_rows=has_left_rows or right.has_table_rows)
+
+
+def _measure_semi_join(
+    join: Join, visible: Sequence[Expression], left: Measured, right: Measured, rules: SizeRules
+) -> Measured:
+    """The right rows are not output, but the left values that match them show their values."""
+    indexes = sorted(i for i in get_column_indexes(*join.conditions) if i < len(left.feeds))
+    tested = [left.feeds[index] for index in indexes]
+    mark_feeds = [frozenset[int]().union(*tested)] if join.kind == "MARK" else []
+    has_single_rows = not left.has_table_rows and (
+        (right.has_table_rows and not all(tested)) or any(map(rules.is_protected, right.sources))
+    )
+    tables = frozenset(table for source in right.sources for table in source.tables)
+    sources = list(left.sources)
+    if has_single_rows:
+        sources.append(Source(tables))
+    elif any(source.has_subject and rules.is_limited(source) for source in right.sources):
+        sources.append(Source(tables, tuple(left.relation.columns[index] for index in indexes)))
+    result = _project(join, visible, sources, left.feeds + mark_feeds)
+    return replace(result, has_single_rows=has_single_rows)
 
 
 def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -> Measured:

@@ -72,6 +72,10 @@ class Measured:
     def visible_columns(self) -> tuple[Expression, ...]:
         return self.relation.columns[: len(self.feeds)]
 
+    @property
+    def has_table_rows(self) -> bool:
+        return any(source.is_table_row for source in self.sources)
+
     def find_sources(self, *expressions: Expression) -> frozenset[int]:
         return frozenset().union(*(self.feeds[i] for i in get_column_indexes(*expressions)))
 

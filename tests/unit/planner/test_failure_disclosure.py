@@ -131,3 +131,16 @@ def test_sum_that_repetition_overflows_in_a_dropped_group_is_not_a_safe_form():
         run_query(high, sql.format(33))
     assert "can overflow" in find_defect(high, sql.format(33))
     assert find_defect(high, sql.format(2)) is None
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the manual's example of a safe form has the same plan; see journal/limits/inference.md",
+)
+def test_weights_of_the_requester_in_a_join_of_two_alliance_tables_need_an_officer(banks):
+    sql = (
+        "SELECT sum(weight) FROM alliance.lists l JOIN alliance.accounts a ON a.fee = l.id "
+        "WHERE label = 'only the requester has this'"
+    )
+    assert find_defect(banks, sql) is not None

@@ -109,3 +109,14 @@ def test_window_call_counts_only_the_rows_that_it_does_not_skip(banks, call, sub
     assert run_query(banks, sql.format("id = 7"), is_strict=False, subject=subject) == "small"
     sql = sql.format("id > 7")
     assert run_query(banks, sql, is_strict=False, subject=subject) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    "test",
+    [f"account IN (SELECT id FROM {ACCOUNTS})", f"EXISTS (FROM {ACCOUNTS} WHERE id = account)"],
+)
+def test_subquery_on_a_limited_table_counts_the_tested_values(banks, test):
+    sql = f"SELECT {{}}, count(*) FROM bank_02.payments, bank_03.lists WHERE {test} GROUP BY 1"
+    assert run_query(banks, sql.format("account"), is_strict=False) == "small"
+    sql = sql.format("channel")
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
