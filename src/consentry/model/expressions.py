@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import duckdb
+from duckdb.sqltypes import DuckDBPyType
 
 from consentry.model.errors import InvalidRequestError
 
@@ -26,6 +27,12 @@ def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql:
                 f"{parameter} has {description}, but can only read the columns of one row"
             )
     return {name.lower() for node in nodes for name in node.get("column_names", ())}
+
+
+def parse_type(connection: duckdb.DuckDBPyConnection, type_name: str) -> DuckDBPyType:
+    """Raises `duckdb.Error`. `sqltype` alone ignores a clause such as DEFAULT or NOT NULL."""
+    connection.extract_statements(f"SELECT CAST(NULL AS {type_name})")
+    return connection.sqltype(type_name)
 
 
 def format_expression(sql: str) -> str:

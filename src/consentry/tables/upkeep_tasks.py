@@ -15,7 +15,12 @@ from consentry.engine.part_file_system import (
     mount_parts,
 )
 from consentry.model.errors import InvalidContractError, InvalidRequestError, UnavailableError
-from consentry.model.expressions import describe_error, format_expression, parse_expression
+from consentry.model.expressions import (
+    describe_error,
+    format_expression,
+    parse_expression,
+    parse_type,
+)
 from consentry.model.part_files import PartFile
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
@@ -30,7 +35,7 @@ def resolve_type(type_name: str) -> str:
     """Return the canonical name of a type, provided that parts store it unchanged."""
     with open_cursor() as cursor, tempfile.NamedTemporaryFile(suffix=".parquet") as file:
         try:
-            sql_type = str(cursor.sqltype(type_name))
+            sql_type = str(parse_type(cursor, type_name))
             cursor.execute(f"COPY (SELECT NULL::{sql_type}) TO $path", {"path": file.name})
             stored_type = str(cursor.read_parquet(file.name).types[0])
         except duckdb.Error:

@@ -15,6 +15,7 @@ from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
 from consentry.model.errors import InvalidRequestError
 from consentry.model.parquet_checks import find_inexact_columns
+from consentry.tables.upkeep_tasks import resolve_type
 from tests.unit.loading.conversion import convert
 
 ZONE_FORMAT = "%Y-%m-%d %H:%M %Z"
@@ -65,6 +66,9 @@ def test_text_is_converted_exactly(text, sql_type, date_format, expected):
         ("{a: 2026-01-13 10:00}", "STRUCT(a DATE)", None),
         ("1200 hours", "INTERVAL", None),
         ("12:00:00-09", "TIMETZ", None),
+        ("1.0e+45", "FLOAT", None),
+        ("1.0e-60", "FLOAT", None),
+        ("50101", "DATE", "%y%m%d"),
         ("1.5", "BIGNUM", None),
         ("10:00:00+02", "TIME_NS", None),
         ("31/12/2026 23:59:59.9999999", None, "%d/%m/%Y"),
@@ -129,6 +133,14 @@ def test_binary_that_is_declared_as_text_is_decoded():
     assert convert(pa.table({"v": ["Müller".encode()]}), schema=schema)["v"][1] == ["Müller"]
     with pytest.raises(InvalidRequestError, match="row 1"):
         convert(pa.table({"v": [b"\xff"]}), schema=schema)
+
+
+@pytest.mark.parametrize("type_name", ["INT DEFAULT 5", "INT NOT NULL", "TEXT COLLATE nocase"])
+def test_clause_after_a_type_is_refused(type_name):
+    with pytest.raises(InvalidRequestError, match="is not a DuckDB type"):
+        convert_texts([""], type_name)
+    with pytest.raises(InvalidRequestError, match="is not a column type"):
+        resolve_type(type_name)
 
 
 def test_pandas_column_without_values_has_no_type():

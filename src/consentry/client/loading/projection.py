@@ -35,6 +35,7 @@ from consentry.client.loading.time_zones import (
     convert_local_time,
 )
 from consentry.model.errors import InvalidRequestError
+from consentry.model.expressions import parse_type
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier, quote_literal
 from consentry.model.storage import TableInfo
@@ -188,7 +189,7 @@ class Projection:
                 raise InvalidRequestError(f"schema: the selected data has no column {name!r}")
             output = outputs[index]
             try:
-                output.target_type = self._connection.sqltype(type_name)
+                output.target_type = parse_type(self._connection, type_name)
             except (duckdb.Error, TypeError):
                 raise InvalidRequestError(
                     f"schema: {type_name!r} of column {name!r} is not a DuckDB type, such as "

@@ -194,6 +194,9 @@ class TextColumn:
             elif is_decimal:
                 is_integer = format_digits_test(number, f"TRY_CAST({cast} AS HUGEINT)")
                 number = f"CASE WHEN {is_exact} OR {is_integer} THEN {number} END"
+            else:  # The cast gives infinity or zero for a number beyond the type's range.
+                is_zero = f"{format_significant_digits(number)} = ''"
+                number = f"CASE WHEN if({cast} = 0, {is_zero}, isfinite({cast})) THEN {number} END"
         elif Form.EXPONENT in forms:
             sql_type = "DOUBLE"
             # The text must be that of a DOUBLE, printed with some number of digits.

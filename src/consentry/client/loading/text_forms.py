@@ -194,6 +194,10 @@ def _parse_date_format(value: str, date_format: str, sql_type: str) -> str:
         # With `%n`, the result has nanoseconds: it would be rounded, and end in the year 2262.
         return _parse_formats(_trim_fraction(text), [date_format.replace("%n", "%f")])
 
+    if match := re.match("(%[Yymd]){3}", date_format):
+        # Without separators, a missing digit would shift the other fields.
+        digit_count = 6 + 2 * match[0].count("Y")
+        value = rf"CASE WHEN regexp_matches({value}, '^\d{{{digit_count}}}') THEN {value} END"
     if "%z" not in date_format.lower() and (match := _LITERAL_ZONE_PATTERN.search(date_format)):
         return f"TRY_CAST({parse_text(value)}::VARCHAR || '{match[2] or '+00'}' AS {sql_type})"
     if "%Z" not in date_format:
