@@ -59,10 +59,8 @@ class BoundStatement:
     @property
     def checked_parameters(self) -> set[str]:
         """The parameters whose values could invalidate `root`. See `check_bound_values`."""
-        nodes = (
-            () if isinstance(self.root, Opaque) else self.form.statement.parameters.argument_nodes
-        )
-        return {node["identifier"].lower() for node in nodes}
+        names = self.form.statement.parameters.argument_types
+        return set() if isinstance(self.root, Opaque) else set(names)
 
 
 @contextmanager
@@ -165,7 +163,7 @@ def _bind_variants(
 ) -> tuple[BindingForm, Json, tuple[Column, ...], list[Json]]:
     """Return the most informative form that binds, with its plan, columns and sample sites."""
     failures = []
-    for text_sample in TEXT_SAMPLES if statement.parameters.argument_nodes else TEXT_SAMPLES[:1]:
+    for text_sample in TEXT_SAMPLES if statement.parameters.argument_types else TEXT_SAMPLES[:1]:
         try:
             return _bind_with_sample(statement, saved_labels, text_sample)
         except SqlError as error:

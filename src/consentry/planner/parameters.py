@@ -117,15 +117,15 @@ class ParameterUses:
         return self._types[node["identifier"].lower()]
 
     @cached_property
-    def argument_nodes(self) -> list[Json]:
-        """The uses that can reach a function's argument, directly or through a select alias."""
+    def argument_types(self) -> dict[str, str]:
+        """By name: the parameters that can reach a function's argument, also through an alias."""
         enclosing = iter_nodes(self._root if self.nodes else (), _can_be_argument)
-        return [
-            parameter
+        return {
+            parameter["identifier"].lower(): type_name
             for node in filter(_can_be_argument, enclosing)
             for parameter in _find_parameters(node)
-            if self.get_type(parameter) != NULL_TYPE
-        ]
+            if (type_name := self.get_type(parameter)) != NULL_TYPE
+        }
 
     def _is_coerced(self, node: Json) -> bool:
         return self.get_type(node) == "VARCHAR" and id(node) in self._coercion_contexts

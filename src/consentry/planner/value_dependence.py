@@ -52,8 +52,7 @@ class BindingForm:
         )
 
     def depends_on_probes(self) -> bool:
-        parameters = self.statement.parameters
-        types = {n["identifier"].lower(): parameters.get_type(n) for n in parameters.argument_nodes}
+        types = self.statement.parameters.argument_types
         others = {name: list_sample_texts(t)[1] for name, t in types.items() if t != "VARCHAR"}
         text_names = [name for name in types if name not in others]
         probes = [others, *(dict.fromkeys(text_names, text) for text in _TEXT_PROBES)]
@@ -72,8 +71,8 @@ class BindingForm:
         parameters = self.statement.parameters
         constants = {
             id(node): parameters.format_value(node, texts[name])
-            for node in parameters.argument_nodes
-            if (name := node["identifier"].lower()) in texts
+            for node in parameters.nodes
+            if (name := node["identifier"].lower()) in texts and name in parameters.argument_types
         }
         if not constants:
             return False
@@ -100,6 +99,8 @@ class BindingForm:
 
 def _differ(planned: Json, actual: Json) -> bool:
     """The binder may fold, replace or move an expression, if its type and its meaning remain."""
+    if not _collect_table_types(actual) <= _collect_table_types(planned):
+        return True
     planned_nodes, actual_nodes = map(_group_by_position, (planned, actual))
     # A column has no position, so a cast of it that only one plan needs has no counterpart.
     folded = [key for key, nodes in actual_nodes.items() if any("value" in n for n in nodes)]
@@ -124,10 +125,20 @@ def _differ(planned: Json, actual: Json) -> bool:
 
 def _group_by_position(plan: Json) -> dict[_Position, list[Json]]:
     nodes = defaultdict(list)
-    for node in iter_nodes(plan):
+    for node in iter_nodes(plan, _has_opaque_content):
         if "expression_class" in node and node["query_location"] != NO_INDEX:
             nodes[node["query_location"], node["query_location_length"]].append(node)
     return nodes
+
+
+def _has_opaque_content(node: Json) -> bool:
+    """Of a lambda's body and a table function's arguments, only the resulting types matter."""
+    return "lambda_expr" in node or "returned_types" in node
+
+
+def _collect_table_types(plan: Json) -> set[tuple[str, ...]]:
+    tables = (node for node in iter_nodes(plan) if "returned_types" in node)
+    return {tuple(map(convert_type, table["returned_types"])) for table in tables}
 
 
 def _is_column_cast(node: Json) -> bool:

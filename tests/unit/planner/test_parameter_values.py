@@ -104,6 +104,7 @@ def test_value_that_changes_a_type_is_refused_if_no_probe_does(alliance):
         "coalesce(amount > nullif($n, 2), true)",
         "if(paid_at >= $since, true, false)",
         "src IN (SELECT * FROM range($n))",
+        "EXISTS (FROM range((src % $n)::BIGINT))",
         "src IN (SELECT unnest($ids) LIMIT $n + 1)",
         "substr(memo, $n, $n) = 'em' AND round(amount::DOUBLE, $n) > 0",
     ],
@@ -128,6 +129,15 @@ def test_ordinary_arguments_keep_the_narrow_plan(alliance, condition):
 def test_parameter_is_not_a_constant_sort_or_group_key(alliance, sql):
     with pytest.raises(InvalidContractError, match="a parameter cannot be a key"):
         alliance.plan(sql, VALUES)
+
+
+@pytest.mark.parametrize(
+    "key", ["CASE WHEN src = $n THEN kind END", "list_filter([src, dst], lambda x: x * $n > 4)"]
+)
+def test_group_key_with_a_parameter_keeps_the_narrow_plan(alliance, key):
+    sql = f"SELECT {key} AS item, count(*) {PAYMENTS} WHERE dst > 1 GROUP BY {key}"
+    assert "dst > 1" in alliance.plan(sql, VALUES).fragments[0].row_filter
+    check_values(alliance, sql)
 
 
 def test_parameter_keeps_the_column_names_of_a_pivot(alliance):

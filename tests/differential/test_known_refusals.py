@@ -1,0 +1,60 @@
+"""Valid queries that one DuckDB database answers, and that a run still refuses."""
+
+import duckdb
+import pytest
+
+from consentry.engine.worker import compute
+from consentry.model.errors import InvalidContractError, RefusedError
+from tests.differential.datasets import OWNERS
+from tests.differential.in_process import InProcessTarget
+from tests.differential.queries import Statement
+
+TABLES = {
+    "payments": """
+        SELECT range AS id, range // 500 AS kind, if(range = 999, 'N/A', range::VARCHAR) AS payee,
+            if(range = 999, 1::BIGINT << 62, range) AS amount FROM range(1000)""",
+    "kinds": "SELECT 0::BIGINT AS kind, range AS code FROM range(100)",
+    "accounts": "SELECT range * 2 AS id FROM range(3)",
+    "extremes": f"SELECT ({{sign}} * {'9' * 38})::DECIMAL(38) AS amount",
+}
+LAMBDA = "list_transform([count(*)], lambda x: x)"  # The statement then has no generated SQL
+QUERIES = {
+    "sum_overflows_in_another_row_order": """
+        SELECT sum(amount) FROM bank_01.kinds k, alliance.extremes WHERE code < 2""",
+    "filter_fails_on_a_row_that_a_join_drops": """
+        SELECT count(*) FROM bank_01.payments p JOIN bank_01.accounts a ON p.kind = a.id + 5
+        WHERE (amount * 4) % 3 = 0""",
+    "another_join_order_reaches_a_failing_cast": """
+        SELECT count(*) FROM bank_01.payments JOIN bank_01.kinds USING (kind)
+        JOIN bank_01.accounts a ON a.id = payee::BIGINT""",
+    "asof_right_join": f"""
+        SELECT {LAMBDA} FROM bank_01.payments p
+        ASOF RIGHT JOIN bank_01.accounts a ON p.id >= a.id""",
+    "count_of_the_nullable_table": f"""
+        SELECT count(a.*), {LAMBDA} FROM bank_01.payments
+        LEFT JOIN bank_01.accounts a USING (id)""",
+    "ordered_lag_that_ignores_nulls": """
+        SELECT lag(id ORDER BY id IGNORE NULLS) OVER (ORDER BY id) FROM bank_01.accounts""",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run is refused")
+@pytest.mark.parametrize("name", QUERIES)
+def test_query_is_answered(tmp_path, monkeypatch, name):
+    monkeypatch.setattr(compute, "_SINGLE_THREAD_ROW_COUNT_MAX", 0)  # The target sets it again
+    target, sql = InProcessTarget(tmp_path), QUERIES[name]
+    with duckdb.connect(config={"threads": 1}) as reference:
+        reference.execute("CREATE SCHEMA bank_01; CREATE SCHEMA alliance")
+        for table, template in TABLES.items():
+            paths = [tmp_path / f"{table}_{owner}.parquet" for owner in OWNERS]
+            for path, sign in zip(paths, (1, -1, 0), strict=True):
+                reference.execute(f"COPY ({template.format(sign=sign)}) TO '{path}'")
+            reference.execute(f"CREATE TABLE bank_01.{table} AS FROM '{paths[0]}'")
+            reference.read_parquet(list(map(str, paths))).create(f"alliance.{table}")
+            target.load_table(table, {o: [path] for o, path in zip(OWNERS, paths, strict=True)})
+        expected = reference.sql(sql).to_arrow_table().to_pylist()
+    try:
+        actual = target.run_plain(Statement(sql, sql, {}))[0].table.to_pylist()
+    except (InvalidContractError, RefusedError) as error:
+        actual = str(error)
+    assert actual == expected
