@@ -10,4 +10,5 @@
 - **Cost:** Backups and restores read every file once more; not measured.
 - **Test:** `tests/unit/node/test_backup.py`,
   `tests/simulation/tables/test_restoring.py::test_stopping_node_fetches_a_blob_that_it_has_missed`
-- **Failed attempts:** None.
+- **Failed attempts:** Comparing files only with the ledger's open blob records missed a node that
+  [lacked those records too](backup_with_missing_manifest_disables_all_tables.md).

@@ -129,14 +129,20 @@ def replace_node(
 
     The old machine must never run again: a node identity runs on one machine at a time.
     """
+    from consentry.client.profile import load_profile
     from consentry.model.membership import compute_member_fingerprint
+    from consentry.node.authentication import add_admin_token
     from consentry.node.member_directory import MemberDirectory
 
     if address is None and listen_host is not None:
         raise click.UsageError("--listen-host needs --node")
     member_directory = MemberDirectory(directory)
     endpoint = None if address is None else _parse_endpoint(address, listen_host)
+    profile_path = member_directory.admin_profile_path
+    profile = load_profile(profile_path) if profile_path.exists() else None
     identity = member_directory.replace_node(index, output_directory, endpoint)
+    if profile is not None:  # If no ledger survives, `end-recovery` still needs an admin.
+        add_admin_token(output_directory, profile.token)
     next_step = "Start the node with `consentry node run`."
     if endpoint is not None:
         next_step += (

@@ -63,8 +63,8 @@ def backup(directory: Path, backup_directory: Path) -> None:
     """
     if defect := _copy_node(directory, backup_directory):
         raise ConflictError(
-            f"{defect}. Start the node, which copies them from its peers, and repeat the backup "
-            "into a new directory. Keep your earlier backups"
+            f"{defect}. Keep your earlier backups. Start the node, and once it is ready, repeat "
+            "the backup into a new directory"
         )
     _print_copy(backup_directory)
 
@@ -105,8 +105,8 @@ def _copy_node(source: Path, destination: Path) -> str | None:
     if not (paths := copy_node_directory(source, destination)):
         return None
     return (
-        f"{destination} is incomplete: of the files that its ledger lists, {len(paths)} are "
-        f"missing or corrupt, such as {paths[0]}"
+        f"{destination} is incomplete: {len(paths)} file(s) are missing, partial or corrupt, "
+        f"such as {paths[0]}"
     )
 
 

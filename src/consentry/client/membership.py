@@ -31,11 +31,19 @@ class MembershipMethods(ClientBase):
             try:
                 async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
                     await endpoint.request("GET", "/v1/health/live", dict)
+            except (UnavailableError, TimeoutError) as error:
+                errors.append(error)
+                continue
+            try:
                 async with asyncio.timeout(self._session.timeout_seconds):
                     body = RecoveryOverride(reason)
                     return await endpoint.request("POST", "/v1/recovery", type(None), body=body)
-            except (ConflictError, UnavailableError, TimeoutError) as error:
+            except (ConflictError, UnavailableError) as error:
                 errors.append(error)
+            except TimeoutError:
+                raise UnavailableError(
+                    "a node did not answer, and may still end the wait; see `consentry health`"
+                ) from None
         causes = "; ".join(dict.fromkeys(str(error) or "timed out" for error in errors))
         raise ConflictError(f"no node ended a recovery wait: {causes}")
 

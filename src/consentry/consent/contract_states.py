@@ -101,7 +101,9 @@ class ContractStates:
 
 
 def _add_revocation(status: ContractStatus, record: Record) -> ContractStatus:
-    """`record` is the revocation of a scope, or a forced recovery."""
+    """`record` is the revocation of a scope, a forced recovery, or a rollback."""
+    if not record.value:
+        return replace(status, state="revoked", message="a rollback ended each approval")
     event: ScopeRecord | VoidEvent
     if record.key.startswith(SCOPE_PREFIX):
         event = decode(record.value, ScopeRecord)

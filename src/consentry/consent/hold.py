@@ -47,6 +47,8 @@ class Hold:
         self.check_witnesses: Callable[[Sequence[str], bool], Awaitable[None]] | None = None
         # Returns once a member has heard of the latest hold, or after a short time.
         self.announce_to: Callable[[str], Awaitable[None]] | None = None
+        # Starts to ask a member for its latest hold.
+        self.fetch_peer_hold: Callable[[str], object] | None = None
         self.peer_holds: dict[bytes, HoldId] = {}  # By the `verify_key` of a member that was held
         self.closed_epoch = 0  # Every attempt from before this hold is known to have stopped
         self._ended_epoch = 0
@@ -145,8 +147,13 @@ class Hold:
     def is_void(self, permit: Signed) -> bool:
         """Return whether the issuer may have been held since it signed `permit`."""
         epoch = self.get_hold_id(permit.member).epoch
-        # A higher epoch may be that of a hold which the issuer's second restore has lost.
-        return epoch > 0 and decode_document(permit, Permit).epoch != epoch
+        if not epoch:
+            return False
+        permit_epoch = decode_document(permit, Permit).epoch
+        if permit_epoch > epoch and self.fetch_peer_hold is not None:
+            self.fetch_peer_hold(permit.member)  # A restore of this member may have lost that hold.
+        # A higher epoch may also be that of a hold which the issuer's second restore has lost.
+        return permit_epoch != epoch
 
     def _observe_hold(self, record: Record | None) -> None:
         if record is not None:

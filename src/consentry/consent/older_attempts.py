@@ -22,6 +22,7 @@ from consentry.model.identity import NodeId
 from consentry.model.signing import Signed
 from consentry.model.tasks import Backoff, gather_or_cancel, retry_while_unavailable
 from consentry.runtime.task_index import TaskIndex
+from consentry.transport.hedging import call_member
 from consentry.transport.interface import Lane, Peer, Request
 
 _PEER_HOLD_GROUP = "peer_hold"
@@ -38,6 +39,10 @@ class StopOlderAttempts(Request[None], frozen=True):
     hold_id: HoldId
 
 
+class GetHoldId(Request[HoldId], frozen=True):
+    """Returns the latest hold of the callee's member."""
+
+
 class OlderAttempts:
     def __init__(
         self, resources: Resources, attempts: Attempts, releases: ReleaseLog, witnesses: Witnesses
@@ -47,6 +52,7 @@ class OlderAttempts:
         self._attempts = attempts
         self._releases = releases
         self._closings = TaskIndex[None](resources.tasks)  # By epoch and member
+        self._hold_fetches = TaskIndex[None](resources.tasks)  # By member
         self._unconfirmed_nodes: set[tuple[int, NodeId]] = set()
         self._confirmation_keys: set[str] = set()  # The local replica may fail to store them.
 
@@ -55,6 +61,10 @@ class OlderAttempts:
         for record in resources.ledger.list_open_local(_PEER_HOLD_GROUP):
             self._observe_peer_hold(record)
         resources.hold.announce_to = self.announce_hold
+        resources.hold.fetch_peer_hold = lambda member: self._hold_fetches.ensure_task(
+            member, lambda: self._fetch_peer_hold(member)
+        )
+        resources.transport.register(GetHoldId, self._handle_get_hold)
         resources.transport.register(StopOlderAttempts, self._handle_stop)
         resources.ledger.add_listener(HOLD_PREFIX, lambda _: self._schedule_closing())
         # The restore may have lost the roster entry of a member that holds a forgotten permit.
@@ -144,19 +154,32 @@ class OlderAttempts:
         finally:
             self._unconfirmed_nodes.difference_update((hold.epoch, node) for node in nodes)
 
-    async def _handle_stop(self, peer: Peer, request: StopOlderAttempts) -> None:
+    async def _handle_get_hold(self, peer: Peer, request: GetHoldId) -> HoldId:
+        await self._resources.hold.refresh()
+        return self._resources.hold.get_hold_id(self._resources.member)
+
+    async def _fetch_peer_hold(self, member: str) -> None:
+        hold_id = await call_member(self._resources.transport, member, GetHoldId())
+        if hold_id > self._resources.hold.get_hold_id(member):
+            await self._store_peer_hold(member, hold_id)
+
+    async def _store_peer_hold(self, member: str, hold_id: HoldId) -> None:
         resources = self._resources
         # By key, since a member that is created anew under the same name starts at epoch 0.
-        verify_key = resources.environment.roster.get_member(peer.member).verify_key
+        verify_key = resources.environment.roster.get_member(member).verify_key
         record = resources.create_record(
-            f"{_PEER_HOLD_GROUP}/{peer.member}/{compute_digest(request.hold_id)}",
-            (verify_key, request.hold_id),
+            f"{_PEER_HOLD_GROUP}/{member}/{compute_digest(hold_id)}",
+            (verify_key, hold_id),
             group=_PEER_HOLD_GROUP,
         )
-        resources.charge_records([peer.member], [record], "fences")
+        resources.charge_records([member], [record], "fences")
         # On a majority, so that this node still refuses those permits after a restart.
         await resources.ledger.append([record])
         self._observe_peer_hold(record)
+
+    async def _handle_stop(self, peer: Peer, request: StopOlderAttempts) -> None:
+        resources = self._resources
+        await self._store_peer_hold(peer.member, request.hold_id)
         if peer.member == resources.member:
             await resources.hold.refresh()
         if resources.hold.get_hold_id(peer.member) > request.hold_id:

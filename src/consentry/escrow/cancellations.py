@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
+from consentry.consent.contracts import SignedContract
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import CancelRun
 from consentry.model.errors import RefusalReason, RefusedError
@@ -12,7 +13,7 @@ from consentry.transport.interface import Peer
 
 _CACHE_SIZE = 4096
 
-_RunKey = tuple[str, str]  # The requester's member, and the run id
+_RunKey = tuple[str, str, str]  # The requester's member, the run id and the contract id
 
 
 class Cancellations:
@@ -27,9 +28,9 @@ class Cancellations:
         self._resources.transport.register(CancelRun, self._handle_request)
 
     @asynccontextmanager
-    async def watch_run(self, requester: str, run_id: str) -> AsyncIterator[None]:
-        """Cancel the body and raise `RefusedError` once `requester` has refused the run."""
-        key = requester, run_id
+    async def watch_run(self, entry: SignedContract, run_id: str) -> AsyncIterator[None]:
+        """Cancel the body and raise `RefusedError` once the requester has refused the run."""
+        key = entry.contract.requester, run_id, entry.contract_id
         if self._cancelled.get(key):
             raise _create_refusal(key)
         async with allow_interruption() as interrupt:
@@ -42,12 +43,12 @@ class Cancellations:
                     del self._interrupts[key]
 
     def _handle_request(self, peer: Peer, request: CancelRun) -> None:
-        key = peer.member, request.run_id
+        key = peer.member, request.run_id, request.contract_id
         self._cancelled.put(key, True)
         for interrupt in self._interrupts.get(key, ()):
             interrupt(_create_refusal(key))
 
 
 def _create_refusal(key: _RunKey) -> RefusedError:
-    requester, run_id = key
+    requester, run_id, _ = key
     return RefusedError(RefusalReason.CANCELLED, requester, f"run {run_id} has ended")

@@ -195,7 +195,7 @@ class Executions:
         self._run_counts[request.run_id] += 1
         self.on_request(request.run_id)
         try:
-            async with self._cancellations.watch_run(requester, request.run_id):
+            async with self._cancellations.watch_run(entry, request.run_id):
                 with stopwatch.activate():
                     result = await self._jobs.compute_result(entry, request, reuse, history)
         except AttemptStoppedError:

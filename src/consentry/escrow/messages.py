@@ -93,6 +93,7 @@ class CancelRun(Request[None], frozen=True):
 
     lane: ClassVar[Lane] = Lane.URGENT
     run_id: str
+    contract_id: str  # After a restore, the requester may use `run_id` for another contract
 
 
 class AwaitJob(Request[ExecutionReply | None], frozen=True):

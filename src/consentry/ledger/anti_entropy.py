@@ -10,6 +10,7 @@ from consentry.ledger.quorum import COPY_DELAY_SECONDS
 from consentry.ledger.replica import Replica
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
+from consentry.model.tasks import TaskSet
 from consentry.transport.interface import Peer, Transport
 
 # Coordinators send every record to every replica, so this delay matters only after a fault.
@@ -45,6 +46,21 @@ class AntiEntropy:
     def start_pull(self, node: NodeId) -> None:
         if node not in self._pulls and self._replica.is_active:
             self._pulls[node] = asyncio.create_task(self._pull(node))
+
+    async def catch_up(self) -> None:
+        """Pull from enough peers to have every acknowledged record, or from all that answer."""
+        remaining_count = len(self._clients) // 2
+        tasks = TaskSet()
+        try:
+            for pull in asyncio.as_completed(
+                [tasks.start(c.pull()) for c in self._clients.values()]
+            ):
+                with contextlib.suppress(ConsentryError):
+                    await pull
+                    if not (remaining_count := remaining_count - 1):
+                        return
+        finally:
+            tasks.cancel()
 
     async def handle_notify(self, peer: Peer, request: LedgerNotify) -> None:
         self._replica.verify_active()

@@ -9,7 +9,8 @@ from typing import cast
 from msgspec import Struct
 
 from consentry.ledger.archive.format import MANIFEST_TOPIC
-from consentry.ledger.archive.reader import ArchiveReader
+from consentry.ledger.archive.reader import ArchiveFileError, ArchiveReader
+from consentry.ledger.archive.rule import is_repeatable
 from consentry.ledger.checksums import (
     HEADER_COLUMNS,
     RECORD_CHECKSUM_MASK,
@@ -126,7 +127,12 @@ class RecordIndex:
         return _ArchivedEntry(self._manifest_sequence, *columns, record)
 
     def _find_archived_entry(self, key: str) -> Entry | None:
-        record = self._archive.find_record(key)
+        try:
+            record = self._archive.find_record(key)
+        except ArchiveFileError:
+            if not is_repeatable(key):
+                raise
+            return None
         return None if record is None else self._create_archived_entry(record)
 
     def clear_caches(self) -> None:

@@ -105,7 +105,11 @@ class Rejection(Struct, array_like=True, tag=2):
     promised: Ballot = LOWEST_BALLOT
 
 
-Outcome = Difference | Promise | Rejection | None
+class ArchiveFailure(Struct, array_like=True, tag=3):
+    """The replica cannot execute the operation, because it lacks an archive file."""
+
+
+Outcome = Difference | Promise | Rejection | ArchiveFailure | None
 
 
 class _LedgerRequest(Request[ResponseT], frozen=True):

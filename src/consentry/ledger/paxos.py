@@ -140,8 +140,8 @@ class Proposer:
                 result = await self._quorum.start_write(Accept(proposal, ballot)).future
             if (chosen := self._learn_result(proposal, result)) is not None:
                 return chosen
-            if result is Failure.UNAVAILABLE:
-                raise create_unavailable_error()
+            if isinstance(result, Failure) and result is not Failure.INCONCLUSIVE:
+                raise create_unavailable_error(result)
             if isinstance(result, Rejection):
                 round_number = max(round_number, result.promised[0]) + 1
             await backoff.sleep()

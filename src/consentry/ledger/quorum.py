@@ -4,9 +4,19 @@ import asyncio
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
+from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.channel import Channel
 from consentry.ledger.interface import Record
-from consentry.ledger.messages import Accept, Append, Operation, Outcome, Prepare, Query, Rejection
+from consentry.ledger.messages import (
+    Accept,
+    Append,
+    ArchiveFailure,
+    Operation,
+    Outcome,
+    Prepare,
+    Query,
+    Rejection,
+)
 from consentry.ledger.replica import Replica
 from consentry.ledger.rounds import Failure, Round
 from consentry.model.errors import UnavailableError
@@ -78,6 +88,8 @@ class Quorum:
         if self.is_fast_voter or not round_.is_fast:
             try:
                 outcome, needs_sync = self._replica.execute(operation)
+            except ArchiveFileError:
+                round_.add_reply(self._store.boot_hash, ArchiveFailure())
             except UnavailableError:
                 round_.add_failure()
             else:
@@ -91,6 +103,9 @@ class Quorum:
         try:
             entries, needs_sync = self._replica.select_entries(query)
             records = [self._store.index.load_record(entry) for entry in entries]
+        except ArchiveFileError:
+            query.known, records = {}, []
+            round_.add_reply(self._store.boot_hash, ArchiveFailure())
         except UnavailableError:
             query.known, records = {}, []
             round_.add_failure()

@@ -5,6 +5,7 @@ import contextlib
 from dataclasses import dataclass
 
 from consentry.ledger.archive.reader import ArchiveFileError
+from consentry.ledger.clock import MemberClock
 from consentry.ledger.history import History
 from consentry.ledger.holds import HOLD_PREFIX, create_hold_record
 from consentry.ledger.interface import CLOSED_PREFIX, Record, VoidEvent, get_next_void_key
@@ -14,7 +15,7 @@ from consentry.ledger.paxos import merge_registers
 from consentry.ledger.store import BOOT_PREFIX, Store
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import AUDIT_TOPIC, VOID_PREFIX
 
@@ -23,6 +24,7 @@ WAIVER_PREFIX = "waiver/"
 _FIRST_RETRY_SECONDS = 0.02
 _RETRY_SECONDS_MAX = 1.0
 _JOIN_TIMEOUT_SECONDS = 3.0
+_CLOCK_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,14 @@ class _Report:
 
     boot_id: str
     state: ReplicaState
+
+
+async def _try_sample_clock(clock: MemberClock) -> bool:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_CLOCK_TIMEOUT_SECONDS):
+            await clock.wait_until_sampled()
+        return True
+    return False
 
 
 class Recovery:
@@ -52,6 +62,7 @@ class Recovery:
             BOOT_PREFIX + environment.boot_id, encode(environment.node), environment.get_time()
         )
         self._reports: dict[NodeId, _Report] = {}
+        self._is_finished = False
         self._has_news = asyncio.Event()
         self._wakeups = {client.node: asyncio.Event() for client in clients}
 
@@ -73,13 +84,17 @@ class Recovery:
                 await self._has_news.wait()
                 self._has_news.clear()
         finally:
+            self._is_finished = True
             self._store.listeners.remove(self._handle_record)
             for task in tasks:
                 task.cancel()
 
-    async def waive_missing_nodes(self, user: str, reason: str) -> Record:
+    async def waive_missing_nodes(
+        self, user: str, reason: str, clock: MemberClock | None
+    ) -> Record:
         """Let the reachable majority finish recovery, and return the `void/` record."""
         self._server.verify_boot_recorded()
+        has_time = clock is None or await _try_sample_clock(clock)
         await asyncio.gather(*[self._refresh_report(client) for client in self._clients])
         missing_nodes = self.get_unreached_nodes()
         if len(self._reports) + 1 < self._majority:
@@ -87,6 +102,12 @@ class Recovery:
                 f"ending the recovery wait needs {self._majority} reachable nodes; "
                 f"unreachable: {', '.join(map(str, missing_nodes))}"
             )
+        if not has_time:
+            raise UnavailableError(
+                "the clocks of the reachable nodes disagree; set them, and repeat the command"
+            )
+        if self._is_finished:
+            raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
         environment = self._environment
         now = environment.get_time()
         void = Record(

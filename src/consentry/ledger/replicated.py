@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from typing import cast
 
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from consentry.ledger.anti_entropy import AntiEntropy
 from consentry.ledger.archive.archiver import Archiver
+from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.archive.replication import ArchiveReplication
 from consentry.ledger.channel import Channel
 from consentry.ledger.clock import MemberClock
@@ -29,6 +30,7 @@ from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
     MESSAGE_BYTES_MAX,
     Append,
+    ArchiveFailure,
     BatchReply,
     Difference,
     LedgerBatch,
@@ -38,6 +40,7 @@ from consentry.ledger.messages import (
     ListOpen,
     ListTopic,
     LogPage,
+    Operation,
     Outcome,
     Query,
     ReadKeys,
@@ -59,7 +62,13 @@ from consentry.ledger.rounds import (
 from consentry.ledger.schema import ChangedRows
 from consentry.ledger.store import Store
 from consentry.model.environment import Environment
-from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
+from consentry.model.errors import (
+    ConflictError,
+    ConsentryError,
+    InvalidRequestError,
+    UnavailableError,
+)
+from consentry.model.records import AUDIT_TOPIC
 from consentry.model.tasks import TaskSet
 from consentry.transport.interface import Peer, Transport
 
@@ -90,6 +99,7 @@ class ReplicatedLedger:
         self._proposer = Proposer(environment, self._quorum, store, self.append)
         self._activated = asyncio.Event()
         self._tasks = TaskSet()
+        self._clock: MemberClock | None = None
         self._main_task: asyncio.Task[None] | None = None
         self._listeners: list[tuple[str, Callable[[Record], None]]] = []
         self._listened_prefixes: tuple[str, ...] = ()
@@ -101,7 +111,15 @@ class ReplicatedLedger:
         self._transport.register(LedgerFetch, self._log_server.fetch_records)
         self._transport.register(LedgerNotify, self._anti_entropy.handle_notify)
         self.archive.register_handlers()
+        self._clock = clock
         self._main_task = asyncio.create_task(self._run(clock))
+
+    async def catch_up(self) -> None:
+        """Try briefly to copy the records that this replica has missed."""
+        if self.is_active:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
+                    await self._anti_entropy.catch_up()
 
     async def stop(self) -> None:
         self._replica.is_active = False
@@ -138,16 +156,19 @@ class ReplicatedLedger:
         """Finish recovery without the unreachable nodes, and void the member's approvals."""
         if self.is_active:
             raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
-        void = await self._recovery.waive_missing_nodes(user, reason)
+        void = await self._recovery.waive_missing_nodes(user, reason, self._clock)
         deadline = asyncio.get_running_loop().time() + 2 * CALL_TIMEOUT_SECONDS
         while True:  # The peers become active once they have pulled their waivers.
             try:
                 await self.append([void])
                 await self.append([await self._recovery.create_history_closure()])
                 return void
-            except UnavailableError:
+            except UnavailableError as error:
                 if asyncio.get_running_loop().time() > deadline:
-                    raise
+                    raise ConsentryError(
+                        f"node {self._environment.node} has recorded the end of the wait, which "
+                        f"voids the contracts once a majority of the nodes serves: {error}"
+                    ) from None
                 await asyncio.sleep(0.1)
 
     async def append(
@@ -211,7 +232,10 @@ class ReplicatedLedger:
         self._replica.verify_active()
         _verify_size(records)
         _verify_size(appends)
-        return await self._proposer.decide(records, appends)
+        chosen = await self._proposer.decide(records, appends)
+        # The caller may report the decision, after which an audit export must list it.
+        await self.append([record for record in chosen if record.topic == AUDIT_TOPIC])
+        return chosen
 
     async def complete_decisions(self, prefix: str) -> None:
         self._replica.verify_active()
@@ -303,13 +327,20 @@ class ReplicatedLedger:
         if batch.boot_hash != self._store.boot_hash:
             self._anti_entropy.start_pull(peer.node)
         if batch.copies:
-            self._store.store_records(batch.copies)
-        results = [self._replica.execute(operation) for operation in batch.operations]
+            with suppress(ArchiveFileError):  # Anti-entropy repeats the write.
+                self._store.store_records(batch.copies)
+        results = list(map(self._execute_operation, batch.operations))
         reply = BatchReply(self._store.boot_hash, [outcome for outcome, _ in results])
         if any(needs_sync for _, needs_sync in results):
             synced = self._store.commits.resolve_when_synced(reply, is_immediate=batch.is_expedited)
             return cast("BatchReply", synced.result()) if synced.done() else synced
         return reply
+
+    def _execute_operation(self, operation: Operation) -> tuple[Outcome, bool]:
+        try:
+            return self._replica.execute(operation)
+        except ArchiveFileError:  # It must not fail the other operations of the batch.
+            return ArchiveFailure(), False
 
     async def _run_query(self, query: Query) -> tuple[dict[str, Record], set[str]]:
         """Return the union of a majority's matches, and the keys on which they disagree."""
@@ -360,7 +391,7 @@ class ReplicatedLedger:
                 f"the replicas' boot ids differ after {ATTEMPT_COUNT_MAX} rounds"
             )
         if isinstance(result, Failure):
-            raise create_unavailable_error()
+            raise create_unavailable_error(result)
         return result
 
 

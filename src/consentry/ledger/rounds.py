@@ -10,6 +10,7 @@ from consentry.ledger.messages import (
     FAST_ROUND_NUMBER,
     Accept,
     Append,
+    ArchiveFailure,
     ListOpen,
     Operation,
     Outcome,
@@ -25,6 +26,7 @@ ATTEMPT_COUNT_MAX = 13  # Of inconclusive or contended rounds, for one operation
 
 class Failure(Enum):
     UNAVAILABLE = auto()  # Too many replicas failed
+    MISSING_FILE = auto()  # Likewise, and one of them for lack of an archive file
     INCONCLUSIVE = auto()  # A majority answered, but not a quorum with equal boot hashes
 
 
@@ -36,7 +38,11 @@ def create_backoff(random: Random) -> Backoff:
     return Backoff(random, initial_seconds=0.004, max_seconds=0.4)
 
 
-def create_unavailable_error() -> UnavailableError:
+def create_unavailable_error(failure: Failure) -> UnavailableError:
+    if failure is Failure.MISSING_FILE:
+        return UnavailableError(
+            "the request needs an archive file that is missing or corrupt; the nodes' logs name it"
+        )
     return UnavailableError("no majority of the member's ledger replicas is available")
 
 
@@ -44,6 +50,7 @@ class Round:
     """Resolves `future` with the outcomes of a quorum, the first rejection, or a failure."""
 
     __slots__ = (
+        "_failure",
         "_failure_count",
         "_grace_timer",
         "_node_count",
@@ -75,6 +82,7 @@ class Round:
         self._on_finish = on_finish
         self._outcomes_by_hash: dict[int, list[Outcome]] = {}
         self._reply_count = 0
+        self._failure = Failure.UNAVAILABLE
         self._failure_count = 0
         self._grace_timer: asyncio.TimerHandle | None = None
 
@@ -101,6 +109,10 @@ class Round:
         if isinstance(outcome, Rejection):
             self.finish(outcome)
             return
+        if isinstance(outcome, ArchiveFailure):
+            self._failure = Failure.MISSING_FILE
+            self.add_failure()
+            return
         # Only replies with equal hashes count together: a replica that has rebooted since it
         # replied may have lost the write, and any peer that helped it recover has another hash.
         outcomes = self._outcomes_by_hash.setdefault(boot_hash, [])
@@ -121,7 +133,7 @@ class Round:
     def add_failure(self) -> None:
         self._failure_count += 1
         if self._failure_count > self._node_count - self._quorum_size:
-            self.finish(Failure.UNAVAILABLE)
+            self.finish(self._failure)
         elif not self.future.done():
             self._on_setback(self)
 

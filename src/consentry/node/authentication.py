@@ -83,16 +83,26 @@ def create_bootstrap_tokens(
     node_directories: Iterable[Path], users: Mapping[str, Iterable[Role]]
 ) -> dict[str, str]:
     """Return a token for each of `users`. The nodes accept them from their next start."""
-    issued_tokens = [
-        _describe_token(
-            _generate_secret(), user, roles, "bootstrap", time.time(), TOKEN_VALID_SECONDS_MAX
-        )
-        for user, roles in users.items()
-    ]
+    tokens = {user: _generate_secret() for user in users}
+    infos = [_describe_bootstrap_token(tokens[user], user, roles) for user, roles in users.items()]
     for directory in node_directories:
-        tokens = _read_bootstrap_tokens(directory) + [issued.info for issued in issued_tokens]
-        write_versioned_file(directory / BOOTSTRAP_FILE_NAME, _BootstrapFile(tokens))
-    return {issued.info.user: issued.token for issued in issued_tokens}
+        _add_bootstrap_tokens(directory, infos)
+    return tokens
+
+
+def add_admin_token(directory: Path, token: str) -> None:
+    """Let the node in `directory` accept `token`, unless its ledger has a record of that token."""
+    _add_bootstrap_tokens(directory, [_describe_bootstrap_token(token, "admin", ["admin"])])
+
+
+def _describe_bootstrap_token(token: str, user: str, roles: Iterable[Role]) -> TokenInfo:
+    now = time.time()
+    return _describe_token(token, user, roles, "bootstrap", now, TOKEN_VALID_SECONDS_MAX).info
+
+
+def _add_bootstrap_tokens(directory: Path, infos: list[TokenInfo]) -> None:
+    tokens = _read_bootstrap_tokens(directory) + infos
+    write_versioned_file(directory / BOOTSTRAP_FILE_NAME, _BootstrapFile(tokens))
 
 
 def _read_bootstrap_tokens(directory: Path) -> list[TokenInfo]:

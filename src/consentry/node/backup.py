@@ -29,8 +29,12 @@ from consentry.node.provisioning import create_empty_directory
 from consentry.tables.blob_files import compute_checksums
 from consentry.tables.records import (
     BLOB_GROUP,
+    BLOB_PREFIX,
+    CATALOG_PREFIX,
     CATALOG_TOPIC,
     LOST_BLOB_PREFIX,
+    PART_GROUP,
+    PART_PREFIX,
     SNAPSHOT_PREFIX,
     CatalogVersion,
     LiveBlob,
@@ -74,16 +78,34 @@ async def _list_missing_files(directory: Path, node_count: int) -> list[Path]:
     store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
     try:
         blob_ids = _list_missing_blobs(store, directory / BLOB_DIRECTORY_NAME)
+        has_current_tables = _has_table_records(store)
         for digest in store.archive.list_digests():
             with suppress(ArchiveFileError):
                 store.archive.read_verified_file(digest)
         paths = [Path(BLOB_DIRECTORY_NAME, blob_id) for blob_id in blob_ids]
         paths += [Path(ARCHIVE_DIRECTORY_NAME, name) for name in store.archive.unreadable_digests]
-        if store.commits.error is not None:
+        if store.commits.error is not None or not has_current_tables:
             paths.append(Path(LEDGER_FILE_NAME))
         return sorted(paths)
     finally:
         await store.commits.close()
+
+
+def _has_table_records(store: Store) -> bool:
+    """A replica that has missed some writes may hold later ones that refer to them."""
+    if (last := store.get_last_record(CATALOG_PREFIX)) is None:
+        return True
+    entries = store.index.find_open_entries(BLOB_GROUP, PART_GROUP)
+    open_keys = {entry.key for entry in entries}
+    for snapshot_id in decode_value(last, CatalogVersion).snapshot_ids.values():
+        record = store.get_record(SNAPSHOT_PREFIX + snapshot_id)
+        if record is None or not open_keys.issuperset(
+            prefix + part.blob.blob_id
+            for part in decode_value(record, Snapshot).parts
+            for prefix in (BLOB_PREFIX, PART_PREFIX)
+        ):
+            return False
+    return True
 
 
 def _list_missing_blobs(store: Store, directory: Path) -> set[str]:

@@ -98,6 +98,7 @@ async def _serve(config: NodeConfig, template: Template | None) -> bool:
 
         async def wait_for_signal() -> None:
             await stop_event.wait()
+            await context.ledger.catch_up()  # A backup may follow.
             await context.blobs.finish_copies()
 
         initial_rows: ChangedRows | None = await wait_for_first(

@@ -98,9 +98,9 @@ class RosterStore:
             if record := self._ledger.get_local(get_sequence_key(ROSTER_PREFIX, version)):
                 publish_missing_records(self._ledger, _create_events(record))
 
-    def get_provisioned_address(self) -> NodeAddress:
-        """Return this node's address as of the creation of its directory."""
-        return self._get_own_addresses(self._bootstrap)[self._environment.node.index]
+    def get_provisioned_addresses(self) -> tuple[NodeAddress, ...]:
+        """Return this member's addresses as of the creation of this node's directory."""
+        return self._get_own_addresses(self._bootstrap)
 
     def override_address(self, index: int, address: NodeAddress | None) -> None:
         """Reach this member's node `index` at `address`, until the roster gives it a new one."""

@@ -62,7 +62,7 @@ class Withdrawals:
         if not await self._is_approved(run):
             return
         escrows = (await self._contracts.get_contract(run.contract_id)).contract.escrows
-        resources, request = self._resources, CancelRun(run.run_id)
+        resources, request = self._resources, CancelRun(run.run_id, run.contract_id)
 
         async def notify_node(node: NodeId) -> None:
             call_node = partial(resources.transport.call, node, request)

@@ -230,7 +230,9 @@ MUTATIONS = {
                 "consent.permits:Permits.grant_permit",
                 "write.guarded != guarded",
                 "len(stored_keys)",
-            )
+            ),
+            # As if the crash had come just before the chosen decision was appended
+            Edit("ledger.replicated:ReplicatedLedger.decide", "== AUDIT_TOPIC", "is None"),
         ],
     ),
     **group_mutations(

@@ -4,8 +4,13 @@ import asyncio
 import errno
 from unittest.mock import patch
 
+import pytest
+
 from consentry.ledger.archive import archiver
+from consentry.ledger.interface import Record
+from consentry.model.errors import UnavailableError
 from tests.simulation.disk import SimulatedArchiveFiles
+from tests.simulation.ledger.archive_schedule import OLD_TIME
 from tests.simulation.ledger.test_archive import SETTLING_SECONDS, start_member
 from tests.simulation.runner import run_simulation
 
@@ -55,6 +60,33 @@ def test_file_counts_as_lost_only_after_every_node_has_answered():
             await asyncio.sleep(30)
             assert not machines[4].ledger.archive.is_restoring
             machines[0].disk.set_archive_file(digest, data)
+
+    run_simulation(run_scenario())
+
+
+def test_lost_file_fails_only_the_operations_that_need_it():
+    async def run_scenario():
+        async with start_member(0) as (world, history, machines):
+            records = [Record(key, b"", OLD_TIME) for key in ("audit_index/table=t/0", "plan/0")]
+            await machines[0].ledger.append(records)
+            await history.add_contract(machines[0].ledger, OLD_TIME)
+            await asyncio.sleep(SETTLING_SECONDS)
+            assert machines[0].disk.image.list_keys("plan/") == []
+            files = machines[0].disk.image.archive_files
+            for machine in machines:
+                machine.crash()
+                for digest in list_data_digests(machine):
+                    machine.disk.set_archive_file(digest, b"corrupt")
+            await world.boot_all()
+            ledger = machines[0].ledger
+            read = asyncio.ensure_future(ledger.read([f"fence/{history.contract_ids[0]}"]))
+            await asyncio.gather(
+                ledger.append([Record("policy/1", b"", 0.0)]), ledger.append(records)
+            )
+            with pytest.raises(UnavailableError, match="archive file"):
+                await read
+            for item in files.items():
+                machines[0].disk.set_archive_file(*item)
 
     run_simulation(run_scenario())
 

@@ -3,6 +3,8 @@
 import asyncio
 import errno
 import os
+import sqlite3
+from contextlib import closing
 
 import pytest
 from click.testing import CliRunner
@@ -46,6 +48,7 @@ def directory(member):
     records += [
         Record("snapshot/s", encode(Snapshot(table, (Part(files.describe(PART), 1),))), 0.0),
         Record("catalog/1", encode(CatalogVersion(1, {"payments": "s"})), 0.0, topic="catalog"),
+        Record(f"part/{PART}", b"", 0.0, "parts"),
         Record("policy/1", b"the policy", 0.0),
         Manifest(INDEX_DIGEST, ()).create_record(0.0),
     ]
@@ -82,6 +85,14 @@ def test_backup_needs_no_file_that_nothing_uses(directory, tmp_path):
     for blob_id in (UNUSED_PART, EXPIRED_RESULT, LOST_RESULT):
         (directory / "blobs" / blob_id).unlink()
     assert run_node_command("backup", directory, tmp_path / "backup").exit_code == 0
+
+
+@pytest.mark.parametrize("key", ["snapshot/s", f"blob/{PART}", f"part/{PART}"])
+def test_backup_of_a_ledger_with_a_gap_fails(directory, tmp_path, key):
+    with closing(sqlite3.connect(directory / "ledger.db")) as connection, connection:
+        connection.execute("DELETE FROM records WHERE key = ?", (key,))
+    result = run_node_command("backup", directory, tmp_path / "backup")
+    assert (result.exit_code, "ledger.db" in result.output) == (1, True), result.output
 
 
 def test_backup_of_a_corrupt_record_fails(directory, tmp_path):

@@ -153,7 +153,7 @@ class Sessions:
         with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
             # It waits in no queue: two runs that each wait for the other's node would never end.
             reservation.is_large = True
-            async with self._cancellations.watch_run(entry.contract.requester, run.run_id):
+            async with self._cancellations.watch_run(entry, run.run_id):
                 await self._runner.run_attempt(
                     entry, run, hold_session, origin_ids=[item.origin_id for item in origins]
                 )

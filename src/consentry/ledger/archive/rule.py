@@ -32,6 +32,11 @@ def has_archived_kind(key: str) -> bool:
     return get_kind(key) in _KINDS
 
 
+def is_repeatable(key: str) -> bool:
+    """Return whether `key` determines its value, and no guard or decision depends on it."""
+    return get_kind(key) in ("audit_index", "plan")
+
+
 def is_archivable(record: Record, now: float, get_record: Callable[[str], Record | None]) -> bool:
     """Return whether `record` is old and, if it has a group, was closed equally long ago."""
     cutoff_time = now - AGE_SECONDS_MIN

@@ -1,6 +1,7 @@
 """Starts and stops the HTTPS server."""
 
 import asyncio
+import ssl
 from functools import cache
 from importlib import import_module
 
@@ -84,7 +85,9 @@ class ApiServer:
 
     def reload_certificate(self) -> None:
         """Use the node's current certificate file for new connections."""
-        self._ssl_context.load_cert_chain(self._config.certificate_path, self._config.key_path)
+        # A failed load leaves its context unusable, so a spare one tries the file first.
+        for context in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self._ssl_context):
+            context.load_cert_chain(self._config.certificate_path, self._config.key_path)
         self._metrics.served_certificate = self._config.certificate_path.read_bytes()
 
     async def start(self) -> None:

@@ -1,0 +1,82 @@
+"""A member works normally once the hold that follows a rollback has ended."""
+
+import asyncio
+
+from tests.simulation.alliance.clients import call_any_node
+from tests.simulation.alliance.restores import end_hold, roll_back, take_snapshot
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.test_escrow_work import slow_computations
+from tests.simulation.alliance.users import OFFICER, Analyst
+from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.runner import run_simulation
+
+
+async def take_settled_snapshot(world, member):
+    await asyncio.sleep(30)
+    return take_snapshot(world, member)
+
+
+async def roll_back_and_end_hold(world, member, snapshot):
+    await call_any_node(world, member, lambda machine: machine.services.witnesses.publish())
+    await asyncio.sleep(1)
+    roll_back(snapshot)
+    await asyncio.sleep(10)
+    await end_hold(world, member)
+    await asyncio.sleep(10)
+
+
+async def wait_for_state(analyst):
+    await asyncio.sleep(60)
+    await analyst.refresh_status(10)
+    return analyst.status.state
+
+
+def test_contract_is_revoked_after_a_rollback():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, owner = workload.world, OWNERS[0]
+            analyst = await workload.run_analysis(workload.create_draft())
+            await roll_back_and_end_hold(world, owner, await take_settled_snapshot(world, owner))
+            contract_id = analyst.status.contract_id
+            info = await call_any_node(
+                world, owner, lambda node: node.services.reviews.get_contract(OFFICER, contract_id)
+            )
+            assert info.state == "revoked"
+
+    run_simulation(run_scenario())
+
+
+def test_restored_member_learns_a_forgotten_hold_of_its_peer():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, owner = workload.world, OWNERS[0]
+            await roll_back_and_end_hold(world, owner, await take_settled_snapshot(world, owner))
+            snapshot = await take_settled_snapshot(world, ESCROW)
+            await roll_back_and_end_hold(world, owner, await take_settled_snapshot(world, owner))
+            await asyncio.sleep(30)
+            await roll_back_and_end_hold(world, ESCROW, snapshot)
+            analyst = Analyst(world, REQUESTER)
+            await analyst.submit(workload.create_draft())
+            assert await wait_for_state(analyst) == "ready"
+
+    run_simulation(run_scenario())
+
+
+def test_key_of_a_lost_cancelled_run_starts_a_new_run(monkeypatch):
+    computations = slow_computations(monkeypatch, 10)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, analyst = workload.world, Analyst(workload.world, REQUESTER)
+            snapshot = await take_settled_snapshot(world, REQUESTER)
+            await analyst.submit(workload.create_draft())
+            await asyncio.sleep(3)
+            assert computations
+            await analyst.cancel()
+            await roll_back_and_end_hold(world, REQUESTER, snapshot)
+            successor = Analyst(world, REQUESTER)
+            successor._key = analyst._key
+            await successor.submit(workload.create_draft())
+            assert await wait_for_state(successor) == "ready"
+
+    run_simulation(run_scenario())

@@ -1,0 +1,64 @@
+"""What a node has stored when it stops, reports a decision, or fails to end a recovery wait."""
+
+import asyncio
+
+import pytest
+
+from consentry.ledger.interface import Record
+from consentry.model.errors import UnavailableError
+from tests.simulation.ledger.scenarios import Scenario
+from tests.simulation.loop import Violation
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+from tests.simulation.world import ClockMachine, World
+
+RECORD = Record("decision/0", b"rejected", 0.0, topic="audit")
+
+
+def test_stopping_node_copies_the_records_that_it_has_missed():
+    async def run_scenario():
+        scenario = await Scenario.start(0, 5)
+        first, *_, last = scenario.machines
+        scenario.isolate(3, 4)
+        await first.process.create_task(first.ledger.append([RECORD]))
+        await asyncio.sleep(7)
+        first.pause()
+        scenario.isolate()
+        assert last.ledger.get_local(RECORD.key) is None
+        await last.process.create_task(last.ledger.catch_up())
+        assert last.ledger.get_local(RECORD.key) == RECORD
+
+    run_simulation(run_scenario())
+
+
+async def list_decision_without_its_coordinator():
+    scenario = await Scenario.start(0, 3)
+    first, _, last = scenario.machines
+    await first.process.create_task(first.ledger.decide([RECORD]))
+    first.pause()
+    records = await last.process.create_task(last.ledger.list_records("audit"))
+    scenario.world.require(records == [RECORD], "durability", "a reported decision is not listed")
+
+
+def test_decided_audit_record_is_listed_by_every_majority():
+    run_simulation(list_decision_without_its_coordinator())
+    edit = Edit("ledger.replicated:ReplicatedLedger.decide", "record.topic == AUDIT_TOPIC", "False")
+    with apply_mutation([edit]), pytest.raises(Violation, match="durability"):
+        run_simulation(list_decision_without_its_coordinator())
+
+
+def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():
+    async def run_scenario():
+        world = World(0, {"bank": 3}, ClockMachine)
+        first, second, _ = world.list_machines("bank")
+        second.clock_error = 3.0
+        first.boot()
+        second.boot()
+        await asyncio.sleep(5)
+        with pytest.raises(UnavailableError) as failure:
+            await first.process.create_task(first.ledger.end_recovery_wait("admin", "test"))
+        await world.boot_all()
+        assert first.ledger.get_last_local("hold/") is None
+        assert "clocks" in str(failure.value)
+
+    run_simulation(run_scenario())
