@@ -16,7 +16,7 @@ from consentry.consent.purges import Purges
 from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
 from consentry.model.api import PAGE_SIZE_MAX
-from consentry.model.encoding import decode
+from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.tables import TableChange
 from consentry.model.tasks import gather_or_cancel
@@ -53,7 +53,7 @@ class Erasures:
             return change
         resources = self._resources
         request = DeleteSavedSteps(change.table.name, tuple(snapshot_ids))
-        key = f"{_PENDING_GROUP}/{change.table.snapshot_id}"
+        key = f"{_PENDING_GROUP}/{change.table.snapshot_id}/{compute_digest(snapshot_ids)[:16]}"
         await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
         waiting_for = await self._purges.stop_executions(snapshot_ids)
         escrows = await list_escrows(resources)

@@ -166,5 +166,5 @@ class FunctionOutcome(StrEnum):
     EXCEEDED_MEMORY = "exceeded its memory limit"
     INVALID_RETURN_VALUE = (
         "returned something other than an Arrow table, a DataFrame, a dict of columns or a list "
-        "of rows"
+        "of rows, or a column whose values no one type holds exactly"
     )

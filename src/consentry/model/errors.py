@@ -31,6 +31,7 @@ class ErrorInfo(Struct, frozen=True, omit_defaults=True):
     recorded: bool = False
     waiting_for: tuple[str, ...] = ()
     wait_reasons: tuple[str, ...] = ()
+    snapshot_id: str = ""  # Of `stale_request`: what a new request must name
 
 
 class ConsentryError(Exception):
@@ -51,6 +52,8 @@ class ConsentryError(Exception):
             return RefusedError(info.reason, info.member, info.message)
         if info.code == RevocationPendingError.code:
             return RevocationPendingError(info.recorded, info.waiting_for, info.wait_reasons)
+        if info.code == StaleRequestError.code:
+            return StaleRequestError(info.message, info.snapshot_id)
         if info.code == RefusedError.code:
             return ConsentryError(info.message)
         return ConsentryError._classes.get(info.code, ConsentryError)(info.message)
@@ -94,6 +97,13 @@ class StaleRequestError(ConflictError):
     """The request names a state that has changed since. It did not take effect, and never will."""
 
     code = "stale_request"
+
+    def __init__(self, message: str, snapshot_id: str = "") -> None:
+        super().__init__(message)
+        self.snapshot_id = snapshot_id
+
+    def to_info(self) -> ErrorInfo:
+        return ErrorInfo(self.code, str(self), snapshot_id=self.snapshot_id)
 
 
 class UnavailableError(ConsentryError):

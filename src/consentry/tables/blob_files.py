@@ -131,6 +131,15 @@ class BlobDirectory:
                     continue  # A temporary file was renamed during the listing.
         return change_times
 
+    def list_unsynced(self) -> list[str]:
+        """Return the names of temporary files, and of those that `verify` has not synced."""
+        with os.scandir(self.path) as entries:
+            return [
+                entry.name
+                for entry in entries
+                if entry.is_file() and (entry.name.endswith(".tmp") or entry.stat().st_mtime_ns)
+            ]
+
     def remove(self, file_name: str) -> None:
         (self.path / file_name).unlink(missing_ok=True)
 

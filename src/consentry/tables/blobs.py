@@ -18,7 +18,7 @@ from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError, PartFile
 from consentry.model.storage import Blob
-from consentry.model.tasks import Backoff, TaskSet, gather_or_cancel
+from consentry.model.tasks import Backoff, TaskSet, gather_or_cancel, retry_while_unavailable
 from consentry.tables.records import (
     BLOB_GROUP,
     BLOB_PREFIX,
@@ -39,6 +39,7 @@ _FETCH_DELAY_SECONDS_MAX = 300.0
 _STORE_TIMEOUT_SECONDS = 20.0
 _TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
+_MISSED_DELETION_INTERVAL_SECONDS = 20.0
 _RESTORE_BATCH_SIZE = 16
 _RESTORE_RETRY_SECONDS_MAX = 20.0
 _FINAL_COPY_TIMEOUT_SECONDS = 10.0
@@ -55,7 +56,8 @@ class ReplicatedBlobStore:
         self._transport = transport
         self._ledger = ledger
         self.confirmed_time = ConfirmedTime(environment, transport)
-        self._replica = BlobReplica(environment, transport, directory)
+        self._replica = BlobReplica(environment, transport, directory, self._is_deleted)
+        self._leftover_names = self._replica.files.list_unsynced()  # Of earlier boots
         self._tasks = TaskSet()
         self._unchecked_blobs: dict[str, Blob] = {}
         self._has_unchecked_blobs = asyncio.Event()
@@ -70,6 +72,8 @@ class ReplicatedBlobStore:
         self._ledger.add_listener(_DELETION_PREFIX, self._handle_deletion_record)
         self._tasks.start(self._restore_missing_blobs())
         self._tasks.start(self.sweep())
+        self._tasks.start(retry_while_unavailable(self._environment.random, self._remove_leftovers))
+        self._tasks.start_periodic(_MISSED_DELETION_INTERVAL_SECONDS, self._apply_missed_deletions)
         self._tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self.sweep)
         self._tasks.start(self._fetch_unchecked_blobs())
 
@@ -175,6 +179,28 @@ class ReplicatedBlobStore:
                 and not await self._ledger.read([BLOB_PREFIX + name])
             ):
                 await self._replica.remove(name)
+
+    async def _remove_leftovers(self) -> None:
+        """Remove what a crash has left uncommitted, which no deletion or purge would find."""
+        committed_names = await self._select_recorded(BLOB_PREFIX, self._leftover_names)
+        for name in sorted(set(self._leftover_names).difference(committed_names)):
+            await self._replica.remove(name)
+
+    async def _apply_missed_deletions(self) -> None:
+        """A replica that cannot write stores no deletion record, so a majority is asked."""
+        if self._ledger.get_status().storage_error is not None:
+            names = list(await self._replica.run_io(self._replica.files.list_change_times))
+            for name in await self._select_recorded(_DELETION_PREFIX, names):
+                await self._replica.remove(name)
+
+    async def _select_recorded(self, prefix: str, names: list[str]) -> list[str]:
+        """Return those `names` for which a majority read finds a record under `prefix`."""
+        keys: list[str] = []
+        for offset in range(0, len(names), _BATCH_SIZE):
+            keys += await self._ledger.read(
+                [prefix + name for name in names[offset : offset + _BATCH_SIZE]]
+            )
+        return [key.removeprefix(prefix) for key in keys]
 
     async def _restore_missing_blobs(self) -> None:
         """Repeat until each live blob has a file, or every node has answered that it has none."""

@@ -23,6 +23,8 @@ from consentry.tables.records import (
     CATALOG_PREFIX,
     CATALOG_TOPIC,
     EVENT_PREFIX,
+    PURGE_GROUP,
+    PURGE_PREFIX,
     SNAPSHOT_PREFIX,
     CatalogVersion,
     Snapshot,
@@ -30,6 +32,7 @@ from consentry.tables.records import (
 )
 
 _SNAPSHOT_CACHE_SIZE = 256
+_BARRIER_COUNT_MAX = 1000
 
 
 class VersionedCatalog:
@@ -45,6 +48,10 @@ class VersionedCatalog:
     async def read_current(self) -> CatalogVersion:
         """Return a version that is no older than any acknowledged change."""
         return self._decode_version(await self._read_last_record())
+
+    async def read_version(self, number: int) -> CatalogVersion:
+        key = get_sequence_key(CATALOG_PREFIX, number)
+        return decode_value((await self._ledger.read([key]))[key], CatalogVersion)
 
     async def read_version_at(self, time: float) -> CatalogVersion:
         """Return the version that was current at `time`."""
@@ -100,15 +107,22 @@ class VersionedCatalog:
         """
         event_keys = [EVENT_PREFIX + item for item in (change_id, *other_ids)]
 
-        async def create_record(current: CatalogVersion) -> Record:
+        async def find_details() -> dict[str, Any] | None:
             events = await self._ledger.read(event_keys)
-            for event in filter(None, map(events.get, event_keys)):
-                details = decode(event.value, EventRecord).details
+            event = next(filter(None, map(events.get, event_keys)), None)
+            return None if event is None else decode(event.value, EventRecord).details
+
+        async def create_record(current: CatalogVersion) -> Record:
+            if (details := await find_details()) is not None:
                 if check_repetition is not None:
                     await check_repetition(details)
+                    successor = replace(add_barrier(current, details["table"]), event=None)
+                    return encode_successor(current, successor)
                 key = get_sequence_key(CATALOG_PREFIX, details["catalog_version"])
                 return (await self._ledger.read([key]))[key]
-            successor = await create_successor(current)
+            return encode_successor(current, await create_successor(current))
+
+        def encode_successor(current: CatalogVersion, successor: CatalogVersion) -> Record:
             successor = replace(successor, number=current.number + 1, change_id=change_id)
             key = get_sequence_key(CATALOG_PREFIX, successor.number)
             return Record(key, encode(successor), self._environment.get_time(), topic=CATALOG_TOPIC)
@@ -126,7 +140,8 @@ class VersionedCatalog:
 
         async with self._lock:
             record = await outcome.commit_record(self._ledger, check_change)
-            return _get_details(await self._publish(record))
+            version = await self._publish(record)
+        return (version.event is None and await find_details()) or _get_details(version)
 
     async def publish_current(self) -> CatalogVersion:
         """Return the current version, and store its event in case its proposer crashed."""
@@ -155,10 +170,21 @@ def _create_events(record: Record) -> list[Record]:
         return []
     value = encode(replace(version.event, details=_get_details(version)))
     term = f"table={version.event.details['table']}"
-    return [
+    records = [
         Record(EVENT_PREFIX + version.change_id, value, record.time, topic=AUDIT_TOPIC),
         Record(**get_audit_index_fields(term, record.time)),
     ]
+    if version.purges and version.purges[-1].catalog_version == version.number:
+        key = get_sequence_key(PURGE_PREFIX, version.number)
+        records.append(Record(key, b"", record.time, PURGE_GROUP))
+    return records
+
+
+def add_barrier(current: CatalogVersion, name: str) -> CatalogVersion:
+    """Return `current` as a successor that makes earlier requests for the table `name` stale."""
+    others = [item for item in current.barrier_versions.items() if item[0] != name]
+    latest = sorted(others, key=lambda item: item[1])[-_BARRIER_COUNT_MAX:]
+    return replace(current, barrier_versions={**dict(latest), name: current.number + 1})
 
 
 def _get_details(version: CatalogVersion) -> dict[str, Any]:

@@ -14,7 +14,15 @@ from consentry.model.errors import CorruptFileError, NotFoundError, UnavailableE
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
 from consentry.tables.blobs import ReplicatedBlobStore
-from consentry.tables.records import PART_GROUP, PART_PREFIX, Part, Upload, decode_value
+from consentry.tables.catalog import VersionedCatalog
+from consentry.tables.records import (
+    PART_GROUP,
+    PART_PREFIX,
+    CatalogVersion,
+    Part,
+    Upload,
+    decode_value,
+)
 
 ResultT = TypeVar("ResultT")
 
@@ -24,15 +32,25 @@ _READ_BATCH_SIZE = 500
 _UPKEEP_TASKS_MAX = 3
 
 
+def get_column_names(columns: Sequence[Column]) -> frozenset[str]:
+    return frozenset(column.name.lower() for column in columns)
+
+
 class PartStore:
     def __init__(
-        self, environment: Environment, ledger: Ledger, blobs: ReplicatedBlobStore, engine: Engine
+        self,
+        environment: Environment,
+        ledger: Ledger,
+        blobs: ReplicatedBlobStore,
+        engine: Engine,
+        catalog: VersionedCatalog,
     ) -> None:
         self._environment = environment
         self._ledger = ledger
         self._blobs = blobs
         self.confirmed_time = blobs.confirmed_time
         self._engine = engine
+        self._catalog = catalog
         self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
 
     async def receive(self, chunks: AsyncIterable[bytes]) -> Upload:
@@ -47,9 +65,11 @@ class PartStore:
             await self._blobs.receive(blob_id, hash_chunks())
             return hasher.hexdigest()
 
-        return await self._create(write_file)
+        return await self._create(write_file, (await self._catalog.read_current()).number)
 
-    async def merge(self, parts: Sequence[Part], columns: tuple[Column, ...]) -> Upload:
+    async def merge(
+        self, parts: Sequence[Part], columns: tuple[Column, ...], catalog_version: int
+    ) -> Upload:
         files = await self._blobs.get_part_files([part.blob for part in parts])
 
         async def write_file(blob_id: str) -> str:
@@ -57,7 +77,7 @@ class PartStore:
             with self._blobs.repair_on_corruption(files):
                 return await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, str)
 
-        return await self._create(write_file)
+        return await self._create(write_file, catalog_version)
 
     async def scan(
         self,
@@ -73,7 +93,7 @@ class PartStore:
                 return await self._engine.run_task(function, (files, *arguments), result_type)
 
     async def rewrite(
-        self, function: str, part: Part, arguments: tuple[object, ...]
+        self, function: str, part: Part, arguments: tuple[object, ...], catalog_version: int
     ) -> tuple[Upload, list[int]]:
         """Create a part with the task `function(file, *arguments, output_path)`.
 
@@ -92,7 +112,17 @@ class PartStore:
             return checksum
 
         async with self._upkeep_slots:
-            return await self._create(write_file), results[0]
+            return await self._create(write_file, catalog_version), results[0]
+
+    async def is_purged(self, version: CatalogVersion, upload: Upload) -> bool:
+        """Return whether `upload` may have rows that a purge up to `version` has deleted."""
+        names = get_column_names(upload.columns)
+        for reference in version.purges:
+            if upload.catalog_version < reference.catalog_version:
+                purge = (await self._catalog.read_snapshot(reference.snapshot_id)).purge
+                if purge is not None and any(names <= item for item in purge.column_sets):
+                    return True
+        return False
 
     async def list_uploads(self) -> list[Upload]:
         """Return every undeleted part."""
@@ -117,7 +147,9 @@ class PartStore:
         key = CLOSED_PREFIX + PART_PREFIX + part.blob.blob_id
         await self._ledger.append([Record(key, b"", self._environment.get_time())])
 
-    async def _create(self, write_file: Callable[[str], Awaitable[str]]) -> Upload:
+    async def _create(
+        self, write_file: Callable[[str], Awaitable[str]], catalog_version: int
+    ) -> Upload:
         """`write_file` returns the checksum of its bytes from before it wrote them."""
         blob_id = self._environment.create_id()
         path = str(self._blobs.get_path(blob_id))
@@ -135,11 +167,16 @@ class PartStore:
             await asyncio.shield(self._blobs.discard(blob_id))
             raise
         now = self._environment.get_time()
-        upload = Upload(Part(blob, description.row_count), description.columns, now)
+        upload = Upload(
+            Part(blob, description.row_count), description.columns, now, catalog_version
+        )
         # The record comes first, so that retention finds the blob after a crash. No load can name
         # the part before it is on a majority, because its random id is returned only afterwards.
         await self._ledger.append([Record(PART_PREFIX + blob_id, encode(upload), now, PART_GROUP)])
         try:
+            # A purge lists the parts after its commit, so it finds this one, or is found here.
+            if await self.is_purged(await self._catalog.read_current(), upload):
+                raise UnavailableError("a purge has covered the part while it was being written")
             await self._blobs.commit(blob)
         except UnavailableError:
             await self.delete(upload.part)  # Otherwise each retry would add to a full disk.

@@ -7,6 +7,7 @@
 | `part/<blob>`     | `Upload`; open until retention removes the part                   |
 | `snapshot/<id>`   | `Snapshot`                                                        |
 | `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
+| `purge/<n>`       | Empty; open until the purge of catalog version n is complete      |
 | `event/<change>`  | The `EventRecord` of a version; also its idempotency record       |
 """
 
@@ -33,6 +34,8 @@ PART_GROUP = "parts"
 SNAPSHOT_PREFIX = "snapshot/"
 CATALOG_PREFIX = "catalog/"
 CATALOG_TOPIC = "catalog"
+PURGE_PREFIX = "purge/"
+PURGE_GROUP = "purges"
 EVENT_PREFIX = "event/"
 
 
@@ -56,6 +59,7 @@ class Upload(StoredValue, frozen=True):
     part: Part
     columns: tuple[Column, ...]
     uploaded_at: float
+    catalog_version: int = 0  # Its rows were read or received under this version, or a later one
 
 
 class LoadSpan(Struct, frozen=True, array_like=True):
@@ -66,8 +70,16 @@ class LoadSpan(Struct, frozen=True, array_like=True):
 
 
 class Purge(Struct, frozen=True):
-    parts: tuple[Part, ...] = ()  # To be deleted
-    snapshot_ids: tuple[str, ...] = ()  # The table's snapshots that may hold the purged rows
+    # Releases up to 0.4.0 listed what to delete. `tables.purging` derives it from the history.
+    parts: tuple[Part, ...] = ()
+    snapshot_ids: tuple[str, ...] = ()
+    column_sets: tuple[frozenset[str], ...] = ()  # The names that the table has had, in lower case
+
+
+class PurgeReference(Struct, frozen=True, array_like=True):
+    catalog_version: int
+    snapshot_id: str
+    time: float
 
 
 class Snapshot(StoredValue, frozen=True):
@@ -78,6 +90,8 @@ class Snapshot(StoredValue, frozen=True):
     # The last catalog version that created or replaced the table, or removed rows from it
     removal_version: int = 0
     is_edited: bool = False  # By a deletion or a new column, since the table was replaced
+    barrier_version: int = 0  # The table's entry in `CatalogVersion.barrier_versions` at that time
+    inferred_columns: tuple[str, ...] = ()  # Those that had no type until an append gave them one
     # These two describe only the change that created this snapshot.
     replaced_snapshot_id: str | None = None
     purge: Purge | None = None
@@ -91,8 +105,12 @@ class CatalogVersion(StoredValue, frozen=True):
     # Retention may have deleted the parts of snapshots that were replaced up to this time.
     retained_since: float = 0.0
     restored_snapshot_ids: tuple[str, ...] = ()  # Within the retention period
+    purges: tuple[PurgeReference, ...] = ()  # Those that may cover an upload that is still usable
+    # By table name: the last version that dropped it or acknowledged a repeated load. Neither
+    # leaves a new snapshot id, but both make earlier requests stale.
+    barrier_versions: dict[str, int] = {}
     change_id: str = ""
-    event: EventRecord | None = None  # None for a version that retention created
+    event: EventRecord | None = None  # None for a version of retention, or of a repeated load
 
 
 def decode_value(record: Record, value_type: type[ValueT]) -> ValueT:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from consentry.model.tasks import gather_or_cancel
 from consentry.tables.parts import PartStore
-from consentry.tables.records import LoadSpan, Part, Snapshot, Upload
+from consentry.tables.records import CatalogVersion, LoadSpan, Part, Snapshot, Upload
 
 _TASK_MODULE = "consentry.tables.upkeep_tasks"
 _PARTS_PER_COUNT = 8
@@ -35,15 +35,18 @@ class RowRemover:
 
     def __init__(self, parts: PartStore) -> None:
         self._parts = parts
+        self._catalog_version = 0
         self._match_counts: dict[Part, int] = {}
         self._outcomes: dict[tuple[Part, _Segments], _PartOutcome] = {}
 
-    def discard_uploads(self, cutoff_time: float) -> None:
-        """Have the parts written again that a purge or retention may have deleted."""
+    def set_version(self, version: CatalogVersion) -> None:
+        """Continue under `version`, and write the parts again that a purge may have deleted."""
+        self._catalog_version = version.number
+        purge_version = version.purges[-1].catalog_version if version.purges else 0
         self._outcomes = {
             key: outcome
             for key, outcome in self._outcomes.items()
-            if outcome.upload is None or outcome.upload.uploaded_at > cutoff_time
+            if outcome.upload is None or outcome.upload.catalog_version >= purge_version
         }
 
     async def remove_matches(self, snapshot: Snapshot, condition: str) -> Removal:
@@ -60,7 +63,10 @@ class RowRemover:
             if self._match_counts[part] in (0, part.row_count):
                 return _PartOutcome(lengths if self._match_counts[part] else ())
             upload, counts = await self._parts.rewrite(
-                f"{_TASK_MODULE}:remove_matches", part, (columns, condition, lengths)
+                f"{_TASK_MODULE}:remove_matches",
+                part,
+                (columns, condition, lengths),
+                self._catalog_version,
             )
             return _PartOutcome(counts, upload)
 
@@ -82,7 +88,7 @@ class RowRemover:
                 start = sum(item.row_count for item in segments[: counts.index(count)])
                 arguments = (snapshot.table.columns, (start, count, part.row_count - start - count))
                 upload, _ = await self._parts.rewrite(
-                    f"{_TASK_MODULE}:remove_range", part, arguments
+                    f"{_TASK_MODULE}:remove_range", part, arguments, self._catalog_version
                 )
             self._outcomes[part, segments] = _PartOutcome(counts if count else (), upload)
         removal = self._combine_outcomes(snapshot)

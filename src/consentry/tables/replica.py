@@ -31,6 +31,7 @@ _CHUNK_TIMEOUT_SECONDS = 30.0
 _LARGE_OPERATIONS_MAX = 3
 
 ResultT = TypeVar("ResultT")
+SourceT = TypeVar("SourceT")
 
 _logger = logging.getLogger(__name__)
 
@@ -66,10 +67,17 @@ class ReadBlobChunk(Request[bytes], frozen=True):
 
 
 class BlobReplica:
-    def __init__(self, environment: Environment, transport: Transport, directory: Path) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        transport: Transport,
+        directory: Path,
+        is_deleted: Callable[[str], bool],
+    ) -> None:
         self.files = BlobDirectory(directory)
         self._environment = environment
         self._transport = transport
+        self._is_deleted = is_deleted
         self._verified: dict[str, tuple[Blob, VerifiedCopy, float]] = {}
         self._tasks = TaskSet()
         # Both by blob id
@@ -146,7 +154,7 @@ class BlobReplica:
         if request.data is None:
             await self.acquire(blob, peer.node)
         else:
-            self._record_verification(blob, await self.run_io(self.files.write, blob, request.data))
+            await self._install(blob, self.files.write, request.data)
 
     async def _handle_read_chunk(self, peer: Peer, request: ReadBlobChunk) -> bytes:
         # This never repairs: two nodes that both lack the blob would wait for each other.
@@ -157,9 +165,26 @@ class BlobReplica:
 
     async def _hash_file(self, blob: Blob) -> None:
         async with _limit_if_large(blob, self._verification_slots):
-            self._record_verification(blob, await self.run_io(self.files.verify, blob))
+            await self._record_verification(blob, await self.run_io(self.files.verify, blob))
 
-    def _record_verification(self, blob: Blob, copy: VerifiedCopy | None) -> None:
+    async def _install(
+        self,
+        blob: Blob,
+        write_file: Callable[[Blob, SourceT], VerifiedCopy | None],
+        source: SourceT,
+    ) -> None:
+        """A cancellation does not stop the thread, so it must not skip the check that follows."""
+
+        async def write_and_check() -> None:
+            await self._record_verification(blob, await self.run_io(write_file, blob, source))
+
+        await asyncio.shield(self._tasks.start(write_and_check()))
+
+    async def _record_verification(self, blob: Blob, copy: VerifiedCopy | None) -> None:
+        """Follows every write of a blob's file, which may have ended after the blob's deletion."""
+        if self._is_deleted(blob.blob_id):
+            await self.remove(blob.blob_id)
+            copy = None
         if copy is None:
             self.discard_verification(blob.blob_id)
             raise MissingBlobError(
@@ -208,8 +233,7 @@ class BlobReplica:
                     reply = self._transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
                     replies.append(asyncio.ensure_future(reply))
                 await self.run_io(append_bytes, temporary_path, await replies.popleft())
-            copy = await self.run_io(self.files.install, blob, temporary_path)
-            self._record_verification(blob, copy)
+            await self._install(blob, self.files.install, temporary_path)
         finally:
             await _cancel_all(*replies)
             await self.remove(temporary_path.name)

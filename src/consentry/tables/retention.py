@@ -1,16 +1,14 @@
 """Deletes the parts of old snapshots, and uploads that no load used."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError
-from consentry.model.plan import Column
-from consentry.model.validation import DURATION_SECONDS_MAX
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
-from consentry.tables.records import CatalogVersion, Part, Purge, Snapshot, Upload
+from consentry.tables.records import CatalogVersion, Snapshot, Upload
 
 # A run pins a snapshot that is current, under a contract that is valid for at most 30 days.
 SNAPSHOT_RETENTION_SECONDS = 31 * 86400.0
@@ -19,64 +17,17 @@ UPLOAD_LIFETIME_SECONDS = 2 * 86400.0
 _CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between members
 
 
-def check_upload_times(current: CatalogVersion, uploads: Sequence[Upload], now: float) -> None:
+async def check_uploads(
+    parts: PartStore, current: CatalogVersion, uploads: Sequence[Upload], now: float
+) -> None:
     """Raise `ConflictError` unless the successor of `current` may add `uploads` to a table."""
+    cutoff_time = max(current.collected_until, now - UPLOAD_LIFETIME_SECONDS)
     for upload in uploads:
-        if upload.uploaded_at <= max(current.collected_until, now - UPLOAD_LIFETIME_SECONDS):
+        if upload.uploaded_at <= cutoff_time or await parts.is_purged(current, upload):
             raise ConflictError(
                 f"part {upload.part.blob.blob_id} has expired, or was written before a purge. "
                 "Nothing has changed; upload it again, or repeat the deletion"
             )
-
-
-async def plan_purge(
-    catalog: VersionedCatalog,
-    parts: PartStore,
-    current: CatalogVersion,
-    snapshot: Snapshot,
-    now: float,
-) -> tuple[CatalogVersion, Purge]:
-    """Select every other part of the table of `snapshot`, which is about to succeed `current`.
-
-    Unused uploads with the table's columns count too: failed and repeated loads leave them behind.
-    The returned version keeps later loads from adding a selected part.
-    """
-    name, kept_parts = snapshot.table.name, set(snapshot.parts)
-    # Retention, which runs four times a day, has deleted what only earlier snapshots had.
-    start = now - SNAPSHOT_RETENTION_SECONDS - 2 * UPLOAD_LIFETIME_SECONDS
-    versions = [*await catalog.list_versions_since(start), current]
-    snapshot_ids = dict.fromkeys(key for item in versions for key in item.snapshot_ids.values())
-    column_sets, affected_ids = set(), []
-    foreign_parts: set[Part] = set()
-    for snapshot_id in snapshot_ids:
-        earlier = await catalog.read_snapshot(snapshot_id)
-        if earlier.table.name != name:
-            foreign_parts.update(earlier.parts)
-            continue
-        column_sets.add(_get_names(earlier.table.columns))
-        if not kept_parts.issuperset(earlier.parts):
-            affected_ids.append(snapshot_id)
-    # An escrow can keep a step or cells of a snapshot for their retention after the last run on it.
-    for version in await catalog.list_versions_since(start - DURATION_SECONDS_MAX):
-        if (older_id := version.snapshot_ids.get(name)) and older_id not in snapshot_ids:
-            snapshot_ids[older_id] = None
-            if not kept_parts.issuperset((await catalog.read_snapshot(older_id)).parts):
-                affected_ids.append(older_id)
-    kept_parts |= foreign_parts
-    uploads = [
-        upload
-        for upload in await parts.list_uploads()
-        if upload.part not in kept_parts
-        and any(_get_names(upload.columns) <= names for names in column_sets)
-    ]
-    collected_until = max([current.collected_until, *(upload.uploaded_at for upload in uploads)])
-    purge = Purge(tuple(upload.part for upload in uploads), tuple(affected_ids))
-    retained_since = max(current.retained_since, start)
-    return replace(current, collected_until=collected_until, retained_since=retained_since), purge
-
-
-def _get_names(columns: Iterable[Column]) -> frozenset[str]:
-    return frozenset(column.name.lower() for column in columns)
 
 
 async def delete_expired_parts(

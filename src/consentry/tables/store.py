@@ -32,14 +32,15 @@ from consentry.model.tables import (
 )
 from consentry.model.tasks import TaskSet
 from consentry.tables.blobs import ReplicatedBlobStore
-from consentry.tables.catalog import VersionedCatalog
+from consentry.tables.catalog import VersionedCatalog, add_barrier
 from consentry.tables.layout import find_merge_start
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
 from consentry.tables.repeated_loads import RepeatedLoads
 from consentry.tables.replica import LostBlobError
-from consentry.tables.retention import check_upload_times, delete_expired_parts
-from consentry.tables.upkeep import TableUpkeep, create_stale_error
+from consentry.tables.retention import check_uploads, delete_expired_parts
+from consentry.tables.staleness import check_expected_snapshot, get_snapshot_id
+from consentry.tables.upkeep import TableUpkeep
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
 TABLE_COUNT_MAX = 1000
@@ -53,7 +54,7 @@ class TableStore:
         self._environment = environment
         self._blobs = blobs
         self._catalog = VersionedCatalog(environment, ledger)
-        self._parts = PartStore(environment, ledger, blobs, engine)
+        self._parts = PartStore(environment, ledger, blobs, engine, self._catalog)
         self._repeated_loads = RepeatedLoads(self._catalog, self._parts)
         self.upkeep = TableUpkeep(environment, self._catalog, self._parts, engine)
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
@@ -96,6 +97,11 @@ class TableStore:
         part = (await self._parts.receive(chunks)).part
         return UploadedPart(part.blob.blob_id, part.row_count)
 
+    async def discard_part(self, part_id: str) -> None:
+        """Delete an uploaded part whose id nobody has learned."""
+        [upload] = await self._parts.read_uploads([part_id])
+        await self._parts.delete(upload.part)
+
     async def load_table(
         self, user: User, name: str, request: LoadRequest, outcome: RequestOutcome = UNRECORDED
     ) -> TableInfo:
@@ -115,10 +121,11 @@ class TableStore:
         }
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
-            is_current = request.expected_snapshot_id in (None, current.snapshot_ids.get(name, ""))
-            if request.mode == "replace" and not is_current:
-                raise create_stale_error(name, request.expected_snapshot_id)
-            check_upload_times(current, uploads, self._environment.get_time())
+            if request.mode == "replace":
+                await check_expected_snapshot(
+                    self._catalog, current, name, request.expected_snapshot_id
+                )
+            await check_uploads(self._parts, current, uploads, self._environment.get_time())
             if len(current.snapshot_ids.keys() | {name}) > TABLE_COUNT_MAX:
                 raise InvalidRequestError(f"a member has at most {TABLE_COUNT_MAX} tables")
             snapshot_id = await self._create_snapshot(user, current, name, request.mode, uploads)
@@ -136,19 +143,30 @@ class TableStore:
         return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
 
     async def drop_table(
-        self, user: User, name: str, snapshot_id: str, outcome: RequestOutcome = UNRECORDED
+        self,
+        user: User,
+        name: str,
+        snapshot_id: str,
+        outcome: RequestOutcome = UNRECORDED,
+        *,
+        is_strict: bool = False,
     ) -> None:
-        """Remove the table from the catalog if `snapshot_id` is its current snapshot."""
+        """Remove the table from the catalog if `snapshot_id` is its current snapshot.
+
+        With `is_strict`, a load that was repeated since that snapshot also prevents it.
+        """
         user.require_role("admin")
-        name = normalize_table_name(name)
+        name, expected_id = normalize_table_name(name), snapshot_id if is_strict else None
+        snapshot_id = get_snapshot_id(snapshot_id)
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
             snapshot_ids = dict(current.snapshot_ids)
             if snapshot_ids.pop(name, None) != snapshot_id:
                 raise ConflictError(f"{snapshot_id=} is not the current snapshot of {name!r}")
+            await check_expected_snapshot(self._catalog, current, name, expected_id)
             details = {"table": name, "snapshot_id": snapshot_id}
             event = EventRecord("table_drop", user.name, details)
-            return replace(current, snapshot_ids=snapshot_ids, event=event)
+            return replace(add_barrier(current, name), snapshot_ids=snapshot_ids, event=event)
 
         change_id = compute_digest(("table_drop", name, snapshot_id))
         await self._catalog.commit_change(change_id, create_successor, outcome)
@@ -176,7 +194,7 @@ class TableStore:
         load = LoadSpan(snapshot_id, sum(part.row_count for part in parts))
         parts = [*base.parts, *parts] if base else parts
         if (start_index := find_merge_start(parts)) is not None:
-            merged = await self._parts.merge(parts[start_index:], columns)
+            merged = await self._parts.merge(parts[start_index:], columns, current.number)
             # DuckDB writes a few types differently from how it reads them. Such parts stay apart.
             if _get_types(merged.columns) == _get_types(columns):
                 parts[start_index:] = [merged.part]
@@ -196,6 +214,9 @@ class TableStore:
         else:
             loads = (*base.loads, load)[-LOAD_HISTORY_LENGTH_MAX:]
             snapshot = Snapshot(table, tuple(parts), loads, base.removal_version, base.is_edited)
+            inferred_names = (item.name for item in columns if item not in base.table.columns)
+            snapshot = replace(snapshot, inferred_columns=(*base.inferred_columns, *inferred_names))
+        snapshot = replace(snapshot, barrier_version=current.barrier_versions.get(name, 0))
         await self._catalog.write_snapshot(snapshot)
         return snapshot_id
 

@@ -1,7 +1,8 @@
 """Changes a table without reloading it. Each change is one audited version of the catalog."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ from consentry.model.plan import Column
 from consentry.model.records import EventRecord
 from consentry.model.storage import TableInfo
 from consentry.model.tables import (
+    UNDETERMINED_TYPE,
     ColumnRequest,
     DeletionRequest,
     LoadInfo,
@@ -29,13 +31,14 @@ from consentry.model.tables import (
     check_column_names,
     normalize_table_name,
 )
-from consentry.model.tasks import gather_or_cancel
 from consentry.runtime.cache import LruCache
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
-from consentry.tables.records import CatalogVersion, Part, Purge, Snapshot
+from consentry.tables.purging import PurgedHistory, delete_history, record_purge
+from consentry.tables.records import CatalogVersion, Part, Snapshot
 from consentry.tables.removal import Removal, RowRemover
-from consentry.tables.retention import check_upload_times, plan_purge
+from consentry.tables.retention import check_uploads
+from consentry.tables.staleness import check_expected_snapshot
 
 _TASK_MODULE = "consentry.tables.upkeep_tasks"
 _STALE_REMOVER_COUNT_MAX = 8
@@ -92,9 +95,10 @@ class TableUpkeep:
                 )
             original = await self._catalog.read_snapshot(load_id)
             if original.replaced_snapshot_id is None:
-                remover.discard_uploads(version.collected_until)
+                remover.set_version(version)
                 removal = await remover.remove_load(base, load_id)
-                return version, self._apply_removal(user, version, base, removal)
+                snapshot = await self._apply_removal(user, version, base, removal)
+                return version, await self._reset_inferred_types(snapshot)
             _check_restorable(version, base, original.table)
             replaced = await self._catalog.read_snapshot(original.replaced_snapshot_id)
             restored = self._derive_snapshot(user, replaced, removal_version=version.number + 1)
@@ -102,7 +106,7 @@ class TableUpkeep:
             return replace(version, restored_snapshot_ids=restored_ids), restored
 
         change_id = compute_digest(("table_undo", name.lower(), load_id))
-        base, snapshot = await self._commit(
+        base, snapshot, _ = await self._commit(
             user,
             name,
             "table_undo",
@@ -132,7 +136,7 @@ class TableUpkeep:
             return version, self._derive_snapshot(user, base, is_edited=True)
 
         change_id = self._get_change_id("table_add_column", user, request.request_id)
-        _, snapshot = await self._commit(
+        _, snapshot, _ = await self._commit(
             user,
             name,
             "table_add_column",
@@ -147,8 +151,8 @@ class TableUpkeep:
 
     async def delete_rows(
         self, user: User, name: str, request: DeletionRequest, outcome: RequestOutcome = UNRECORDED
-    ) -> tuple[TableChange, Sequence[str]]:
-        """Return the change, and the ids of the snapshots that a purge has made incomplete."""
+    ) -> tuple[TableChange, int]:
+        """Return the change and its catalog version. A purge continues in `delete_purged_parts`."""
         user.require_role("admin")
         remover_key = name, request.where
         remover = self._stale_removers.get(remover_key) or RowRemover(self._parts)
@@ -166,24 +170,34 @@ class TableUpkeep:
             return await remover.remove_matches(base, request.where)
 
         async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
-            remover.discard_uploads(version.collected_until)
+            remover.set_version(version)
             removal = await remove_rows(base)
-            snapshot = replace(self._apply_removal(user, version, base, removal), is_edited=True)
-            if not request.purge:
-                return version, snapshot
-            now = self._environment.get_time()
-            version, purge = await plan_purge(self._catalog, self._parts, version, snapshot, now)
-            return version, replace(snapshot, purge=purge)
+            snapshot = replace(
+                await self._apply_removal(user, version, base, removal), is_edited=True
+            )
+            return (
+                await record_purge(self._catalog, version, snapshot)
+                if request.purge
+                else (version, snapshot)
+            )
 
         # The parts are written before the change takes its turn, so that loads continue meanwhile.
         # Only `edit` refuses: here, another copy of this request may have purged the parts.
         with suppress(InvalidRequestError, NotFoundError, CorruptPartError, StaleRequestError):
-            first_base = await self._read_table(await self._catalog.read_current(), name)
-            await self._check_base(request.expected_snapshot_id, first_base, first_base)
+            current = await self._catalog.read_current()
+            first_base = await self._read_table(current, name)
+            await check_expected_snapshot(
+                self._catalog,
+                current,
+                first_base.table.name,
+                request.expected_snapshot_id,
+                first_base,
+            )
+            remover.set_version(current)
             await remove_rows(first_base)
         change_id = self._get_change_id("table_delete", user, request.request_id)
         try:
-            base, snapshot = await self._commit(
+            base, snapshot, number = await self._commit(
                 user,
                 name,
                 "table_delete",
@@ -197,10 +211,29 @@ class TableUpkeep:
         except StaleRequestError:
             self._stale_removers.put(remover_key, remover)
             raise
-        purge = snapshot.purge or Purge()
-        await gather_or_cancel(map(self._parts.delete, purge.parts))
-        row_count = base.table.row_count - snapshot.table.row_count
-        return TableChange(snapshot.table, row_count, len(purge.parts)), purge.snapshot_ids
+        return TableChange(snapshot.table, base.table.row_count - snapshot.table.row_count), number
+
+    async def delete_purged_parts(self, catalog_version: int) -> tuple[TableInfo, PurgedHistory]:
+        """Delete what the purge that `catalog_version` has committed covers at this member."""
+        version = await self._catalog.read_version(catalog_version)
+        assert version.event is not None
+        snapshot = await self._catalog.read_snapshot(version.event.details["snapshot_id"])
+        return snapshot.table, await delete_history(self._catalog, self._parts, version, snapshot)
+
+    async def _reset_inferred_types(self, snapshot: Snapshot) -> Snapshot:
+        """Take the type from each column that got it from an append, and has no value left."""
+        names, columns = snapshot.inferred_columns, snapshot.table.columns
+        if names and snapshot.parts:
+            task = f"{_TASK_MODULE}:list_valueless_columns"
+            names = await self._parts.scan(task, snapshot.parts, (columns, names), tuple[str, ...])
+        columns = tuple(
+            Column(item.name, UNDETERMINED_TYPE) if item.name in names else item for item in columns
+        )
+        return replace(
+            snapshot,
+            table=replace(snapshot.table, columns=columns),
+            inferred_columns=tuple(name for name in snapshot.inferred_columns if name not in names),
+        )
 
     async def _commit(
         self,
@@ -212,16 +245,23 @@ class TableUpkeep:
         expected_snapshot_id: str | None,
         outcome: RequestOutcome,
         **arguments: Any,
-    ) -> tuple[Snapshot, Snapshot]:
-        """Apply `edit` once per `change_id`, and return the snapshots before and after it."""
+    ) -> tuple[Snapshot, Snapshot, int]:
+        """Apply `edit` once per `change_id`.
+
+        Returns the snapshots before and after it, and the number of its catalog version.
+        """
         name = normalize_table_name(name)
         request_details = {"table": name, **arguments}
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
             base = await self._read_table(current, name)
-            await self._check_base(expected_snapshot_id, base, base)
+            check_successor = partial(
+                check_expected_snapshot, self._catalog, current, name, expected_snapshot_id
+            )
+            await check_successor(base)
             version, snapshot = await edit(current, base)
-            await self._check_base(expected_snapshot_id, base, snapshot)
+            await check_successor(snapshot)
+            snapshot = replace(snapshot, barrier_version=current.barrier_versions.get(name, 0))
             await self._catalog.write_snapshot(snapshot)
             details = {
                 **request_details,
@@ -241,28 +281,7 @@ class TableUpkeep:
             raise ConflictError(f"request_id was used for another change of {recorded['table']!r}")
         snapshot_ids = (recorded["previous_snapshot_id"], recorded["snapshot_id"])
         base, snapshot = await self._catalog.read_snapshots(snapshot_ids)
-        return base, snapshot
-
-    async def _check_base(
-        self, expected_snapshot_id: str | None, base: Snapshot, successor: Snapshot
-    ) -> None:
-        """Raise `StaleRequestError` if `successor` could undo a change made after its request.
-
-        Since the expected snapshot, `base` may only have gained columns and appends, and
-        `successor` must keep all rows of those appends.
-        """
-        if expected_snapshot_id is None or expected_snapshot_id == base.table.snapshot_id:
-            return
-        expected = await self._catalog.read_snapshot(expected_snapshot_id)
-        later_ids = {load.load_id for load in base.loads} - {
-            load.load_id for load in expected.loads
-        }
-        kept_count = sum(load.row_count for load in successor.loads if load.load_id in later_ids)
-        if (
-            base.removal_version != expected.removal_version
-            or kept_count != base.table.row_count - expected.table.row_count
-        ):
-            raise create_stale_error(base.table.name, expected_snapshot_id)
+        return base, snapshot, recorded["catalog_version"]
 
     async def _read_table(self, version: CatalogVersion, name: str) -> Snapshot:
         snapshot_id = version.snapshot_ids.get(normalize_table_name(name))
@@ -273,10 +292,10 @@ class TableUpkeep:
     def _get_change_id(self, kind: str, user: User, request_id: str | None) -> str:
         return compute_digest((kind, user.name, request_id or self._environment.create_id()))
 
-    def _apply_removal(
+    async def _apply_removal(
         self, user: User, version: CatalogVersion, base: Snapshot, removal: Removal
     ) -> Snapshot:
-        check_upload_times(version, removal.uploads, self._environment.get_time())
+        await check_uploads(self._parts, version, removal.uploads, self._environment.get_time())
         is_unchanged = removal.loads == base.loads and removal.parts == base.parts
         removal_version = base.removal_version if is_unchanged else version.number + 1
         return self._derive_snapshot(
@@ -298,12 +317,6 @@ class TableUpkeep:
         return replace(
             base, table=table, parts=parts, replaced_snapshot_id=None, purge=None, **changes
         )
-
-
-def create_stale_error(name: str, expected_snapshot_id: str | None) -> StaleRequestError:
-    return StaleRequestError(
-        f"table {name!r} has changed since {expected_snapshot_id=}, so this request had no effect"
-    )
 
 
 def _check_restorable(version: CatalogVersion, current: Snapshot, replacement: TableInfo) -> None:

@@ -85,6 +85,19 @@ def count_matches(
         ]
 
 
+def list_valueless_columns(
+    parts: tuple[PartFile, ...], columns: tuple[Column, ...], names: tuple[str, ...]
+) -> tuple[str, ...]:
+    """Return those of `names` that are NULL in every row."""
+    sql = f"SELECT 1 FROM {format_relation(parts, columns)} WHERE"
+    with mount_parts(parts), open_cursor() as cursor:
+        return tuple(
+            name
+            for name in names
+            if not cursor.execute(f"{sql} {quote_identifier(name)} IS NOT NULL LIMIT 1").fetchall()
+        )
+
+
 def remove_matches(
     part: PartFile,
     columns: tuple[Column, ...],

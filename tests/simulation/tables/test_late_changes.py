@@ -4,6 +4,7 @@ import asyncio
 
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import RecordedOutcome
@@ -108,16 +109,17 @@ def test_copy_of_a_purge_succeeds_although_the_other_copy_deleted_its_input(simu
 
         slow.blobs.get_part_files = get_part_files_late
         request = DeletionRequest("id = 1", True, "id")
-        first, second = await asyncio.gather(
-            *(
-                machine.tables.upkeep.delete_rows(
-                    ADMIN, NAME, request, create_outcome(machine, "id")
-                )
-                for machine in (slow, fast)
+
+        async def send_copy(machine):
+            upkeep = machine.tables.upkeep
+            change, version = await upkeep.delete_rows(
+                ADMIN, NAME, request, create_outcome(machine, "id")
             )
-        )
+            return change, (await upkeep.delete_purged_parts(version))[1]
+
+        first, second = await asyncio.gather(send_copy(slow), send_copy(fast))
         assert first == second
-        assert (first[0].removed_row_count, first[0].purged_part_count) == (1, 1)
+        assert (first[0].removed_row_count, first[1].part_count) == (1, 1)
 
     simulate(run_scenario, node_count=3)
 
@@ -208,5 +210,62 @@ def test_roster_version_is_audited_although_its_coordinator_stops(simulate, is_r
         assert [record.value for record in await ledger.list_records(AUDIT_TOPIC)] == [
             encode(event)
         ]
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("operation", ["undo", "drop", "delete", "replace"])
+def test_late_removal_does_not_undo_a_repeated_load(simulate, operation):
+    async def run_scenario(machines):
+        [machine] = machines
+        tables = machine.tables
+        load_id = (await machine.load({"id": [1]}, idempotency_key="key")).snapshot_id
+        part_ids = (await machine.upload({"id": pa.array([], "int64")}),)
+        send_request = {
+            "undo": lambda base_id: tables.upkeep.undo_load(ADMIN, NAME, load_id, base_id),
+            "drop": lambda base_id: tables.drop_table(ADMIN, NAME, base_id, is_strict=True),
+            "delete": lambda base_id: delete_rows(machine, "true", expected_snapshot_id=base_id),
+            "replace": lambda base_id: tables.load_table(
+                ADMIN, NAME, LoadRequest(part_ids, "replace", None, base_id)
+            ),
+        }[operation]
+        await machine.load({"id": [1]}, idempotency_key="key")
+        with pytest.raises(StaleRequestError) as error_info:
+            await send_request(load_id)
+        assert (await tables.list_tables())[NAME].snapshot_id == load_id
+        await send_request(error_info.value.snapshot_id)
+        assert not any(table.row_count for table in (await tables.list_tables()).values())
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_late_replacement_does_not_recreate_a_dropped_table(simulate):
+    async def run_scenario(machines):
+        [machine] = machines
+        request = LoadRequest((await machine.upload({"id": [1]}),), "replace", None, "")
+        await machine.tables.drop_table(ADMIN, NAME, (await machine.load({"id": [2]})).snapshot_id)
+        with pytest.raises(StaleRequestError) as error_info:
+            await machine.tables.load_table(ADMIN, NAME, request)
+        assert await machine.tables.list_tables() == {}
+        request = replace(request, expected_snapshot_id=error_info.value.snapshot_id)
+        assert (await machine.tables.load_table(ADMIN, NAME, request)).row_count == 1
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("value", ["00123", 2**53 + 1, [1], {"a": 1}])
+def test_undo_takes_back_the_type_that_its_load_gave_a_column(simulate, value):
+    async def run_scenario(machines):
+        [machine] = machines
+        await machine.load({"id": [1], "note": pa.nulls(1)})
+        loads = [
+            await machine.load({"id": [2], "note": pa.array([note], "double")})
+            for note in (1.5, 2.5, None)
+        ]
+        for load, expected in zip(loads, ("DOUBLE", '"NULL"'), strict=False):
+            change = await machine.tables.upkeep.undo_load(ADMIN, NAME, load.snapshot_id)
+            assert change.table.columns[1].type == expected
+        await machine.load({"id": [3], "note": [value]})
+        assert await machine.read_values(column="note") == [None, None, value]
 
     simulate(run_scenario, node_count=1)

@@ -2,6 +2,7 @@ import asyncio
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError, RefusedError
 from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
@@ -12,7 +13,11 @@ from tests.simulation.tables.test_store import advance_clocks, list_events
 
 async def delete_rows(machine, where, **options):
     request = DeletionRequest(where, **options)
-    return (await machine.tables.upkeep.delete_rows(ADMIN, "transfers", request))[0]
+    change, version = await machine.tables.upkeep.delete_rows(ADMIN, "transfers", request)
+    if not request.purge:
+        return change
+    _, history = await machine.tables.upkeep.delete_purged_parts(version)
+    return replace(change, purged_part_count=history.part_count)
 
 
 async def undo_load(machine, table):
@@ -117,8 +122,9 @@ def test_purge_names_a_snapshot_whose_copies_outlast_its_parts(simulate):
         await delete_rows(machines[0], "id = 7")
         machines[0].jump_clock(59 * 86400)
         request = DeletionRequest("id = 7", purge=True)
-        _, snapshot_ids = await machines[0].tables.upkeep.delete_rows(ADMIN, "transfers", request)
-        assert old.snapshot_id in snapshot_ids
+        _, version = await machines[0].tables.upkeep.delete_rows(ADMIN, "transfers", request)
+        _, history = await machines[0].tables.upkeep.delete_purged_parts(version)
+        assert old.snapshot_id in history.snapshot_ids
 
     simulate(run_scenario, node_count=1)
 

@@ -56,6 +56,9 @@ class StubLedger:
     def expedite_operations(self):
         return nullcontext()
 
+    def list_open_local(self, group):
+        return []
+
     def get_local(self, key):
         return self.records.get(key)
 

@@ -5,7 +5,6 @@ import io
 import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
-from contextlib import suppress
 from typing import TYPE_CHECKING, TypeVar
 
 import aiohttp
@@ -171,9 +170,13 @@ class TableMethods(ClientBase):
 
     async def drop_table(self, name: str) -> None:
         """Remove a table from the catalog. Runs that have already pinned it continue."""
-        table = await self._get_table(name)
-        query = {"snapshot_id": table.snapshot_id}
-        await self._session.request("DELETE", f"/v1/tables/{table.name}", type(None), query=query)
+        path = f"/v1/tables/{normalize_table_name(name)}"
+        await self._change_table(
+            name,
+            lambda snapshot_id: self._session.request(
+                "DELETE", path, type(None), query={"snapshot_id": snapshot_id}
+            ),
+        )
 
     async def _change_table(
         self, name: str, send: Callable[[str], Awaitable[ResultT]], *, may_create: bool = False
@@ -182,15 +185,14 @@ class TableMethods(ClientBase):
 
         A copy that outlives this call names an old snapshot, so it cannot undo a later change.
         """
-
-        async def send_current() -> ResultT:
-            table = await (self._find_table if may_create else self._get_table)(name)
-            return await send(table.snapshot_id if table else "")
-
+        table = await (self._find_table if may_create else self._get_table)(name)
+        snapshot_id = table.snapshot_id if table else ""
         for _ in range(STALE_RETRY_COUNT_MAX):
-            with suppress(StaleRequestError):
-                return await send_current()
-        return await send_current()
+            try:
+                return await send(snapshot_id)
+            except StaleRequestError as error:
+                snapshot_id = error.snapshot_id
+        return await send(snapshot_id)
 
     async def _get_table(self, name: str) -> TableInfo:
         table = await self._find_table(normalize_table_name(name))

@@ -17,6 +17,7 @@ from consentry.node.api.openapi import create_description
 from consentry.node.api.routing import Call, Route, Router
 from consentry.node.context import NodeContext
 from consentry.node.metrics import Metrics
+from consentry.node.purge_completion import resume_purges
 from consentry.transport.addresses import split_address
 from consentry.transport.tls import set_abortive_close
 
@@ -70,6 +71,7 @@ def _encode_description() -> msgspec.Raw:
 
 class ApiServer:
     def __init__(self, context: NodeContext) -> None:
+        self._context = context
         self._config = context.config
         self._authenticator = Authenticator(context)
         self._ssl_context = create_tls_context(is_server=True)
@@ -104,6 +106,7 @@ class ApiServer:
         for listening_socket in self._listener.sockets:
             set_abortive_close(listening_socket)  # Accepted sockets inherit it
         await self._listener.start_serving()
+        self._purge_task = asyncio.create_task(resume_purges(self._context))
         self._publish_task = asyncio.create_task(
             self._authenticator.tokens.publish_bootstrap_tokens()
         )
@@ -121,6 +124,7 @@ class ApiServer:
     async def stop(self) -> None:
         """Reset every connection, so that clients fail over at once."""
         self._publish_task.cancel()
+        self._purge_task.cancel()
         self._listener.close()
         assert self._runner.server is not None
         for connection in self._runner.server.connections:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from consentry.model.api import Name
 from consentry.model.errors import InvalidRequestError, UnavailableError
@@ -19,6 +20,7 @@ from consentry.model.tables import (
     UploadedPart,
 )
 from consentry.node.api.routing import Call, Router
+from consentry.node.purge_completion import complete_purge
 
 router = Router()
 
@@ -36,7 +38,10 @@ async def list_tables(call: Call) -> list[TableInfo]:
 async def upload_part(call: Call) -> UploadedPart:
     """Upload one Parquet file of at most 256 MiB. It is invisible until a load names it."""
     _check_part_size(call.request.content_length or 0)
-    return await call.context.tables.upload_part(call.user, _iter_body(call.request))
+    part = await call.context.tables.upload_part(call.user, _iter_body(call.request))
+    if call.request.transport is None:  # The client has continued at another node.
+        await call.context.tables.discard_part(part.part_id)
+    return part
 
 
 @router.route("POST", "/v1/tables/{name}/loads", roles=("admin",))
@@ -83,17 +88,22 @@ async def delete_rows(call: Call, name: str, body: DeletionRequest) -> TableChan
     With `purge`, also delete the table's old parts and saved steps, and list the stored results
     that may hold the rows. Runs that have pinned those parts are stopped and refused.
     """
-    change, snapshot_ids = await call.context.tables.upkeep.delete_rows(
+    change, catalog_version = await call.context.tables.upkeep.delete_rows(
         call.user, name, body, call.outcome
     )
     await call.context.services.witnesses.publish()  # A rollback would bring the rows back.
-    return await call.context.services.erasures.complete_purge(change, snapshot_ids)
+    if not body.purge:
+        return change
+    purge = await complete_purge(call.context, catalog_version)
+    return replace(purge, removed_row_count=change.removed_row_count)
 
 
 @router.route("DELETE", "/v1/tables/{name}", roles=("admin",))
 async def drop_table(call: Call, name: str, snapshot_id: str) -> None:
     """Remove a table from the catalog, provided that `snapshot_id` is its current snapshot."""
-    await call.context.tables.drop_table(call.user, name, snapshot_id, call.outcome)
+    await call.context.tables.drop_table(
+        call.user, name, snapshot_id, call.outcome, is_strict=call.request_id is not None
+    )
     await call.context.services.witnesses.publish()
     await call.context.services.catalog.announce_change()
 

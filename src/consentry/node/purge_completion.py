@@ -1,0 +1,51 @@
+"""Completes a committed purge, at the node that took its request or, failing that, at any other."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.model.records import get_sequence_key, get_sequence_number
+from consentry.model.tables import TableChange
+from consentry.node.context import NodeContext
+from consentry.tables.records import PURGE_GROUP, PURGE_PREFIX
+
+RESUME_INTERVAL_SECONDS = 10.0
+SNAPSHOT_BATCH_SIZE = 20_000  # Their ids fit one ledger record.
+
+_logger = logging.getLogger(__name__)
+
+
+async def complete_purge(context: NodeContext, catalog_version: int) -> TableChange:
+    """Delete the old parts, stop the runs that read them, and have the escrows delete copies."""
+    table, history = await context.tables.upkeep.delete_purged_parts(catalog_version)
+    total = TableChange(table, 0, history.part_count)
+    for offset in range(0, len(history.snapshot_ids), SNAPSHOT_BATCH_SIZE):
+        snapshot_ids = history.snapshot_ids[offset : offset + SNAPSHOT_BATCH_SIZE]
+        batch = await context.services.erasures.complete_purge(total, snapshot_ids)
+        total = replace(
+            total,
+            deleted_step_count=total.deleted_step_count + batch.deleted_step_count,
+            stored_results=total.stored_results + batch.stored_results,
+            pending_escrows=tuple(dict.fromkeys(total.pending_escrows + batch.pending_escrows)),
+            waiting_for=tuple(dict.fromkeys(total.waiting_for + batch.waiting_for)),
+        )
+    key = get_sequence_key(CLOSED_PREFIX + PURGE_PREFIX, catalog_version)
+    await context.ledger.append([Record(key, b"", context.environment.get_time())])
+    return total
+
+
+async def resume_purges(context: NodeContext) -> None:
+    """Complete each purge that stays open for a whole interval, which differs between nodes."""
+    await context.ledger.wait_until_active()
+    previous_keys: list[str] = []
+    while True:
+        await asyncio.sleep(RESUME_INTERVAL_SECONDS * (1 + context.environment.node.index))
+        keys = [record.key for record in context.ledger.list_open_local(PURGE_GROUP)]
+        for key in filter(previous_keys.__contains__, keys):
+            try:
+                await complete_purge(context, get_sequence_number(key))
+            except Exception as error:
+                _logger.warning("%s is not complete, and will be resumed: %r", key, error)
+        previous_keys = keys
