@@ -80,16 +80,21 @@ class BindingForm:
             (use, constants.get(id(node), use))
             for node, use in zip(parameters.nodes, self.parameter_uses, strict=True)
         ]
-        return _differ(*(bind_query(self._format_aligned(pairs, index)) for index in range(2)))
+        (planned_sql, uses), (actual_sql, _) = (self._format_aligned(pairs, i) for i in range(2))
+        return _differ(bind_query(planned_sql), bind_query(actual_sql), uses)
 
-    def _format_aligned(self, pairs: Sequence[tuple[str, str]], index: int) -> str:
-        """Write item `index` of each pair, padded so that both items give the same positions."""
-
-        def format_use(match: re.Match[str]) -> str:
-            encoded = [sql.encode() for sql in pairs[int(match[1])]]
-            return f"({encoded[index].ljust(max(map(len, encoded))).decode()})"
-
-        return _PLACEHOLDER.sub(format_use, self._template)
+    def _format_aligned(
+        self, pairs: Sequence[tuple[str, str]], index: int
+    ) -> tuple[str, list[_Position]]:
+        """Return SQL with item `index` of each pair, padded to the longer, and their positions."""
+        first, *pieces = _PLACEHOLDER.split(self._template)
+        sql, positions = bytearray(first.encode()), []
+        for number, following in zip(pieces[::2], pieces[1::2], strict=True):
+            encoded = [item.encode() for item in pairs[int(number)]]
+            use = b"(%b)" % encoded[index].ljust(max(map(len, encoded)))
+            positions.append((len(sql), len(use)))
+            sql += use + following.encode()
+        return sql.decode(), positions
 
     @cached_property
     def _template(self) -> str:
@@ -97,19 +102,13 @@ class BindingForm:
         return self._format_sql([f"{_PLACEHOLDER_PREFIX}{index}" for index in indexes])
 
 
-def _differ(planned: Json, actual: Json) -> bool:
+def _differ(planned: Json, actual: Json, uses: Sequence[_Position]) -> bool:
     """The binder may fold, replace or move an expression, if its type and its meaning remain."""
     if not _collect_table_types(actual) <= _collect_table_types(planned):
         return True
     planned_nodes, actual_nodes = map(_group_by_position, (planned, actual))
-    # A column has no position, so a cast of it that only one plan needs has no counterpart.
-    folded = [key for key, nodes in actual_nodes.items() if any("value" in n for n in nodes)]
-    for position in planned_nodes.keys() ^ actual_nodes.keys():
-        nodes = planned_nodes.get(position) or actual_nodes[position]
-        if all(map(_is_column_cast, nodes)) and not any(
-            offset <= position[0] < offset + length for offset, length in folded
-        ):
-            return True
+    if _has_unmatched_cast(planned_nodes, actual_nodes, uses):
+        return True
     for position, nodes in actual_nodes.items():
         if not (expected := planned_nodes.get(position)):
             continue
@@ -121,6 +120,25 @@ def _differ(planned: Json, actual: Json) -> bool:
             if not contents.issuperset(map(_encode_content, nodes)):
                 return True
     return False
+
+
+def _has_unmatched_cast(
+    planned: Mapping[_Position, list[Json]],
+    actual: Mapping[_Position, list[Json]],
+    uses: Sequence[_Position],
+) -> bool:
+    """The binder omits a cast to the same type, so one in only one plan shows another type."""
+    removed = [node for key, nodes in planned.items() if key not in actual for node in nodes]
+    # With values, the binder folds constants, and merges calls whose arguments have become equal.
+    merged = [node for node in removed if node["type"] != "OPERATOR_CAST" or _is_foldable(node)]
+    merged_ids = set(map(id, iter_nodes(merged)))
+    folded = [key for key, nodes in actual.items() if any("value" in node for node in nodes)]
+    return any(
+        node["type"] == "OPERATOR_CAST" and id(node) not in merged_ids
+        for key in planned.keys() ^ actual.keys()
+        if not any(item[0] <= key[0] and sum(key) <= sum(item) for item in (*folded, *uses))
+        for node in planned.get(key) or actual[key]
+    )
 
 
 def _group_by_position(plan: Json) -> dict[_Position, list[Json]]:
@@ -141,8 +159,10 @@ def _collect_table_types(plan: Json) -> set[tuple[str, ...]]:
     return {tuple(map(convert_type, table["returned_types"])) for table in tables}
 
 
-def _is_column_cast(node: Json) -> bool:
-    return bool(node["type"] == "OPERATOR_CAST" and node["children"][0]["type"] == "BOUND_REF")
+def _is_foldable(expression: Json) -> bool:
+    """Return whether the values of parameters make `expression` a constant."""
+    has_column = any(node.get("type") == "BOUND_REF" for node in iter_nodes(expression))
+    return not has_column and _has_parameter(expression)
 
 
 def _get_type(node: Json) -> str:

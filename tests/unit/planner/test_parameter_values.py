@@ -53,6 +53,11 @@ def test_stages_do_not_use_the_sample_of_a_fraction(alliance, call, fraction):
         f"SELECT if(typeof({PART}) = 'DOUBLE', 0, id), sum(amount) {PAYMENTS} GROUP BY 1",
         f"SELECT if(can_cast_implicitly({PART}, id), id, 0), sum(amount) {PAYMENTS} GROUP BY 1",
         f"SELECT cast_to_type(id, {PART}) // 2, sum(amount) {PAYMENTS} GROUP BY 1",
+        *(
+            f"SELECT if(cast_to_type({value}, {PART})::DOUBLE = 1, id, 0), sum(amount) {PAYMENTS} "
+            "GROUP BY 1"
+            for value in ("length($unit) / 3", "1.3e0", "'1.3'", "src / 3")
+        ),
         f"SELECT typeof(part), sum(amount) {PAYMENTS}, (SELECT {PART} AS part) GROUP BY 1",
         f"SELECT $unit AS u, typeof(date_part(u, DATE '2020-01-01')), sum(amount) {PAYMENTS}",
         f"SELECT greatest(0, $n) AS digits, round(sum(amount), digits) {PAYMENTS}",
@@ -138,6 +143,23 @@ def test_group_key_with_a_parameter_keeps_the_narrow_plan(alliance, key):
     sql = f"SELECT {key} AS item, count(*) {PAYMENTS} WHERE dst > 1 GROUP BY {key}"
     assert "dst > 1" in alliance.plan(sql, VALUES).fragments[0].row_filter
     check_values(alliance, sql)
+
+
+@pytest.mark.parametrize(
+    ("item", "value"),
+    [
+        ("count(*) FILTER (amount > {})", 1.5),
+        ("sum(amount) FILTER (paid_at::DATE > {} AND id > 0)", "2027-01-05"),
+        ("sum(amount * {}) OVER (ORDER BY id)", 1.5),
+        ("quantile_cont(amount + 1, {})", 0.5),
+        ("(SELECT max(score * {}) FROM alliance.accounts)", 2),
+    ],
+)
+def test_calls_that_equal_values_merge_keep_the_narrow_plan(alliance, item, value):
+    sql = f"SELECT {item.format('$low')}, {item.format('$high')} {PAYMENTS} WHERE dst > 1"
+    values = {"low": value, "high": value}
+    assert "dst > 1" in [fragment.row_filter for fragment in alliance.plan(sql, values).fragments]
+    check_values(alliance, sql, values)
 
 
 def test_parameter_keeps_the_column_names_of_a_pivot(alliance):
