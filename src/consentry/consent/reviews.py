@@ -322,9 +322,12 @@ class Reviews:
         contract_id, contract = entry.contract_id, entry.contract
         status = await self._states.get_status(entry)
         decided_by = status.decided_by
+        conditions = status.decision.conditions if status.decision else Conditions()
         if status.decision is None:
             endorsements = await list_endorsements(self._resources, contract_id, status.scopes)
             decided_by = tuple(dict.fromkeys(item.user for item in endorsements))
+            for endorsement in endorsements:
+                conditions = conditions.merge(endorsement.conditions)
         terms = status.decision.retention if status.decision else ()
         if status.state == "pending":
             terms = await self._decisions.preview_retention(entry)
@@ -338,7 +341,7 @@ class Reviews:
             decided_by=decided_by,
             revoked_by=status.revoked_by,
             message=status.message,
-            conditions=status.decision.conditions if status.decision else Conditions(),
+            conditions=conditions,
             flows=describe_flows(contract),
             summary=(
                 *summarize_contract(contract),

@@ -41,7 +41,7 @@ async def list_audit_records(
         contract_id=contract_id and await resolve_contract_id(call, contract_id),
         kind=kind,
         table=table,
-        destination=destination,
+        destination=destination and destination.lower(),
         since=since,
         until=until,
         cursor=parse_cursor(cursor),

@@ -3,17 +3,19 @@
 import { setChildren, tags } from "../core/dom.js";
 import { formatCount, formatTitle } from "../core/format.js";
 import { encodePath } from "../core/http.js";
-import { reloadRoute } from "../core/router.js";
 import { callApi } from "../core/session.js";
 import { createField, openFormDialog } from "./forms.js";
+import { createNotice } from "./notices.js";
 import { createBulletList, createSubtext } from "./widgets.js";
 
 const { button, div, input, p, textarea } = tags;
 
-/** Return the table column of the checkboxes, and the buttons that act on the selection. */
-export function createBulkDecision() {
+/** Return the table column of the checkboxes, the buttons that act on the selection, and their
+ * outcome. `onChange` is called after decisions. Pass each loaded page to `updateSelection`. */
+export function createBulkDecision(onChange) {
   const selected = new Map(); // By contract id. It outlasts a reload of the table, and its pages
   const actions = div({ class: "row" });
+  const outcome = div();
 
   function selectContract(info, isSelected) {
     if (isSelected) selected.set(info.contract_id, info);
@@ -26,24 +28,51 @@ export function createBulkDecision() {
       checkbox.click();
   }
 
-  /** A contract that fails stays selected, and does not stop the others. */
-  async function sendDecisions(action, body) {
+  /** Deselect the contracts that have left the inbox. Those on its other pages stay selected. */
+  async function updateSelection(pageItems) {
+    const shownIds = new Set(pageItems.map((info) => info.contract_id));
+    const otherIds = [...selected.keys()].filter((id) => !shownIds.has(id));
+    const others = await Promise.all(
+      otherIds.map((id) => callApi("GET", encodePath`contracts/${id}`)),
+    );
+    for (const info of others) if (info.state !== "pending") selectContract(info, false);
+  }
+
+  /** A contract that fails stays selected, and does not stop the others. `signal` stops them. */
+  async function sendDecisions(infos, action, body, signal) {
+    const decidedTitles = [];
     const failures = [];
-    for (const info of [...selected.values()]) {
+    setChildren(outcome);
+    for (const info of infos) {
+      if (signal.aborted) break;
+      if (!selected.has(info.contract_id)) continue;
       try {
-        await callApi("POST", encodePath`contracts/${info.contract_id}/${action}`, { body });
+        const path = encodePath`contracts/${info.contract_id}`;
+        const { state } = await callApi("GET", path); // The table may be seconds old.
+        if (signal.aborted) break;
+        if (state !== "pending") throw new Error(`it is ${state}`);
+        await callApi("POST", `${path}/${action}`, { body });
         selectContract(info, false);
+        decidedTitles.push(formatTitle(info.title));
       } catch (error) {
-        if (error.isRetryable) throw error;
-        failures.push(`${formatTitle(info.title)}: ${error.message}`);
+        if (error.isRetryable && !signal.aborted) throw error;
+        const doubt = error.isOutcomeUnknown ? " It may have taken effect." : "";
+        failures.push(`${formatTitle(info.title)}: ${error.message}${doubt}`);
       }
     }
-    if (failures.length) throw new Error(`All are decided, except:\n${failures.join("\n")}`);
-    reloadRoute();
+    onChange();
+    if (signal.aborted) {
+      const title = `Stopped. Decided ${decidedTitles.length} of ${formatCount(infos.length, "contract")}:`;
+      const details = [createBulletList(decidedTitles), failures.map((text) => p(text))];
+      setChildren(outcome, createNotice("warning", title, details));
+    } else if (failures.length) {
+      throw new Error(`All are decided, except:\n${failures.join("\n")}`);
+    }
   }
 
   function openDialog(label, submitClass, note) {
-    const items = [...selected.values()].map((info) => [
+    const infos = [...selected.values()];
+    const items = infos.map((info) => [
       formatTitle(info.title),
       createSubtext(`${info.requester}, for ${info.purpose}`),
     ]);
@@ -52,7 +81,7 @@ export function createBulkDecision() {
       content: [div({ class: "scroll-box" }, createBulletList(items)), note],
       submitLabel: label,
       submitClass,
-      submit: (values) => sendDecisions(label.toLowerCase(), values),
+      submit: (values, signal) => sendDecisions(infos, label.toLowerCase(), values, signal),
     });
   }
 
@@ -80,5 +109,5 @@ export function createBulkDecision() {
       onchange: (event) => selectContract(info, event.target.checked),
     });
   showActions();
-  return { column: ["Select", createCheckbox], actions };
+  return { column: ["Select", createCheckbox], actions, outcome, updateSelection };
 }

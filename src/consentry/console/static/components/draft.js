@@ -7,6 +7,8 @@ import { callApi, session } from "../core/session.js";
 // Characters that JSON leaves unescaped, and that YAML rejects or reads as a line break.
 const YAML_SPECIAL_CHARACTERS = /[\x7f-\x9f\u2028\u2029\ufeff\ufffe\uffff]/g;
 
+const RECEIVED_DRAFT_KEY = "receivedDraft";
+
 const getStorageKey = () => `draft/${session.name}`;
 
 export function loadDraft() {
@@ -18,14 +20,34 @@ export function loadDraft() {
     sql: "",
     terms: "",
   };
-  return JSON.parse(sessionStorage.getItem(getStorageKey())) ?? storeDraft(emptyDraft);
+  const stored = JSON.parse(sessionStorage.getItem(getStorageKey())) ?? storeDraft(emptyDraft);
+  const text = sessionStorage.getItem(RECEIVED_DRAFT_KEY);
+  if (text === null) return stored;
+  sessionStorage.removeItem(RECEIVED_DRAFT_KEY);
+  const received = JSON.parse(text); // With its nonce, in case the failed node recorded a submission
+  const entries = Object.entries({ ...emptyDraft, nonce: stored.nonce }).map(([name, value]) => [
+    name,
+    received[name]?.constructor === value?.constructor ? received[name] : value,
+  ]);
+  return storeDraft(Object.fromEntries(entries));
 }
 
-/** Each stored version has its own idempotency key, so a repeated submission starts one run. */
+/** A draft without a `nonce` gets a new one. */
 export function storeDraft(draft) {
-  const stored = { ...draft, idempotencyKey: createRandomId() };
+  const stored = { ...draft, nonce: draft.nonce ?? createRandomId() };
   sessionStorage.setItem(getStorageKey(), JSON.stringify(stored));
   return stored;
+}
+
+/** Submit `draft`. Equal text starts one run, until the node has confirmed a submission. */
+export async function submitDraft(draft) {
+  const body = encodeDraft(draft);
+  const bytes = new TextEncoder().encode(`${draft.nonce}${body}`);
+  const key = new BigUint64Array(await crypto.subtle.digest("SHA-256", bytes)).join("-");
+  const run = await callApi("POST", "runs", { query: { idempotency_key: key }, body });
+  const current = loadDraft(); // The analyst may have started another draft meanwhile.
+  storeDraft({ ...current, nonce: null, isSubmitted: encodeDraft(current) === body });
+  return run;
 }
 
 /** Replace the draft with a contract document in YAML or JSON. */
@@ -35,19 +57,20 @@ export async function importDraft(text) {
 
 /** Return the current route for another node, whose origin cannot read this tab's storage. */
 export function getTransferRoute() {
-  if (document.querySelector("[name=sql]") === null) return location.hash;
-  return `#/analysis${encodeQuery({ draft: JSON.stringify(loadDraft()) })}`;
+  const draft = loadDraft();
+  const isEditing = document.querySelector("[name=sql]") !== null;
+  if (!isEditing && (draft.isSubmitted || !(draft.sql || draft.terms))) return location.hash;
+  const route = isEditing ? "#/analysis" : location.hash || "#/";
+  const query = encodeQuery({ draft: JSON.stringify(draft) });
+  return route.includes("?") ? `${route}&${query.slice(1)}` : `${route}${query}`;
 }
 
-/** Keeps the idempotency key, in case the failed node had recorded the submission. */
-export function receiveDraft(text) {
-  history.replaceState(null, "", "#/analysis");
-  const received = JSON.parse(text);
-  const entries = Object.entries(loadDraft()).map(([name, value]) => [
-    name,
-    received[name]?.constructor === value.constructor ? received[name] : value,
-  ]);
-  sessionStorage.setItem(getStorageKey(), JSON.stringify(Object.fromEntries(entries)));
+/** Move a draft out of the URL. It waits for `loadDraft`, which follows the sign-in. */
+export function receiveDraft() {
+  const [, route, query] = location.hash.match(/^(.*)[?&](draft=[^&]*)$/) ?? [];
+  if (!query) return;
+  sessionStorage.setItem(RECEIVED_DRAFT_KEY, new URLSearchParams(query).get("draft"));
+  history.replaceState(null, "", route);
 }
 
 /** Return YAML. `terms` comes first and unchanged, so its numbers and line numbers stay exact. */

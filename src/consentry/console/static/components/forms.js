@@ -31,56 +31,67 @@ async function runExclusively(control, action) {
 /** Return a form that calls `submit(values, submitter)`, and shows its error below `content`. */
 export function createForm(submit, ...content) {
   const problem = div();
-  function handleSubmit(event) {
+  const runningActions = new Set(); // One button of a form does not wait for another.
+  async function handleSubmit(event) {
     event.preventDefault();
-    runExclusively(element, async () => {
-      setChildren(problem);
+    const action = event.submitter?.value ?? "";
+    if (runningActions.has(action)) return;
+    runningActions.add(action);
+    element.ariaBusy = "true";
+    setChildren(problem);
+    try {
       await submit(Object.fromEntries(new FormData(element)), event.submitter);
-    }).catch((error) => {
+    } catch (error) {
       setChildren(problem, createErrorNotice(error)).scrollIntoView({ block: "nearest" });
-    });
+    }
+    runningActions.delete(action);
+    element.ariaBusy = String(runningActions.size > 0);
   }
   const element = form({ class: "stack", onsubmit: handleSubmit }, content, problem);
   return element;
 }
 
 function openDialog(title, createContent) {
-  const element = dialog({ "aria-label": title, onclose: () => element.remove() });
+  const controller = new AbortController();
+  function closeDialog() {
+    controller.abort();
+    element.close();
+    element.remove();
+  }
+  const element = dialog({ "aria-label": title, oncancel: closeDialog, onclose: closeDialog });
   setChildren(
     element,
-    div(
-      { class: "stack" },
-      h2(title),
-      createContent(() => element.close()),
-    ),
+    div({ class: "stack" }, h2(title), createContent(closeDialog, controller.signal)),
   );
-  addEventListener("hashchange", () => element.close(), { once: true });
+  addEventListener("hashchange", closeDialog, { once: true });
   document.body.append(element);
   element.showModal();
 }
 
-/** Open a modal form, which closes once `submit(values)` succeeds. */
+/** Open a modal form, which closes once `submit(values, signal)` succeeds. Closing aborts `signal`. */
 export function openFormDialog({ title, content, submitLabel, submitClass = "primary", submit }) {
-  openDialog(title, (close) => {
+  openDialog(title, (close, signal) => {
     const cancelButton = button({ type: "button", onclick: close }, "Cancel");
     const buttons = div(
       { class: "row end" },
       cancelButton,
       button({ class: submitClass }, submitLabel),
     );
-    return createForm((values) => submit(values).then(close), content, buttons);
+    return createForm((values) => submit(values, signal).then(close), content, buttons);
   });
+}
+
+export function openErrorDialog(title, error) {
+  if (error.name === "AbortError") return;
+  openDialog(title, (close) => [
+    createErrorNotice(error),
+    div({ class: "row end" }, button({ onclick: close }, "Close")),
+  ]);
 }
 
 /** Return a button that is busy while `action` runs, and reports its error in a dialog. */
 export function createActionButton(text, action) {
-  function showError(error) {
-    if (error.name === "AbortError") return;
-    openDialog(text, (close) => [
-      createErrorNotice(error),
-      div({ class: "row end" }, button({ onclick: close }, "Close")),
-    ]);
-  }
+  const showError = (error) => openErrorDialog(text, error);
   const element = button(
     { type: "button", onclick: () => runExclusively(element, action).catch(showError) },
     text,

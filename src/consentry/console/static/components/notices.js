@@ -2,7 +2,7 @@
 
 import { tags } from "../core/dom.js";
 import { formatLabel } from "../core/format.js";
-import { session } from "../core/session.js";
+import { callApi, session } from "../core/session.js";
 import { getTransferRoute } from "./draft.js";
 
 const { a, div, p, span, strong } = tags;
@@ -28,7 +28,8 @@ export function createNotice(tone, title, ...details) {
   return div({ class: `notice ${tone}`, role }, strong(title), details.length > 0 && div(details));
 }
 
-function createNodeLinks() {
+/** `unavailable` may have its cause at another member, where no other node would help. */
+function createNodeLinks(code) {
   const origins = session.node_urls.map((url) => new URL(url).origin);
   const links = origins
     .filter((origin) => origin !== location.origin)
@@ -37,11 +38,17 @@ function createNodeLinks() {
       const updateUrl = (event) => (event.target.href = getUrl()); // The draft may have changed
       return a({ href: getUrl(), onfocus: updateUrl, onclick: updateUrl }, origin);
     });
-  return links.length > 0 && p({ class: "row" }, "Continue at another node:", links);
+  const element = div();
+  const showLinks = () => element.append(p({ class: "row" }, "Continue at another node:", links));
+  if (code === "unreachable") showLinks();
+  else callApi("GET", "health/ready").catch(showLinks);
+  return links.length > 0 && element;
 }
 
 /** Show an `Error`, or the `reason`, `member` and `message` of a refused run. */
-export function createErrorNotice({ code, reason, member, message }, title = ERROR_TITLES[code]) {
+export function createErrorNotice(error, title = ERROR_TITLES[error.code]) {
+  const { code, reason, member, message } = error;
+  if (error.isOutcomeUnknown) title = "It is unknown whether this took effect. Repeat it, or check";
   if (reason === "cancelled") return createNotice("info", "Cancelled", p(message));
   if (reason === "expired") return createNotice("warning", "Expired", p(message));
   const refusal =
@@ -51,6 +58,6 @@ export function createErrorNotice({ code, reason, member, message }, title = ERR
     "danger",
     refusal || title || "The request failed",
     p({ class: className }, message),
-    ["unreachable", "unavailable"].includes(code) && createNodeLinks(),
+    ["unreachable", "unavailable"].includes(code) && createNodeLinks(code),
   );
 }

@@ -14,7 +14,7 @@ const CELLS_PER_PAGE_MAX = 5000;
 const ROWS_PER_PAGE_MAX = 100;
 
 /** Each download is a new delivery with fresh permits, so a revocation stops it. */
-function createDownloadButton(runId, label, extension, getSorting, onRefusal) {
+function createDownloadButton(runId, label, extension, getSorting, onRefusal, signal) {
   return createActionButton(label, async () => {
     const worker = new ResultWorker();
     try {
@@ -23,7 +23,7 @@ function createDownloadButton(runId, label, extension, getSorting, onRefusal) {
         `${runId}.${extension}`,
       );
     } catch (error) {
-      if (error.code !== "refused") throw error;
+      if (error.code !== "refused" || signal.aborted) throw error; // The page may have been left.
       onRefusal(error);
     } finally {
       worker.terminate();
@@ -82,8 +82,8 @@ export function createResultCard(runId, signal, onRefusal) {
   const content = div({ class: "stack" });
   const downloads = div(
     { class: "row" },
-    createDownloadButton(runId, "Download CSV", "csv", () => sorting, onRefusal),
-    createDownloadButton(runId, "Download Arrow", "arrows", () => null, onRefusal),
+    createDownloadButton(runId, "Download CSV", "csv", () => sorting, onRefusal, signal),
+    createDownloadButton(runId, "Download Arrow", "arrows", () => null, onRefusal, signal),
   );
   const worker = new ResultWorker();
   signal.addEventListener("abort", () => worker.terminate());

@@ -153,9 +153,10 @@ export async function createRevocationCard(initialScope, signal, onChange) {
     ),
     suggestions,
   );
-  scopeForm.addEventListener("input", () => setChildren(outcome));
+  const clearOutcome = () => setChildren(outcome);
+  scopeForm.addEventListener("input", clearOutcome);
   kindSelect.addEventListener("change", updateSuggestions);
   await updateSuggestions();
   if (initialScope.name) await showPreview({ kind: kindSelect.value, name: initialScope.name });
-  return createCard("Withdraw approvals", scopeForm, outcome);
+  return Object.assign(createCard("Withdraw approvals", scopeForm, outcome), { clearOutcome });
 }

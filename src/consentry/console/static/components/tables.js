@@ -51,6 +51,7 @@ export async function createPagedTable({
   emptyState,
   signal,
   getDelaySeconds = () => null,
+  onLoad,
 }) {
   const cursors = [null]; // The cursor of each page up to the next one
   let pageIndex = 0;
@@ -66,6 +67,11 @@ export async function createPagedTable({
       query: { ...query, cursor: cursors[index], limit: PAGE_SIZE },
       signal,
     });
+    if (page.items.length === 0 && page.next_cursor === null && index > 0) {
+      pageIndex = index - 1; // The items of this page are gone, but the list may have others.
+      return loadPage();
+    }
+    await onLoad?.(page.items);
     cursors[index + 1] = page.next_cursor ?? undefined;
     pager.update(index * PAGE_SIZE, page.items.length, page.next_cursor !== null);
     return page;

@@ -1,5 +1,8 @@
 // Requests to the node that served the page. The result worker imports this module too.
 
+const PROBE_INTERVAL_SECONDS = 15;
+const READ_ONLY_POST_PATHS = ["explanations", "draft-forms", "policy/preview"];
+
 export class ApiError extends Error {
   constructor(info) {
     super(info.message);
@@ -39,9 +42,29 @@ export async function sendRequest(token, method, path, { query = {}, body, signa
     headers,
     body: typeof body === "object" ? JSON.stringify(body) : body,
   });
-  const response = await fetch(request).catch(throwTransferError);
-  if (!response.ok) throw new ApiError((await response.json()).error);
-  return response;
+  try {
+    const response = await fetch(request).catch(throwTransferError);
+    if (!response.ok) throw new ApiError((await response.json()).error);
+    return response;
+  } catch (error) {
+    error.isOutcomeUnknown =
+      method !== "GET" &&
+      !READ_ONLY_POST_PATHS.includes(path) &&
+      ["unavailable", "unreachable", "internal"].includes(error.code);
+    throw error;
+  }
+}
+
+/** Return the value of `promise`, which may take any time, unless the node stops answering. */
+export async function watchNode(promise) {
+  let timer;
+  const failure = new Promise((_, reject) => {
+    timer = setInterval(() => {
+      const signal = AbortSignal.timeout(1000 * PROBE_INTERVAL_SECONDS);
+      sendRequest(null, "GET", "health/live", { signal }).catch(reject);
+    }, 1000 * PROBE_INTERVAL_SECONDS);
+  });
+  return Promise.race([promise, failure]).finally(() => clearInterval(timer));
 }
 
 export function throwTransferError(error) {

@@ -1,5 +1,6 @@
 // Entry point: sign-in, then the navigation and the router.
 
+import { receiveDraft } from "../components/draft.js";
 import { createActionButton } from "../components/forms.js";
 import { createBrand, createSignInForm } from "../components/sign-in.js";
 import { setChildren, tags } from "./dom.js";
@@ -71,6 +72,8 @@ function showConsole() {
 
 async function startConsole() {
   applyTheme();
+  receiveDraft();
+  addEventListener("hashchange", receiveDraft);
   storeTokenFromUrl();
   addEventListener("hashchange", () => storeTokenFromUrl() && location.reload());
   let signInError = null;

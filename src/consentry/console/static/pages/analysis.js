@@ -3,8 +3,8 @@ import {
   encodeDraft,
   importDraft,
   loadDraft,
-  receiveDraft,
   storeDraft,
+  submitDraft,
 } from "../components/draft.js";
 import { createEditor } from "../components/editor.js";
 import { createExplanation } from "../components/explanation.js";
@@ -26,7 +26,8 @@ const TERMS_PLACEHOLDER = `parameters: {min_amount: 900}
 valid_for: 24h`;
 
 function createOwnerPicker(members, selectedMembers) {
-  const checkboxes = members.map((value) =>
+  // A name that is not in the roster stays selected, so that the node reports it.
+  const checkboxes = [...new Set([...members, ...selectedMembers])].map((value) =>
     input({ type: "checkbox", name: "owners", value, checked: selectedMembers.includes(value) }),
   );
   function toggleAll() {
@@ -73,8 +74,7 @@ function openFileDialog() {
   });
 }
 
-export async function renderPage({ query, signal }) {
-  if (query.draft) receiveDraft(query.draft);
+export async function renderPage({ signal }) {
   let draft = loadDraft();
   const roster = await callApi("GET", "roster", { signal });
   const sqlEditor = createEditor({
@@ -99,12 +99,8 @@ export async function renderPage({ query, signal }) {
     const body = encodeDraft(draft);
     try {
       if (submitter?.value === "submit") {
-        const run = await callApi("POST", "runs", {
-          query: { idempotency_key: draft.idempotencyKey },
-          body,
-        });
-        storeDraft(draft);
-        openRoute(encodePath`#/runs/${run.run_id}`);
+        const run = await submitDraft(draft);
+        if (!signal.aborted) openRoute(encodePath`#/runs/${run.run_id}`);
       } else {
         setChildren(
           explanation,
@@ -159,7 +155,11 @@ export async function renderPage({ query, signal }) {
   );
   form.addEventListener("input", () => {
     const values = new FormData(form);
-    draft = storeDraft({ ...Object.fromEntries(values), owners: values.getAll("owners") });
+    draft = storeDraft({
+      ...Object.fromEntries(values),
+      owners: values.getAll("owners"),
+      nonce: loadDraft().nonce,
+    });
     explanation.classList.add("stale");
   });
   form.addEventListener("keydown", (event) => {

@@ -13,6 +13,7 @@ import {
 } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
 import { formatNames } from "../core/format.js";
+import { listChangedLines } from "../core/line-diff.js";
 import { reloadRoute } from "../core/router.js";
 import { callApi, hasRole, session } from "../core/session.js";
 
@@ -62,19 +63,14 @@ async function openApplicationDialog(text, baseVersion) {
 /** List the lines that a colleague's version has removed from `base` and added to it. */
 function createMergeNotice(base, current, onMerged) {
   const [baseLines, currentLines] = [base, current].map(({ text }) => text.split("\n"));
-  const listChanges = (sign, lines, otherLines) =>
-    lines.filter((line) => !otherLines.includes(line)).map((line) => `${sign} ${line}`);
-  const changes = [
-    ...listChanges("-", baseLines, currentLines),
-    ...listChanges("+", currentLines, baseLines),
-  ];
+  const changes = listChangedLines(baseLines, currentLines);
   return createNotice(
     "warning",
     `${current.user} applied version ${current.version} while you edited version ${base.version}.`,
     div(
       { class: "stack" },
       p("Your text is unchanged. Merge these changes into it, or it will undo them:"),
-      createCodeBlock(changes.join("\n") || "# Only the order of lines differs", "yaml"),
+      createCodeBlock(changes.join("\n") || "# No line differs", "yaml"),
       details(summary(`Version ${current.version}`), createCodeBlock(current.text, "yaml")),
       div(button({ type: "button", onclick: onMerged }, "I have merged them")),
     ),

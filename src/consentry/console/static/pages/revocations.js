@@ -77,11 +77,15 @@ function createRevocationTable(statuses, onChange) {
 
 export async function renderPage({ query, signal }) {
   const refreshList = () => list.refresh();
+  function refreshAll() {
+    card.clearOutcome();
+    refreshList();
+  }
   const [card, list] = await Promise.all([
     createRevocationCard(query, signal, refreshList),
     createLiveView({
       load: () => callApi("GET", "revocations", { signal }),
-      render: (statuses) => createRevocationTable(statuses, refreshList),
+      render: (statuses) => createRevocationTable(statuses, refreshAll),
       getDelaySeconds: (statuses) =>
         statuses.some((status) => status.state === "recorded") ? 1 : 15,
       signal,

@@ -11,12 +11,14 @@ import {
 } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
 import { formatTitle } from "../core/format.js";
-import { encodePath, sendRequest } from "../core/http.js";
+import { encodePath, sendRequest, watchNode } from "../core/http.js";
 import { createLiveView } from "../core/polling.js";
 import { openRoute, reloadRoute } from "../core/router.js";
 import { callApi, getQualifiedName, getToken, hasRole, session } from "../core/session.js";
 
 const { a, button, div, p } = tags;
+
+const REFUSAL_POLL_SECONDS = 15;
 
 const isFinished = (run) => run.state === "ready" || run.state === "refused";
 
@@ -26,14 +28,19 @@ function openCancellationDialog(runId) {
     content: p("It ends without a result. The contract can be submitted again."),
     submitLabel: "Cancel the run",
     submitClass: "destructive",
-    submit: () => callApi("POST", encodePath`runs/${runId}/cancel`).then(reloadRoute),
+    submit: async () => {
+      const run = await callApi("POST", encodePath`runs/${runId}/cancel`);
+      if (run.reason !== "cancelled")
+        throw new Error(`The run was not cancelled: it had already ended as ${getRunState(run)}.`);
+      reloadRoute();
+    },
   });
 }
 
 /** The document stays text, because JavaScript would change the numbers in it. */
 async function openCopy(contractId) {
-  const response = await sendRequest(getToken(), "GET", encodePath`contracts/${contractId}/draft`);
-  await importDraft(await response.text());
+  const request = sendRequest(getToken(), "GET", encodePath`contracts/${contractId}/draft`);
+  await watchNode(request.then((response) => response.text()).then(importDraft));
   openRoute("#/analysis");
 }
 
@@ -74,18 +81,27 @@ function renderRun(run, signal) {
 
 export function renderPage({ id, signal }) {
   let waitSeconds = null; // Without a wait, the status reflects a later revocation or expiry
+  let shownRun;
   async function loadRun() {
     const run = await callApi("GET", encodePath`runs/${id}`, {
       query: { wait_seconds: waitSeconds },
       signal,
     });
-    waitSeconds = 1; // The node answers at once when the run finishes; other progress is polled
-    return run;
+    // The node answers at once when the run finishes; other progress is polled.
+    waitSeconds = isFinished(run) ? null : 1;
+    // Rendering a ready run again would fetch its result again.
+    if (shownRun?.state !== "ready" || run.fetch_refusal) shownRun = run;
+    return shownRun;
+  }
+  function getDelaySeconds(run) {
+    const { state } = applyFetchRefusal(run);
+    if (state === "refused") return null;
+    return state === "ready" ? REFUSAL_POLL_SECONDS : 0.05;
   }
   return createLiveView({
     load: loadRun,
     render: (run) => renderRun(applyFetchRefusal(run), signal),
-    getDelaySeconds: (run) => (isFinished(run) ? null : 0.05),
+    getDelaySeconds,
     signal,
   });
 }

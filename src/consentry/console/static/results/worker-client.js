@@ -1,6 +1,6 @@
 // The page's handle on a result worker.
 
-import { ApiError, createTransferError } from "../core/http.js";
+import { ApiError, createTransferError, watchNode } from "../core/http.js";
 
 const WORKER_URL = "/console/results/worker.js";
 // The only Trusted Types policy that the Content-Security-Policy allows. It ignores its input.
@@ -19,7 +19,7 @@ export class ResultWorker {
     const { port1, port2 } = new MessageChannel();
     const reply = new Promise((resolve) => (port1.onmessage = (event) => resolve(event.data)));
     this.#worker.postMessage({ operation, args }, [port2]);
-    const { value, error } = await Promise.race([reply, this.#failure]);
+    const { value, error } = await watchNode(Promise.race([reply, this.#failure]));
     port1.close();
     if (error) throw new ApiError(error);
     return value;

@@ -49,9 +49,13 @@ function getRows(offset, rowCountMax) {
 
 /** NULL and NaN are last in both directions. */
 function sortRows(columnIndex, isDescending) {
-  const values = Array.from(table.getChildAt(columnIndex), (value) =>
+  let values = Array.from(table.getChildAt(columnIndex), (value) =>
     Number.isNaN(value) ? null : value,
   );
+  // A BIGNUM arrives as text.
+  const isIntegerText = (value) => typeof value === "string" && /^-?(0|[1-9]\d*)$/.test(value);
+  if (values.every((value) => value === null || isIntegerText(value)))
+    values = values.map((value) => value && BigInt(value));
   const direction = isDescending ? -1 : 1;
   rowOrder = Uint32Array.from(values.keys()).sort((firstIndex, secondIndex) => {
     const [first, second] = [values[firstIndex], values[secondIndex]];
