@@ -155,7 +155,10 @@ class ParameterUses:
             operands = _get_operands(node)
             classes = {operand["class"] for operand in operands}
             types = {self.get_type(item) for item in operands if item["class"] == "PARAMETER"}
-            if types and (classes - {"PARAMETER", "CONSTANT"} or types - {"VARCHAR", NULL_TYPE}):
+            # An equality converts a VARCHAR by itself, but an ordering only a string literal.
+            is_ordering = node.get("class") == "BETWEEN" or "THAN" in str(node.get("type"))
+            has_typed_parameter = is_ordering and types - {"VARCHAR", NULL_TYPE}
+            if types and (classes - {"PARAMETER", "CONSTANT"} or has_typed_parameter):
                 number = numbers.setdefault(format_expression(node | {"alias": ""}), len(numbers))
                 contexts.update(dict.fromkeys(map(id, operands), number))
         return contexts

@@ -29,6 +29,7 @@ from consentry.planner.syntax import iter_nodes
 _TEXT_PROBES = ("year", "$[*]", "*", "%z", "")
 _PLACEHOLDER_PREFIX = f"${RESERVED_PREFIX}_value_"
 _PLACEHOLDER = re.compile(rf"{re.escape(_PLACEHOLDER_PREFIX)}(\d+)")
+_MACRO_LENGTH_MAX = 4096  # The body of a macro has positions in its own text
 
 _Position = tuple[int, int]  # The offset and the length of an expression's text
 
@@ -88,7 +89,7 @@ class BindingForm:
     ) -> tuple[str, list[_Position]]:
         """Return SQL with item `index` of each pair, padded to the longer, and their positions."""
         first, *pieces = _PLACEHOLDER.split(self._template)
-        sql, positions = bytearray(first.encode()), []
+        sql, positions = bytearray(b" " * _MACRO_LENGTH_MAX + first.encode()), []
         for number, following in zip(pieces[::2], pieces[1::2], strict=True):
             encoded = [item.encode() for item in pairs[int(number)]]
             use = b"(%b)" % encoded[index].ljust(max(map(len, encoded)))
