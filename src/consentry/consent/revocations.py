@@ -110,10 +110,17 @@ class Revocations:
             for item in (value.target.scope, scope)
         )
         if stored_state == (value.target, True):
-            value = replace(value, target=target)
-            copy = self._create_record(target.revocation_key, value, REVOCATION_GROUP)
-            marker = self._resources.create_record(marker_key, None)
-            ledger.publish([marker] if is_revoked else [copy, marker])
+            # Up to its own generation, which a delayed reinstatement must still have to name
+            numbers = range(
+                target.generation + is_revoked, max(target.generation, value.target.generation) + 1
+            )
+            copies = [
+                self._create_record(
+                    item.revocation_key, replace(value, target=item), REVOCATION_GROUP
+                )
+                for item in (ScopeGeneration(scope, number) for number in numbers)
+            ]
+            ledger.publish([*copies, self._resources.create_record(marker_key, None)])
 
     async def revoke(
         self,

@@ -208,7 +208,6 @@ class KeyCheck(Struct, frozen=True):
     proof: Fragment  # The target's keys
     sql: str  # At the escrow: SELECT over the source and `proof`. A row is a counterexample
     has_ranges: bool  # `proof` has only the lowest and highest keys
-    is_speculative: bool = False  # The keys' names differ, so the check will probably fail
 
 
 class LocalJoin(Struct, frozen=True):

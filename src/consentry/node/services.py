@@ -90,7 +90,7 @@ class Services:
         older_attempts = OlderAttempts(resources, attempts, releases, self.witnesses)
         purges = Purges(resources, contracts, open_permits, older_attempts)
         self.erasures = Erasures(resources, terms, purges)
-        self.removals = Removals(resources, contracts, open_permits)
+        self.removals = Removals(resources, contracts, open_permits, attempts, releases)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
             resources,
@@ -128,6 +128,7 @@ class Services:
             ),
             attempts.start,
             releases.start,
+            self.removals.start,
             issued_permits.start,
             coordinator.start,
             self.reviews.start,

@@ -15,6 +15,7 @@ from consentry.ledger.interface import Record
 from consentry.model.consent import DeliveryEnd
 from consentry.model.contract import is_recipient
 from consentry.model.errors import (
+    AuthenticationError,
     ConflictError,
     ConsentryError,
     InvalidRequestError,
@@ -35,6 +36,7 @@ _RECEIPT_PREFIX = "receipt/"
 _ATTEMPTS_PER_CHUNK = 4
 _COMMIT_TIMEOUT_SECONDS = 5.0
 _CHUNK_TIMEOUT_SECONDS = 60.0
+_TOKEN_CHECK_SECONDS = 0.25
 
 
 def _get_receipt_key(recipient: str, fetch_id: str) -> str:
@@ -113,6 +115,21 @@ class Fetch:
         self._has_relayed = True
         self._has_relayed_all = chunk.is_last
         return chunk.data
+
+    def abort_if_unauthorized(self, check_token: Callable[[], Awaitable[None]]) -> None:
+        """Discard the buffered bytes too, once `check_token` raises `AuthenticationError`."""
+
+        async def watch_token() -> None:
+            while not self.is_closed:
+                try:
+                    await check_token()
+                except AuthenticationError:
+                    self.abort()
+                except UnavailableError:
+                    pass  # The check before the next chunk ends the download.
+                await asyncio.sleep(_TOKEN_CHECK_SECONDS)
+
+        self._resources.tasks.start(watch_token())
 
     def accept_receipt(self) -> None:
         """End the fetch, because the client has read everything or has closed the connection."""

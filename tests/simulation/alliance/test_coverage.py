@@ -8,10 +8,13 @@ import pytest
 
 from consentry.consent.messages import DeleteDerivedData
 from consentry.consent.open_permits import PERMIT_GROUP
+from consentry.ledger.interface import Record
 from consentry.model.consent import Scope
+from consentry.model.encoding import encode
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.membership import RosterChange
+from consentry.model.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.simulation.alliance.test_delegation import submit_draft
@@ -185,6 +188,36 @@ def test_revocation_stops_download_of_removed_members():
     run_simulation(run_scenario())
 
 
+def test_member_stops_a_download_under_the_permit_of_one_that_it_removes():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(escrows=(REQUESTER,)), 0)
+            fetch = await open_fetch(workload, analyst)
+            await remove_members(get_machine(workload, REQUESTER), OWNERS[0])
+            assert fetch.is_closed
+
+    run_simulation(run_scenario())
+    edit = Edit("consent.removals:Removals._stop_local_work", ", *held.approvers", ",")
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(run_scenario())
+
+
+def test_late_copy_of_a_removal_stops_nothing_of_a_member_that_was_added_again():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            owner = get_machine(workload, OWNERS[0])
+            await remove_members(owner, REQUESTER)
+            version = RosterVersion(2, tuple(workload.world.members))
+            record = Record(get_sequence_key(ROSTER_PREFIX, 2), encode(version), 0.0)
+            await owner.process.create_task(owner.ledger.append([record]))
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            fetch = await open_fetch(workload, analyst)
+            await owner.process.create_task(owner.services.removals.close_permits(1, [REQUESTER]))
+            assert not fetch.is_closed
+
+    run_simulation(run_scenario())
+
+
 def test_removal_of_silent_owner_and_escrow_ends_the_wait(monkeypatch):
     slow_computations(monkeypatch, 30)
 
@@ -308,5 +341,27 @@ def test_purpose_revocation_stored_as_written_stays_in_force():
             await officer.reinstate(Scope("purpose", "AML Review"), 0)
             await restart_machine(workload, owner)
             assert (await run_with_purpose(workload, "AML Review")).status.state == "ready"
+
+    run_simulation(run_scenario())
+
+
+def test_purpose_revocation_stored_as_written_keeps_its_generation():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            owner, officer = get_machine(workload, OWNERS[0]), workload.officers[OWNERS[0]]
+            scope = Scope("purpose", "Fraud")
+            analyst = await run_with_purpose(workload, "fraud")
+            delay_requests(workload, DeleteDerivedData)
+            with store_purposes_as_written():
+                await revoke_scope(owner, scope)
+                await officer.reinstate(scope, 0)
+                await revoke_scope(owner, scope)
+            await restart_machine(workload, owner)
+            await officer.reinstate(scope, 0)
+            call = owner.services.revocations.get_status(OFFICER, scope)
+            status = await owner.process.create_task(call)
+            assert (status.generation, status.state != "reinstated") == (1, True)
+            with pytest.raises(RefusedError, match="revoked"):
+                await open_fetch(workload, analyst)
 
     run_simulation(run_scenario())

@@ -85,6 +85,9 @@ class StubFetch:
         self.chunk_index = 0
         self.is_closed = False
 
+    def abort_if_unauthorized(self, check_token):
+        pass
+
     async def read_chunk(self):
         await self.member.before_chunk(self)
         self.chunk_index += 1

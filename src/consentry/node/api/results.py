@@ -1,6 +1,7 @@
 """Routes that deliver results."""
 
 import time
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -14,8 +15,10 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import User
+from consentry.node.api.authenticator import get_bearer_token
 from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import Call, Router
+from consentry.node.authentication import TOKEN_PREFIX
 from consentry.runs.delivery import Fetch
 
 router = Router()
@@ -60,11 +63,13 @@ async def fetch_result(
             FETCH_ID_HEADER: fetch_id,
         }
     )
+    fetch.abort_if_unauthorized(partial(_check_api_token, call))
     try:
         await response.prepare(call.request)
         while chunk:
             await response.write(chunk)  # Waits while the client's connection is backed up
             call.metrics.record_result_bytes(len(chunk))
+            await _check_api_token(call)
             chunk = await fetch.read_chunk()
         await response.write_eof()
         call.metrics.record_delivery(time.monotonic() - started_at)
@@ -76,6 +81,12 @@ async def fetch_result(
         if not isinstance(error, ConsentryError | ConnectionError):
             raise
     return response
+
+
+async def _check_api_token(call: Call) -> None:
+    """A provider's token cannot be revoked here, and may expire during a long download."""
+    if get_bearer_token(call.request).startswith(TOKEN_PREFIX):
+        await call.authenticator.authenticate(call.request)
 
 
 async def _open_fetch(
