@@ -37,7 +37,7 @@ def test_preview_shows_that_a_revoked_rule_would_end_an_approval():
             analyst = await workload.run_analysis(workload.create_draft(), 0)
             rule = {"name": "renamed", "when": "true", "action": "approve"}
             policy = parse_policy({"trusted_escrows": [ESCROW], "rules": [rule]})
-            call = owner.services.policy_previews.preview_policy(policy)
+            call = owner.services.policy_previews.preview_policy(OFFICER, policy)
             [ended] = (await owner.process.create_task(call)).ended.contracts
             assert ended.contract_id == analyst.status.contract_id
 

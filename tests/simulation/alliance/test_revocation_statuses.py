@@ -97,7 +97,7 @@ def test_preview_and_status_show_a_dropped_escrow(holds_result):
             analyst = await workload.run_analysis(workload.create_draft(escrows=escrows), 0)
             kept = [name for name in escrows if (name == analyst.status.escrow) != holds_result]
             terms = replace(INITIAL_POLICY, trusted_escrows=tuple(kept))
-            preview = owner.services.policy_previews.preview_policy(create_policy(terms))
+            preview = owner.services.policy_previews.preview_policy(OFFICER, create_policy(terms))
             assert (await owner.process.create_task(preview)).ended.count == holds_result
             await workload.officers[OWNER].apply_policy(terms)
             expected = RefusalReason.NO_TRUSTED_ESCROW if holds_result else None
