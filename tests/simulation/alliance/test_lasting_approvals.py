@@ -10,7 +10,7 @@ from consentry.model.contract import ReuseDraft
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, revoke_scope
-from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.users import OFFICER, Analyst
 from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.runner import run_simulation
 
