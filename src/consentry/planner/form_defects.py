@@ -7,9 +7,10 @@ from consentry.planner.analysis import analyze_request
 from consentry.planner.database import SqlError, evaluate_expression
 from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import UnsupportedError
-from consentry.planner.group_checks import list_size_filters, rewrite_grouping
+from consentry.planner.group_checks import has_generated_sql, list_size_filters, rewrite_grouping
+from consentry.planner.predicates import strip_casts
 from consentry.planner.relations import Scan
-from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form, check_total
+from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form, check_scalar
 from consentry.planner.total_expressions import can_overflow_sum, has_narrow_sum, list_constants
 
 
@@ -24,18 +25,32 @@ def find_form_defect(request: FormRequest) -> str | None:
         (query,) = analyze_request(request.request)
         # With every owner's tables, since the plan has the checks of a safe form only then.
         form = analyze_form(query.root, {*request.tables, *(guard.tables if guard else ())})
-        for expression in form.projections:  # A saved step or DuckDB may evaluate an unread one
-            check_total(form, expression, "a column of a CTE or subquery")
+        _check_projections(form, request)
         _check_constants(form, request)
         _check_interested_rows(form, request)
         _check_distinct_counts(form, request)
         if guard is not None:
-            rewrite_grouping(query.root, guard)  # Raises if the plan has to run as written
+            root = rewrite_grouping(query.root, guard)  # Raises if the plan has to run as written
+            if query.bound.checked_parameters and not has_generated_sql(root):
+                raise UnsafeFormError(
+                    "a parameter's value may change its types, and it uses a lambda, a row value "
+                    "or COLLATE"
+                )
         if list_size_filters(form) or (guard and guard.omits_small_groups):
             _check_overflow(form, request)
     except (UnsupportedError, InvalidContractError) as error:
         return str(error)
     return None
+
+
+def _check_projections(form: SafeForm, request: FormRequest) -> None:
+    """A saved step or DuckDB may evaluate an unread column, so it must be as safe as a key."""
+    role = "a column of a CTE or subquery"
+    for rows, expression in form.projections:
+        for column in check_scalar(form, rows, expression, role):
+            name = (column.scan.table.table, column.name.lower())
+            if name in request.aggregate_only_columns and strip_casts(expression).kind != "column":
+                raise UnsafeFormError(f"{role} tests {column}, which allows only the use aggregate")
 
 
 def _check_constants(form: SafeForm, request: FormRequest) -> None:

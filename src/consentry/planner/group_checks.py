@@ -91,14 +91,14 @@ def rewrite_grouping(root: Relation, guard: GroupGuard) -> Relation:
     if (calls := separate_sums(form, guard)) != form.calls:
         groups = Aggregate((form.rows.relation,), form.keys, calls)
         has_step = any(isinstance(relation, Saved) for relation in list_relations([root]))
-        if has_step or not _can_generate(replace_relations(root, {form.aggregate: groups})):
+        if has_step or not has_generated_sql(replace_relations(root, {form.aggregate: groups})):
             raise UnsupportedError(
                 "it sums floating-point or wide numbers with those of the requester or a "
                 "recipient, and also saves a step or uses a lambda, a row value or COLLATE"
             )
     if 0 < len(size_filters := list_size_filters(form)) < form.group_filter_count:
         groups = _drop_groups(groups, len(form.keys), combine_predicates("AND", size_filters))
-        if not _can_generate(replace_relations(root, {form.aggregate: groups})):
+        if not has_generated_sql(replace_relations(root, {form.aggregate: groups})):
             raise UnsupportedError(
                 "it filters groups by their size and by another term, and also uses a lambda, a "
                 "row value or COLLATE"
@@ -106,7 +106,7 @@ def rewrite_grouping(root: Relation, guard: GroupGuard) -> Relation:
     return root if groups is form.aggregate else replace_relations(root, {form.aggregate: groups})
 
 
-def _can_generate(root: Relation) -> bool:
+def has_generated_sql(root: Relation) -> bool:
     steps = (relation for relation in list_relations([root]) if isinstance(relation, Saved))
     return all(can_format_relation(item, len(item.types)) for item in (root, *steps))
 

@@ -308,6 +308,7 @@ def _create_draft(
     is_rewritten = (
         cause is not None
         or unmeasured is not query.root
+        or bool(checks)  # They are generated, and must describe what runs
         or has_many_cross_products(root)
         or has_failing_unused_column(query.bound.root)
     )

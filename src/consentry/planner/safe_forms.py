@@ -105,7 +105,8 @@ class SafeForm:
     having: tuple[Expression, ...] = ()  # Over `aggregate`
     group_filter_count: int = 0  # The terms of HAVING and of all later filters
     returned_indexes: set[int] = field(default_factory=set)  # The columns of `aggregate` in outputs
-    projections: list[Expression] = field(default_factory=list)  # Before the grouping, read or not
+    # The columns of CTEs and subqueries before the grouping, read or not, each with its input
+    projections: list[tuple[JoinedRows, Expression]] = field(default_factory=list)
     scans: list[Scan] = field(default_factory=list)  # Including those of IN subqueries
     equalities: list[tuple[ScanColumn, ScanColumn]] = field(default_factory=list)
     expressions: list[Expression] = field(default_factory=list)  # All that must not fail
@@ -148,7 +149,7 @@ def analyze_form(root: Relation, guarded_tables: Collection[TableKey]) -> SafeFo
     for call in form.calls:
         _check_call(call)
     for key in form.keys:
-        origins = _check_scalar(form, rows, key, "a GROUP BY key")
+        origins = check_scalar(form, rows, key, "a GROUP BY key")
         form.selectors.update(() if key.kind == "column" else origins)
     for argument in form.summed_arguments:
         (origin,) = rows.find_origins(argument)
@@ -185,7 +186,7 @@ def _visit_output(form: SafeForm, relation: Relation) -> tuple[Expression, ...]:
         form.group_filter_count += len(relation.predicates)
         for predicate in relation.predicates:
             term = transform_expression(substitute_columns(predicate, columns), _hide_window_call)
-            check_total(form, term, "HAVING", SUM_DIGIT_COUNT)
+            _check_total(form, term, "HAVING", SUM_DIGIT_COUNT)
         if relation.inputs[0] is form.aggregate:
             form.having = relation.predicates
     return columns
@@ -217,7 +218,7 @@ def _visit_rows(form: SafeForm, relation: Relation) -> JoinedRows:
     rows = _visit_rows(form, relation.inputs[0])
     if isinstance(relation, Project):
         outputs = tuple(substitute_columns(item, rows.outputs) for item in relation.expressions)
-        form.projections += outputs
+        form.projections += [(rows, item) for item in outputs]
         return replace(rows, outputs=outputs)
     if isinstance(relation, Filter):
         predicates = tuple(substitute_columns(item, rows.outputs) for item in relation.predicates)
@@ -259,14 +260,14 @@ def _check_predicates(form: SafeForm, rows: JoinedRows, predicates: Sequence[Exp
     for predicate in (term for item in predicates for term in split_terms(item)):
         origins = rows.find_origins(predicate)
         if len(origins) == 2 and is_comparison(predicate):
-            sides = [_check_scalar(form, rows, item, "a condition") for item in predicate.children]
+            sides = [check_scalar(form, rows, item, "a condition") for item in predicate.children]
             if all(origin.is_owner for origin in origins):
                 continue
             if predicate.name == "=" and all(sides) and origins[0].scan is not origins[1].scan:
                 form.equalities.append((origins[0], origins[1]))
                 form.selectors.update(origins)
                 continue
-        _check_scalar(form, rows, predicate, "a condition other than a join's equality")
+        check_scalar(form, rows, predicate, "a condition other than a join's equality")
         form.selects_owners |= any(origin.is_owner for origin in origins)
         is_range = is_comparison(predicate, _RANGE_COMPARISONS) or predicate.name == "IS NOT NULL"
         if not is_range or all(strip_casts(item).kind != "column" for item in predicate.children):
@@ -275,18 +276,18 @@ def _check_predicates(form: SafeForm, rows: JoinedRows, predicates: Sequence[Exp
             form.selectors.update(origins)  # Such as `x = x % 2`
 
 
-def _check_scalar(
+def check_scalar(
     form: SafeForm, rows: JoinedRows, expression: Expression, role: str
 ) -> list[ScanColumn]:
     """Require an expression that reads at most one column and cannot fail. Return that column."""
     origins = rows.find_origins(expression)
     if len(origins) > 1:
         raise UnsafeFormError(f"{role} combines the columns {origins[0]} and {origins[1]}")
-    check_total(form, expression, role)
+    _check_total(form, expression, role)
     return origins
 
 
-def check_total(form: SafeForm, expression: Expression, role: str, digit_count: int = 39) -> None:
+def _check_total(form: SafeForm, expression: Expression, role: str, digit_count: int = 39) -> None:
     if part := find_partial_operation(expression, digit_count):
         name = f"a cast to {part.type}" if part.kind == "cast" else part.name or "an expression"
         raise UnsafeFormError(f"{role} uses {name}, which is not listed as unable to fail")

@@ -1,7 +1,6 @@
 """Evaluates a contract under a member's policy. The result depends on nothing else."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Any
 
 from msgspec import Struct
@@ -153,6 +152,7 @@ def _match_entries(
     if limits.action == "reject":
         return limits
     matcher = _Matcher(contract, member)
+    ambiguity = None
     for entry in entries:
         try:
             if not matcher.matches_entry(entry):
@@ -169,8 +169,20 @@ def _match_entries(
             violations = find_guard_violations(contract, member, contract.get_tables(member))
             if violations:
                 return Evaluation("reject", violations[0], reason=RefusalReason.POLICY_VIOLATION)
-        return evaluation
-    message = f"no rule of {member} matches, so an officer must review the contract"
+        if evaluation.action == "reject" and not matcher.is_unknown:
+            return evaluation
+        if not matcher.ambiguous_names and ambiguity is None:
+            return evaluation
+        limits = replace(limits, conditions=limits.conditions.merge(evaluation.conditions))
+        if not matcher.ambiguous_names:
+            break
+        # Under the other reading a later entry decides, so that one binds an officer too.
+        ambiguity = (
+            f"whether rule {entry.name!r} of {member} matches depends on how the SQL converts "
+            f"{', '.join(matcher.ambiguous_names)}, so an officer must review the contract; pass "
+            "a date, timestamp, number or text in the form that the rule has"
+        )
+    message = ambiguity or f"no rule of {member} matches, so an officer must review the contract"
     return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
 
 
@@ -199,8 +211,11 @@ class _Matcher:
         self._variables: dict[str, Any] = {}
         self._function_hash = get_function_hash(contract)
         self.notes: list[str] = []  # Why entries that nearly matched did not
+        self.ambiguous_names: list[str] = []  # The latest entry matches only some readings of these
+        self.is_unknown = False  # It may match none, since it fails on the other reading
 
     def matches_entry(self, entry: Rule | Template) -> bool:
+        self.ambiguous_names, self.is_unknown = [], False
         if isinstance(entry, Rule):
             return self._matches_rule(entry)
         return self._matches_template(entry)
@@ -247,14 +262,13 @@ class _Matcher:
         written = respell_parameters(self._get_variable(_PARAMETERS), expression)
         is_match = evaluate_with(written)
         for reading in iter_readings(written, expression):
-            with suppress(EvaluationError):
+            try:
                 if evaluate_with(reading) == is_match:
                     continue
-            names = (f"${name}" for name in written if reading[name] is not written[name])
-            raise EvaluationError(
-                f"its outcome depends on how the SQL converts {', '.join(names)}; pass a date, "
-                "timestamp, number or text in the form that the rule has"
-            )
+            except EvaluationError:
+                self.is_unknown = not is_match
+            self.ambiguous_names = [f"${n}" for n in written if reading[n] is not written[n]]
+            return True
         return is_match
 
     def _get_variable(self, name: str) -> Any:

@@ -1,6 +1,6 @@
 """The other values that SQL may read for a parameter, depending on what it is compared with.
 
-A rule's outcome counts only if it is the same for each of them.
+A rule approves only if it matches each of them, and rejects if it matches any.
 """
 
 import datetime
@@ -18,25 +18,41 @@ _DATE_TEXT = re.compile(
 )
 _SPECIAL_DATE_TEXT = re.compile(r"-?(inf|infinity|epoch)", re.IGNORECASE)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
+_TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
 _BOOLEAN_TEXTS = {"true": ("true", "t", "yes", "y", "1"), "false": ("false", "f", "no", "n", "0")}
 
 
 def iter_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[str, Any]]:
     """Yield `parameters` with each one that `expression` names converted, then with all."""
-    literals = _index_literals(expression)
-    words = set(re.findall(r"\w+", expression))
-    converted = {
-        name: reading
-        for name, value in parameters.items()
-        if name in words and repr(reading := _convert_value(value, literals)) != repr(value)
-    }
+    terms, converted = _split_terms(expression), {}
+    for name, value in parameters.items():
+        reference = re.compile(rf"parameters\W+{re.escape(name)}\b")
+        if text := " ".join(filter(reference.search, terms)):
+            reading = _convert_value(value, _index_literals(text))
+            if repr(reading) != repr(value):
+                converted[name] = reading
     yield from (parameters | {name: value} for name, value in converted.items())
     if len(converted) > 1:
         yield parameters | converted
 
 
+def _split_terms(expression: str) -> list[str]:
+    """Split `expression` at each `&&` and `||` that is not inside a call, such as `exists`."""
+    terms = [""]
+    are_calls: list[bool] = []  # Per open parenthesis
+    for token in _TOKEN.findall(expression):
+        if token in ("&&", "||") and not any(are_calls):
+            terms.append("")
+        elif token.endswith("("):
+            are_calls.append(token != "(")
+        elif token == ")":
+            del are_calls[-1:]
+        terms[-1] += token
+    return terms
+
+
 def _index_literals(expression: str) -> dict[Decimal | str, Any]:
-    """Return the literals of `expression`, by the number or the Boolean text that they denote."""
+    """Return the literals of `expression`, by their `repr` and by what they may denote."""
     code = re.sub(STRING_LITERAL_PATTERN, "''", expression)
     numbers = [
         int(text) if text.lstrip("-").isdigit() else float(text)
@@ -49,7 +65,7 @@ def _index_literals(expression: str) -> dict[Decimal | str, Any]:
     }
     for word in re.findall(r"\b(?:true|false)\b", code):
         literals |= dict.fromkeys(_BOOLEAN_TEXTS[word], word == "true")
-    return literals
+    return literals | {repr(text): text for text in list_string_literals(expression)}
 
 
 def _convert_value(value: Any, literals: dict[Decimal | str, Any]) -> Any:
@@ -60,6 +76,8 @@ def _convert_value(value: Any, literals: dict[Decimal | str, Any]) -> Any:
         return None
     if match := _DATE_TEXT.fullmatch(text):
         return _convert_time(match)
+    if isinstance(value, str) and repr(value) in literals:
+        return value
     number = _parse_number(text)
     return literals[number] if number in literals else literals.get(text.lower(), value)
 

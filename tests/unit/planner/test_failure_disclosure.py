@@ -23,11 +23,13 @@ FAILING = "CAST(CASE WHEN id = 7 AND balance >= $x THEN 'x' ELSE '1' END AS INTE
 SIZE_FILTER = "count(DISTINCT a.id) >= 10"
 
 
-@pytest.mark.parametrize("column", [FAILING, "CASE WHEN balance > 5 THEN 2147483647 + $x END"])
+@pytest.mark.parametrize(
+    "column", [FAILING, "id > balance", "CASE WHEN balance > 5 THEN 2147483647 + $x END"]
+)
 def test_unread_column_that_can_fail_is_not_a_safe_form(banks, column):
     sql = "WITH t AS (SELECT {}, balance FROM bank_02.accounts) SELECT sum(balance) FROM t"
     assert "CTE" in find_defect(banks, sql.format(column))
-    assert find_defect(banks, sql.format("upper(name), id > balance")) is None
+    assert find_defect(banks, sql.format("upper(name), id > 5")) is None
 
 
 @pytest.mark.parametrize(
@@ -67,6 +69,22 @@ def test_having_never_reads_the_aggregates_of_a_dropped_group(omits, bound):
     sql += f" AND {SIZE_FILTER}" * (not omits)
     assert find_defect(loaded, sql, omits=omits) is None
     assert run_query(loaded, sql, omits=omits) == []
+
+
+def test_unread_column_tests_no_column_that_allows_only_aggregate(banks):
+    sql = "WITH t AS (SELECT balance > 5, id FROM bank_02.accounts) SELECT count(*) FROM t"
+    request = create_request(banks, sql)
+    secrets = (("accounts", "balance"),)
+    form_request = FormRequest(request, (), request.group_guard.tables, (), (), secrets)
+    assert "allows only" in find_form_defect(form_request)
+
+
+def test_checked_query_runs_with_the_types_that_were_checked(banks):
+    unit = "CASE WHEN $since > '' THEN 'year' END"
+    test = f"cast_to_type(length($since) / 9, date_part({unit}, DATE '2020-01-01'))::DOUBLE = 1"
+    sql = f"SELECT {{}} FROM bank_02.accounts GROUP BY CASE WHEN {test} THEN id END"
+    assert run_query(banks, sql.format("count(*)")) in ("small", [(42,)])
+    assert find_defect(banks, sql.format("list_transform([count(*)], lambda n: n)")) is not None
 
 
 def test_size_filter_beside_another_term_needs_generated_sql(banks):

@@ -76,3 +76,27 @@ def test_rule_holds_for_each_value_that_the_sql_may_read(test, approved_values, 
         for value in values:
             evaluation = evaluate_policy(create_contract(values={"value": value}), rules=rules)
             assert evaluation.action == expected_action, value
+
+
+@pytest.mark.parametrize(
+    ("test", "value"),
+    [
+        ('== "NO" && contract.reuse == false', "NO"),
+        ('<= 30 && (contract.reuse == false || contract.legal_basis != "0")', 0),
+        ('in ["1", "01"]', "1"),
+    ],
+)
+def test_literal_of_another_term_is_no_reading(test, value):
+    rules = [RULE | {"when": f"contract.parameters.value {test}"}]
+    assert (
+        evaluate_policy(create_contract(values={"value": value}), rules=rules).action == "approve"
+    )
+
+
+@pytest.mark.parametrize("test", [".exists(id, id == 41 || id == 42)", '== ["42"]', "!= [42]"])
+@pytest.mark.parametrize("first_action", ["approve", "review", "reject"])
+def test_reject_rule_binds_under_any_reading(test, first_action):
+    rule = {"name": "first", "when": f"contract.parameters.ids {test}", "action": first_action}
+    last = RULE | {"action": "approve" if first_action == "reject" else "reject"}
+    evaluation = evaluate_policy(create_contract(values={"ids": ["42"]}), rules=[rule, last])
+    assert evaluation.action == (first_action if '"42"' in test else "reject")
