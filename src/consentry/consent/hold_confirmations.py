@@ -9,7 +9,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.witnesses import Witnesses
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
-from consentry.model.encoding import decode
+from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError
 from consentry.model.holds import EndHoldRequest, HoldStatus
 from consentry.model.identity import User
@@ -32,6 +32,7 @@ class HoldConfirmations:
         self._policies = policies
         self._older_attempts = older_attempts
         self._witnesses = witnesses
+        policies.on_replacement = self._settle_end
 
     @property
     def is_held_locally(self) -> bool:
@@ -92,9 +93,29 @@ class HoldConfirmations:
         officers = sorted(decode(record.value, EventRecord).user for record in records)
         if len(officers) >= status.required_officers:
             end = create_event(get_hold_end_key(epoch), "hold_ended", officers=officers)
-            await ledger.append(await ledger.decide([end]))
+            if not await self._decide_end(epoch, version, end):
+                raise _create_outdated_error(version)
             await self._witnesses.publish()
         return await self.get_status()
+
+    async def _settle_end(self, policy_version: int) -> None:
+        """Complete or bar the end of the hold under `policy_version`, which has been replaced."""
+        resources = self._resources
+        await resources.hold.refresh()
+        if (epoch := resources.hold.epoch) and not await resources.find_record(
+            get_hold_end_key(epoch)
+        ):
+            await self._decide_end(epoch, policy_version, None)
+
+    async def _decide_end(self, epoch: int, policy_version: int, end: Record | None) -> bool:
+        """Return whether an `end` was proposed before None, which stands for a newer policy."""
+        ledger = self._resources.ledger
+        proposal = self._resources.create_record(f"hold_end/{epoch}/{policy_version}", end)
+        (chosen,) = await ledger.decide([proposal])
+        if chosen.value == encode(None):
+            return False
+        await ledger.append(await ledger.decide([decode(chosen.value, Record)]))
+        return True
 
     async def _check_status(self, request: EndHoldRequest) -> HoldStatus:
         """Return the status, unless `request` names another hold or an outdated policy."""
@@ -102,8 +123,11 @@ class HoldConfirmations:
         if status.hold_id != request.hold_id:
             raise ConflictError(f"hold_id={request.hold_id} is not the member's latest hold")
         if status.is_held and status.policy_version != request.policy_version:
-            raise ConflictError(
-                f"policy_version={request.policy_version} is not the current policy; review it "
-                "and confirm again"
-            )
+            raise _create_outdated_error(request.policy_version)
         return status
+
+
+def _create_outdated_error(policy_version: int) -> ConflictError:
+    return ConflictError(
+        f"{policy_version=} is not the current policy; review it and confirm again"
+    )

@@ -1,5 +1,6 @@
 """The version sequence of the member's policy."""
 
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 from msgspec import Struct, ValidationError, convert, to_builtins
@@ -76,6 +77,8 @@ class Policies:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._known = PolicyVersion(0, Policy(), "")
+        # Receives the number of a replaced version, before its successor is acknowledged.
+        self.on_replacement: Callable[[int], Awaitable[None]] | None = None
         add_audit_listener(resources.ledger, _PROPOSAL_PREFIX, _create_proposal_events)
 
     def get_known_policy(self, record: Record | None = None) -> PolicyVersion:
@@ -128,7 +131,10 @@ class Policies:
         record = await outcome.commit_record(resources.ledger, create_successor)
         if record.topic != _PROPOSAL_TOPIC:
             await resources.ledger.append([record])
-            return _decode_record(record, PolicyVersion)
+            applied = _decode_record(record, PolicyVersion)
+            if self.on_replacement is not None:
+                await self.on_replacement(applied.version - 1)
+            return applied
         await resources.ledger.append([record, *_create_proposal_events(record)])
         proposal = _decode_record(record, PolicyProposal)
         raise PolicyPendingError(

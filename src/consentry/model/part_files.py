@@ -3,7 +3,7 @@
 from blake3 import blake3
 from msgspec import Struct
 
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import InvalidRequestError, UnavailableError
 
 BLOCK_BYTES = 256 << 10
 BLOCK_CHECKSUM_BYTES = 16
@@ -13,6 +13,12 @@ class CorruptPartError(UnavailableError):
     """A block of a local part is unreadable, or differs from its checksum."""
 
     code = "corrupt_part"
+
+
+class PartTooWideError(InvalidRequestError):
+    """A worker cannot write these rows within its memory limit, even in small row groups."""
+
+    code = "part_too_wide"
 
 
 class PartFile(Struct, frozen=True, array_like=True):

@@ -3,13 +3,16 @@
 import duckdb
 
 from consentry.model.sql import quote_identifier
-from consentry.model.tables import PART_FORMAT_SQL
+from consentry.model.tables import PART_FORMAT_SQL, ROW_GROUP_SIZE
 
 
-def choose_part_options(cursor: duckdb.DuckDBPyConnection, sql: str) -> str:
+def choose_part_options(
+    cursor: duckdb.DuckDBPyConnection, sql: str, row_group_size: int = ROW_GROUP_SIZE
+) -> str:
     """Return the options of COPY for the rows of the query `sql`, which this may evaluate."""
+    options = f"{PART_FORMAT_SQL}, ROW_GROUP_SIZE {row_group_size}"
     # In a dictionary, DuckDB 2.0.1 gives every NaN the sign of the first.
-    return PART_FORMAT_SQL + (", DICTIONARY_SIZE_LIMIT 0" if _has_negative_nan(cursor, sql) else "")
+    return options + (", DICTIONARY_SIZE_LIMIT 0" if _has_negative_nan(cursor, sql) else "")
 
 
 def _has_negative_nan(cursor: duckdb.DuckDBPyConnection, sql: str) -> bool:

@@ -42,6 +42,7 @@ id, if any, as their subject.
 | `void/<n>`                               | Voids each earlier approval                  |
 | `hold/<epoch>/<nonce>`                   | `HoldRecord`; `event/hold_ended.<epoch>`     |
 | `older_attempts_closed/<epoch>/<member>` | Empty: all nodes of that member confirmed    |
+| `hold_end/<epoch>/<policy version>`      | The end of the hold; empty if it came late   |
 | `peer_hold/<member>/<digest>`            | That member's verify key and `HoldId`        |
 | `witness/<time>/<nonce>`                 | Empty: what a `Witness` names                |
 | `peer_witness/<signer>/<epoch>/<time>`   | `Signed` `Witness`, by member name and key   |

@@ -19,6 +19,7 @@ from consentry.model.records import (
     get_sequence_key,
 )
 from consentry.runtime.cache import LruCache
+from consentry.tables.change_lock import ChangeLock
 from consentry.tables.records import (
     CATALOG_PREFIX,
     CATALOG_TOPIC,
@@ -42,7 +43,7 @@ class VersionedCatalog:
         self._last_key = ""
         self._last_version = CatalogVersion()
         self._snapshots: LruCache[str, Snapshot] = LruCache(_SNAPSHOT_CACHE_SIZE)
-        self._lock = asyncio.Lock()  # Changes at one node take turns instead of competing
+        self._lock = ChangeLock()
         add_audit_listener(ledger, CATALOG_PREFIX, _create_events)
 
     async def read_current(self) -> CatalogVersion:
@@ -98,6 +99,7 @@ class VersionedCatalog:
         outcome: RequestOutcome = UNRECORDED,
         check_repetition: Callable[[dict[str, Any]], Awaitable[None]] | None = None,
         other_ids: Sequence[str] = (),
+        expected_snapshot_id: str | None = None,
     ) -> dict[str, Any]:
         """Commit `create_successor(current)` as the next version, and return its event's details.
 
@@ -138,7 +140,7 @@ class VersionedCatalog:
                     if (await self.read_current()).number == current.number:
                         raise
 
-        async with self._lock:
+        async with self._lock.acquire(expected_snapshot_id):
             record = await outcome.commit_record(self._ledger, check_change)
             version = await self._publish(record)
         return (version.event is None and await find_details()) or _get_details(version)

@@ -1,6 +1,7 @@
 """Reads and merges table parts. This module runs in engine workers, never in the node process."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -12,11 +13,11 @@ from consentry.engine.linux import create_memory_file
 from consentry.engine.part_file_system import format_relation, mount_parts
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.parquet_checks import check_page_checksums, find_inexact_columns
-from consentry.model.part_files import PartFile
+from consentry.model.part_files import PartFile, PartTooWideError
 from consentry.model.part_options import choose_part_options
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
-from consentry.model.tables import check_column_names
+from consentry.model.tables import ROW_GROUP_SIZE, check_column_names
 
 _READ_PART = "read_parquet($paths, hive_partitioning = false)"
 
@@ -62,17 +63,27 @@ def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output
 
 def write_part(cursor: Cursor, sql: str, output_path: str) -> str:
     """Write the rows of `sql`, and return the file's checksum from before it reached the disk."""
-    with create_memory_file("part") as file:
-        cursor.execute(
-            f"COPY ({sql}) TO $path ({choose_part_options(cursor, sql)}, USE_TMP_FILE false)",
-            {"path": f"/proc/self/fd/{file.fileno()}"},
-        ).fetchall()
-        data = file.readall()
+    data = _encode_part(cursor, sql)
     try:
         Path(output_path).write_bytes(data)
     except OSError as error:
         raise UnavailableError(f"cannot write a table part: {error.strerror}") from None
     return blake3(data).hexdigest()
+
+
+def _encode_part(cursor: Cursor, sql: str) -> bytes:
+    """DuckDB buffers a whole row group, so wide rows need smaller ones."""
+    for row_group_size in (ROW_GROUP_SIZE, ROW_GROUP_SIZE // 8, ROW_GROUP_SIZE // 64):
+        with suppress(duckdb.OutOfMemoryException), create_memory_file("part") as file:
+            options = choose_part_options(cursor, sql, row_group_size)
+            cursor.execute(
+                f"COPY ({sql}) TO $path ({options}, USE_TMP_FILE false)",
+                {"path": f"/proc/self/fd/{file.fileno()}"},
+            ).fetchall()
+            return file.readall()
+    raise PartTooWideError(
+        "the rows of a table part are too wide to be written again; replace the table instead"
+    )
 
 
 def contains_rows(

@@ -3,18 +3,21 @@
 from collections.abc import Sequence
 from typing import Any
 
-from consentry.model.encoding import compute_digest
+from consentry.ledger.interface import Ledger
+from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConflictError
+from consentry.model.records import EventRecord
 from consentry.model.tables import LoadRequest, unite_columns
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
-from consentry.tables.records import Snapshot, Upload
+from consentry.tables.records import EVENT_PREFIX, Snapshot, Upload
 
 _TASK_MODULE = "consentry.tables.parquet_tasks"
 
 
 class RepeatedLoads:
-    def __init__(self, catalog: VersionedCatalog, parts: PartStore) -> None:
+    def __init__(self, ledger: Ledger, catalog: VersionedCatalog, parts: PartStore) -> None:
+        self._ledger = ledger
         self._catalog = catalog
         self._parts = parts
         self._legacy_loaders: set[tuple[str, str]] | None = None  # (table, user)
@@ -22,7 +25,7 @@ class RepeatedLoads:
     async def list_change_ids(self, name: str, request: LoadRequest) -> list[str]:
         """Return the load's change id, and then those that releases up to 0.4.0 may have given it.
 
-        The latter include the name of the user, and their events lack `idempotency_key`.
+        The latter include the user instead of the table, and their events lack `idempotency_key`.
         """
         if self._legacy_loaders is None:
             loaders = set()
@@ -34,8 +37,14 @@ class RepeatedLoads:
             self._legacy_loaders = loaders
         key = request.idempotency_key or (name, request.mode, request.part_ids)
         users = sorted(user for table, user in self._legacy_loaders if table == name)
-        identities = [("load", name, key), *(("table_load", user, key) for user in users)]
-        return list(map(compute_digest, identities))
+        events = await self._ledger.read(
+            [EVENT_PREFIX + compute_digest(("table_load", user, key)) for user in users]
+        )
+        return [compute_digest(("load", name, key))] + [
+            event_key.removeprefix(EVENT_PREFIX)
+            for event_key in sorted(events, key=lambda item: -events[item].time)
+            if decode(events[event_key].value, EventRecord).details["table"] == name
+        ]
 
     async def check_repetition(
         self, details: dict[str, Any], uploads: Sequence[Upload], recorded: dict[str, Any]

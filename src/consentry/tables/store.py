@@ -1,7 +1,7 @@
 """A member's tables: atomic loads, and reads of immutable snapshots."""
 
 from collections.abc import AsyncIterable, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from consentry.model.errors import (
     RefusedError,
 )
 from consentry.model.identity import User
-from consentry.model.part_files import PartFile
+from consentry.model.part_files import PartFile, PartTooWideError
 from consentry.model.plan import Column
 from consentry.model.records import EventRecord
 from consentry.model.storage import TableInfo
@@ -55,7 +55,7 @@ class TableStore:
         self._blobs = blobs
         self._catalog = VersionedCatalog(environment, ledger)
         self._parts = PartStore(environment, ledger, blobs, engine, self._catalog)
-        self._repeated_loads = RepeatedLoads(self._catalog, self._parts)
+        self._repeated_loads = RepeatedLoads(ledger, self._catalog, self._parts)
         self.upkeep = TableUpkeep(environment, self._catalog, self._parts, engine)
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
         self._tasks = TaskSet()
@@ -138,7 +138,12 @@ class TableStore:
         change_id, *other_ids = await self._repeated_loads.list_change_ids(name, request)
         check_repetition = partial(self._repeated_loads.check_repetition, details, uploads)
         recorded = await self._catalog.commit_change(
-            change_id, create_successor, outcome, check_repetition, other_ids
+            change_id,
+            create_successor,
+            outcome,
+            check_repetition,
+            other_ids,
+            request.expected_snapshot_id,
         )
         return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
 
@@ -169,7 +174,9 @@ class TableStore:
             return replace(add_barrier(current, name), snapshot_ids=snapshot_ids, event=event)
 
         change_id = compute_digest(("table_drop", name, snapshot_id))
-        await self._catalog.commit_change(change_id, create_successor, outcome)
+        await self._catalog.commit_change(
+            change_id, create_successor, outcome, expected_snapshot_id=expected_id
+        )
 
     async def apply_retention(self) -> None:
         await delete_expired_parts(self._environment, self._catalog, self._parts)
@@ -194,10 +201,11 @@ class TableStore:
         load = LoadSpan(snapshot_id, sum(part.row_count for part in parts))
         parts = [*base.parts, *parts] if base else parts
         if (start_index := find_merge_start(parts)) is not None:
-            merged = await self._parts.merge(parts[start_index:], columns, current.number)
-            # DuckDB writes a few types differently from how it reads them. Such parts stay apart.
-            if _get_types(merged.columns) == _get_types(columns):
-                parts[start_index:] = [merged.part]
+            with suppress(PartTooWideError):  # A merge is optional.
+                merged = await self._parts.merge(parts[start_index:], columns, current.number)
+                # DuckDB writes a few types differently from how it reads them. These stay apart.
+                if _get_types(merged.columns) == _get_types(columns):
+                    parts[start_index:] = [merged.part]
         table = TableInfo(
             name,
             columns,

@@ -276,7 +276,9 @@ class TableUpkeep:
                 event=EventRecord(kind, user.name, details),
             )
 
-        recorded = await self._catalog.commit_change(change_id, create_successor, outcome)
+        recorded = await self._catalog.commit_change(
+            change_id, create_successor, outcome, expected_snapshot_id=expected_snapshot_id
+        )
         if not request_details.items() <= recorded.items():
             raise ConflictError(f"request_id was used for another change of {recorded['table']!r}")
         snapshot_ids = (recorded["previous_snapshot_id"], recorded["snapshot_id"])

@@ -98,8 +98,8 @@ def test_proposal_approval_result_and_revocation(alliance, open_console, save_sc
     auditor.get_by_label("Kind").select_option("release")
     auditor.get_by_role("textbox", name="Table").fill("accounts")
     click(auditor, "Search")
-    expect(auditor.locator("tbody tr")).to_have_count(1)
-    expect(auditor.locator("tbody tr")).to_contain_text("bank_04")
+    expect(auditor.locator("tbody tr")).to_have_count(2)  # The keys for the key check, and the rows
+    expect(auditor.locator("tbody tr")).to_contain_text(["bank_04", "bank_04"])
     assert run.contract_id in download_file(auditor, "Download signed export").read_text()
 
 

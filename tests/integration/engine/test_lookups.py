@@ -8,7 +8,7 @@ from consentry.engine import database, part_file_system
 from consentry.engine.scan_tasks import list_scan_tasks
 from consentry.engine.worker.estimates import estimate_scan
 from consentry.model.part_files import CorruptPartError
-from consentry.model.tables import PART_FORMAT_SQL
+from consentry.model.tables import PART_FORMAT_SQL, ROW_GROUP_SIZE
 from tests.integration.engine.harness import create_part_scan, read_scan
 
 LOOKUP = "payer = 5 OR payee IN (7, 900001, 600000)"
@@ -20,7 +20,7 @@ def write_parts(directory, row_count, extra_column="1 AS extra"):
         duckdb.execute(
             f"COPY (SELECT range AS payer, 1000000 - range AS payee, md5(range::VARCHAR) AS memo, "
             f"{extra_column} FROM range({index * row_count}, {(index + 1) * row_count})) "
-            f"TO '{path}' ({PART_FORMAT_SQL})"
+            f"TO '{path}' ({PART_FORMAT_SQL}, ROW_GROUP_SIZE {ROW_GROUP_SIZE})"
         )
     return paths
 

@@ -94,7 +94,30 @@ async def delay_copy_of_refused_hold_end():
         await end_hold(world, OWNER)
 
 
+async def delay_accepted_hold_end():
+    async with start_workload(0, [OWNER]) as workload:
+        world = workload.world
+        snapshot = take_snapshot(world, OWNER)
+        first, *_ = snapshot
+        await first.process.create_task(first.services.witnesses.publish())
+        roll_back(snapshot)
+        status = await get_hold(world, OWNER)
+        await asyncio.sleep(1)
+        request = EndHoldRequest(status.hold_id, status.policy_version)
+        outcome = RecordedOutcome(first.environment, first.ledger, "id", lambda: asyncio.sleep(20))
+        end = first.process.create_task(first.services.hold.end_hold(OFFICER, request, outcome))
+        await asyncio.sleep(5)
+        await workload.officers[OWNER].apply_policy(STRICT_POLICY)
+        assert isinstance(await get_error(end), ConflictError)
+        await end_hold(world, OWNER)
+
+
 MUTATIONS = {
+    delay_accepted_hold_end: Edit(
+        "consent.hold_confirmations:HoldConfirmations._settle_end",
+        "await self._decide_end(epoch, policy_version, None)",
+        "pass",
+    ),
     delay_accepted_reinstatement: Edit(
         "consent.revocations:Revocations._start_request",
         "target = ScopeGeneration(scope, target.generation + 1)",
@@ -120,7 +143,10 @@ def test_late_copy_has_no_effect(scenario):
 
 @pytest.mark.parametrize("scenario", MUTATIONS)
 def test_removed_rule_is_detected(scenario):
-    with apply_mutation([MUTATIONS[scenario]]), pytest.raises(AssertionError):
+    edits = [MUTATIONS[scenario]]
+    if scenario is delay_copy_of_refused_hold_end:  # Either rule alone keeps that hold.
+        edits.append(MUTATIONS[delay_accepted_hold_end])
+    with apply_mutation(edits), pytest.raises(AssertionError):
         run_simulation(scenario())
 
 

@@ -1,6 +1,7 @@
 """Copies and repetitions of table changes, and the audit records of interrupted changes."""
 
 import asyncio
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -11,10 +12,11 @@ from consentry.ledger.requests import RecordedOutcome
 from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import AuthenticationError, ConflictError, StaleRequestError
 from consentry.model.identity import User
+from consentry.model.part_files import PartTooWideError
 from consentry.model.records import AUDIT_TOPIC, EventRecord, RosterVersion
 from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
 from consentry.node.roster_store import RosterStore
-from consentry.tables import store
+from consentry.tables import parquet_tasks, store
 from consentry.tables.records import Snapshot
 from tests.simulation.alliance.clients import create_outcome
 from tests.simulation.tables.cluster import ADMIN
@@ -128,7 +130,7 @@ def test_copy_of_a_purge_succeeds_although_the_other_copy_deleted_its_input(simu
 def test_key_is_shared_by_admins_and_independent_of_the_encoding(simulate, is_legacy):
     async def run_scenario(machines):
         catalog = machines[0].tables._catalog
-        commit_change = catalog.commit_change
+        commit_change, legacy_key = catalog.commit_change, "key"
 
         async def commit_legacy_change(change_id, create_successor, *arguments):
             async def create_legacy_successor(current):
@@ -136,7 +138,7 @@ def test_key_is_shared_by_admins_and_independent_of_the_encoding(simulate, is_le
                 del successor.event.details["idempotency_key"]
                 return successor
 
-            legacy_id = compute_digest(("table_load", ADMIN.name, "key"))
+            legacy_id = compute_digest(("table_load", ADMIN.name, legacy_key))
             return await commit_change(legacy_id, create_legacy_successor)
 
         async def repeat_load(rows):
@@ -147,6 +149,13 @@ def test_key_is_shared_by_admins_and_independent_of_the_encoding(simulate, is_le
             catalog.commit_change = commit_legacy_change
         rows = {"id": [1, 1, 2], "note": pa.nulls(3)}
         first = await machines[0].load(rows, idempotency_key="key")
+        if is_legacy:
+            legacy_key = "other_key"
+            await machines[0].load({"id": [0]}, name="accounts")
+        request = LoadRequest((await machines[1].upload({"id": [1]}),), "append", "key")
+        assert (
+            await machines[1].tables.load_table(SECOND_ADMIN, "accounts", request)
+        ).row_count == 1 + is_legacy
         await machines[2].load({"id": [2, 3], "note": [None, "NULL"]})
         assert await repeat_load(rows) == first
         assert await repeat_load({"note": pa.nulls(3, pa.string()), "id": [1, 1, 2]}) == first
@@ -269,3 +278,32 @@ def test_undo_takes_back_the_type_that_its_load_gave_a_column(simulate, value):
         assert await machine.read_values(column="note") == [None, None, value]
 
     simulate(run_scenario, node_count=1)
+
+
+def test_next_request_of_a_stale_deletion_precedes_the_waiting_appends(simulate):
+    async def run_scenario(machines):
+        [machine] = machines
+        base_id = (await machine.load({"id": [1]})).snapshot_id
+        await machine.load({"id": [1]})
+        with pytest.raises(StaleRequestError) as error_info:
+            await delete_rows(machine, "id = 1", expected_snapshot_id=base_id)
+        append = asyncio.ensure_future(machine.load({"id": [1]}))
+        await asyncio.sleep(1)
+        change = await delete_rows(
+            machine, "id = 1", expected_snapshot_id=error_info.value.snapshot_id
+        )
+        assert (change.removed_row_count, (await append).row_count) == (2, 1)
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_append_succeeds_although_its_parts_are_too_wide_to_merge(simulate, monkeypatch):
+    monkeypatch.setattr(parquet_tasks, "merge_parts", mock.Mock(side_effect=PartTooWideError()))
+
+    async def run_scenario(machines):
+        for index in range(10):
+            await machines[0].load({"id": [index]})
+        assert await machines[0].read_values() == list(range(10))
+
+    simulate(run_scenario, node_count=1)
+    parquet_tasks.merge_parts.assert_called()

@@ -128,7 +128,8 @@ class RouteDispatcher:
             request_key or context.environment.create_id(),
             user.name,
             route.handler.__name__,
-            _select_identifying_arguments(arguments, content),
+            # Unlike MessagePack, JSON has integers of any size.
+            msgspec.json.encode(_select_identifying_arguments(arguments, content), order="sorted"),
         )
         outcome = RecordedOutcome(context.environment, context.ledger, identity, authenticate)
         call = Call(context, user, request, self._authenticator, self._metrics, request_id, outcome)

@@ -2,8 +2,10 @@
 
 from consentry.model.api import Name, Page, ReinstateRequest, RevokeRequest
 from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope, ScopeKind
+from consentry.model.errors import ConflictError
 from consentry.model.views import Holding, RevocationPreview, RevocationStatus
 from consentry.node.api.contract_ids import resolve_contract_id
+from consentry.node.api.legacy_requests import find_revoked_generation
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 
 router = Router()
@@ -17,9 +19,17 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
     `revocation_pending`; the revocation continues, and the same request waits again. A scope that
     matches no contract, rule or template fails with `not_found`, unless `in_advance` is true.
     """
+    scope = await _create_scope(call, body.kind, body.name)
+    if find_revoked_generation(call.context.ledger, scope, body.idempotency_key):
+        status = await call.context.services.revocations.get_status(call.user, scope)
+        if status.state == "reinstated":
+            raise ConflictError(
+                f"{scope} was revoked under this idempotency_key, and then reinstated by "
+                f"{status.user}; use a new key to revoke it again"
+            )
     status = await call.context.services.revocations.revoke(
         call.user,
-        await _create_scope(call, body.kind, body.name),
+        scope,
         body.reason,
         body.wait_seconds,
         body.idempotency_key or call.request_id,
