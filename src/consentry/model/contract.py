@@ -22,7 +22,7 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     post: tuple[str, ...] = ()  # SQL over the relation `result`
     strict_groups: bool = False  # A rule's approval adds this to `min_group_size`
     # Under a `GroupGuard`, a `min_group_size` that no owner's policy sets. It also covers the
-    # tables that the guard does not list. Only a node sets it.
+    # subjects of the tables that the guard does not list. Only a node sets it.
     min_result_group_size: int = 1
 
     @property
@@ -44,8 +44,9 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
 
     def cover_all_tables(self, computation: PlanRequest) -> "Conditions":
         """Return these conditions with a `min_group_size` that no `GroupGuard` narrows."""
-        guard, tables = computation.group_guard, computation.tables
-        if guard is None or all((item.owner, item.table) in guard.tables for item in tables):
+        guard = computation.group_guard
+        tables = ((item.owner, item.table) for item in computation.tables if item.subject)
+        if guard is None or all(key in guard.tables for key in tables):
             return self
         return self.merge(Conditions(min_result_group_size=self.min_group_size or 1))
 

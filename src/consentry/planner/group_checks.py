@@ -219,10 +219,16 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
             row_id = rows.find_column(scan, ROW_ID_COLUMN.name)
             template = "count({}) OVER (PARTITION BY {})"
             repetitions.append(create_generated(SIZE_TYPE, template, row_id, row_id))
-    if not all(map(form.is_guarded, rows.scans)):
-        threshold = _RESULT_THRESHOLD if arguments else _THRESHOLD
-        template = f"CASE WHEN {{}} < {threshold} AND {threshold} > 1 THEN 0 END"
-        sizes.append(create_generated(SIZE_TYPE, template, _measure_result(form)))
+    if not arguments:
+        sizes.append(_measure_result(form))
+    for scan in rows.scans:
+        if scan.table.subject and not form.is_guarded(scan):
+            template = (
+                f"CASE WHEN {{}} < {_RESULT_THRESHOLD} AND {_RESULT_THRESHOLD} > 1 THEN 0 END"
+            )
+            sizes.append(
+                create_generated(SIZE_TYPE, template, _count_scan(form, guard, scan, None))
+            )
     source = Window((rows.relation,), tuple(repetitions)) if repetitions else rows.relation
     repetition_counts = source.columns[len(rows.relation.types) :] or (_ZERO,)
     measures = (

@@ -90,11 +90,11 @@ class SizeRules:
 
     def is_limited(self, source: Source) -> bool:
         keys = ((table.owner, table.table) for table in source.tables)
-        return source.is_table_row and any(key in self.limited_tables for key in keys)
+        return any(key in self.limited_tables for key in keys)
 
     def is_protected(self, source: Source) -> bool:
         """Return whether `source` is a row of a table with a subject or a limit."""
-        return self.is_limited(source) or (source.is_table_row and source.has_subject)
+        return source.is_table_row and (source.has_subject or self.is_limited(source))
 
 
 _DEFAULT_RULES = SizeRules()
@@ -123,11 +123,16 @@ def measure_groups(
         result = _measure_relation(relation, inputs, rules)
         if result is None or len(result.sources) > SOURCE_COUNT_MAX:
             result = _skip_relation(relation, inputs)
+        if isinstance(relation, Join) and not relation.outputs_right:
+            inputs = inputs[:1]
         if not isinstance(relation, Aggregate) and any(item.has_single_rows for item in inputs):
             result = replace(result, has_single_rows=True)
         results[relation] = result
     result = results[root]
     sizes = [result.sources[i].size for i in sorted(result.find_sources(*result.visible_columns))]
+    if sizes:  # The constants that match a small group show it, even if none of its columns does
+        sizes += (s.size for s in result.sources if s.size and s.has_subject and s.defines_rows)
+    sizes = list(dict.fromkeys(sizes))
     known_sizes = [size for size in sizes if size is not None]
     is_provable = sizes and len(known_sizes) == len(sizes) and not result.has_single_rows
     return result.relation, _combine_sizes("least", known_sizes) if is_provable else None
@@ -267,7 +272,7 @@ def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> M
                 if size := sources[index].size:
                     indexes.add(len(sources))
                     minimum = outputs.append(_find_partition_minimum(size, partition))
-                    sources.append(replace(sources[index], size=minimum))
+                    sources.append(replace(sources[index], size=minimum, defines_rows=False))
             if collection := _find_collection(call, child):
                 indexes.add(len(sources))
                 sources.append(collection)
@@ -291,10 +296,11 @@ def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules)
     sources = [s.map_expressions(lambda item: shift_columns(item, offset)) for s in right.sources]
     feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
     result = _project(joined, visible, left.sources + sources, left.feeds + feeds)
-    has_left_rows = left.has_table_rows
-    if join.kind == "SINGLE" or join.is_correlated:  # A lookup table may name the groups
-        has_left_rows = any(map(rules.is_protected, left.sources))
-    return replace(result, has_single_rows=has_left_rows or right.has_table_rows)
+    # The rows of a lookup table may select or name groups, but they must not select constants.
+    is_subquery = join.kind == "SINGLE" or join.is_correlated
+    has_rows = right.has_table_rows or (left.has_table_rows and not is_subquery)
+    is_protected = any(map(rules.is_protected, result.sources))
+    return replace(result, has_single_rows=is_protected or (has_rows and not all(result.feeds)))
 
 
 def _measure_semi_join(
@@ -309,12 +315,22 @@ def _measure_semi_join(
     )
     tables = frozenset(table for source in right.sources for table in source.tables)
     sources = list(left.sources)
+    has_limited_rows = any(source.is_table_row for source in _list_limited_subjects(left, rules))
     if has_single_rows:
         sources.append(Source(tables))
-    elif any(source.has_subject and rules.is_limited(source) for source in right.sources):
+    elif any(
+        source.is_table_row or not has_limited_rows
+        for source in _list_limited_subjects(right, rules)
+    ):
         sources.append(Source(tables, tuple(left.relation.columns[index] for index in indexes)))
     result = _project(join, visible, sources, left.feeds + mark_feeds)
     return replace(result, has_single_rows=has_single_rows)
+
+
+def _list_limited_subjects(relation: Measured, rules: SizeRules) -> list[Source]:
+    return [
+        source for source in relation.sources if source.has_subject and rules.is_limited(source)
+    ]
 
 
 def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -> Measured:
@@ -373,7 +389,8 @@ def _drop_unused_sources(
 ) -> Measured:
     indexes = sorted(kept.union(*feeds))
     feeds = [frozenset(map(indexes.index, item)) for item in feeds]
-    return _project(relation, visible, [sources[index] for index in indexes], feeds)
+    sources = [replace(sources[index], defines_rows=index in kept) for index in indexes]
+    return _project(relation, visible, sources, feeds)
 
 
 def _find_call_condition(call: Expression) -> Expression | None:
@@ -422,7 +439,8 @@ def _find_group_sources(relation: Aggregate, child: Measured) -> frozenset[int]:
     if subjects := frozenset(
         index
         for index, source in enumerate(child.sources)
-        if source.has_subject and (source.is_table_row or index in read_sources)
+        if source.has_subject
+        and (source.is_table_row or source.defines_rows or index in read_sources)
     ):
         return subjects
     # A second read of the table that supplies a key must not enlarge the group.
@@ -443,7 +461,11 @@ def _find_collection(call: Expression, child: Measured) -> Source | None:
         sources = child.sources
     elif all(source.size for source in sources):
         return None
-    return Source(frozenset(table for item in sources for table in item.tables), is_collection=True)
+    return Source(
+        frozenset(table for item in sources for table in item.tables),
+        is_collection=True,
+        defines_rows=False,
+    )
 
 
 def _collects_values(call: Expression) -> bool:

@@ -41,6 +41,7 @@ class Source:
     # If set, a group in which this is NULL for every row has no size, since it has no such rows.
     presence: Expression | None = None
     is_collection: bool = False  # One value holds those of many rows, like that of `list`
+    defines_rows: bool = True  # It is behind the rows themselves, and not only behind some columns
 
     @property
     def is_table_row(self) -> bool:
@@ -119,7 +120,8 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
         tables = frozenset(table for part in present for table in part.tables)
         ids = tuple(map(append, _merge_ids(parts)))
         is_collection = any(part.is_collection for part in present)
-        sources.append(Source(tables, ids, size, presence, is_collection))
+        defines_rows = parts in row_pairings and all(part.defines_rows for part in present)
+        sources.append(Source(tables, ids, size, presence, is_collection, defines_rows))
     children = (
         Project((b.relation,), tuple(items)) for b, items in zip(branches, outputs, strict=True)
     )

@@ -7,13 +7,17 @@ import re
 
 from msgspec.structs import replace
 
+from consentry.planner.database import SqlError, evaluate_expression
+from consentry.planner.expression_sql import format_expression
 from consentry.planner.expressions import (
     COMPARISONS,
     INTEGER_TYPES,
     NULL_TYPE,
     Expression,
+    UnsupportedError,
     create_null,
     get_column_indexes,
+    iter_subexpressions,
 )
 from consentry.planner.predicates import strip_casts
 
@@ -84,8 +88,24 @@ def has_partial_operation(expression: Expression) -> bool:
 
 
 def can_reveal_by_failure(expression: Expression) -> bool:
-    """Like `find_partial_operation`, for a caller that evaluates no constant."""
-    return bool(find_partial_operation(expression) or list_constants(expression))
+    """Like `find_partial_operation`, for a caller that has no parameter values."""
+    if find_partial_operation(expression):
+        return True
+    return not all(map(_is_valid_constant, list_constants(expression)))
+
+
+def _is_valid_constant(expression: Expression) -> bool:
+    if expression.kind == "cast" and count_integer_digits(expression.type) is not None:
+        (operand,) = expression.children
+        if _is_widening(operand.type, expression.type, 39):
+            return _is_valid_constant(operand)
+    if any(part.kind == "parameter" for part in iter_subexpressions(expression)):
+        return expression.kind == "parameter"
+    try:
+        evaluate_expression(f"hash({format_expression(expression, str)})", {})
+    except (SqlError, UnsupportedError):
+        return False
+    return True
 
 
 def list_constants(expression: Expression) -> list[Expression]:

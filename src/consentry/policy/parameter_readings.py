@@ -5,6 +5,7 @@ A rule approves only if it matches each of them, and rejects if it matches any.
 
 import datetime
 import re
+import uuid
 from collections.abc import Iterator
 from contextlib import suppress
 from decimal import Decimal, InvalidOperation
@@ -16,6 +17,7 @@ from consentry.policy.variables import to_cel_value
 _DATE_TEXT = re.compile(
     r"(-?\d+)([-/\\ ])(0?[1-9]|1[0-2])\2(0?[1-9]|[12]\d|3[01])(\D.*)?", re.ASCII | re.DOTALL
 )
+_TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _SPECIAL_DATE_TEXT = re.compile(r"-?(inf|infinity|epoch)", re.IGNORECASE)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
@@ -76,6 +78,8 @@ def _convert_value(value: Any, literals: dict[Decimal | str, Any]) -> Any:
         return None
     if match := _DATE_TEXT.fullmatch(text):
         return _convert_time(match)
+    if match := _TIME_TEXT.match(text):
+        return ":".join(part.zfill(2) for part in match[0].split(":")) + text[match.end() :]
     if isinstance(value, str) and repr(value) in literals:
         return value
     number = _parse_number(text)
@@ -99,4 +103,6 @@ def _parse_number(text: str) -> Decimal | None:
         return Decimal(int(text, 0))  # DuckDB reads 0x2A and 0b101010 too
     with suppress(InvalidOperation):
         return number if (number := Decimal(text)).is_finite() else None
+    with suppress(ValueError):
+        return Decimal(uuid.UUID(text).int)
     return None

@@ -68,6 +68,17 @@ def test_omit_small_groups_keeps_the_groups_of_a_lookup_table(analyst):
     assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 2
 
 
+def test_size_of_the_contract_does_not_count_a_lookup_beside_a_limit(analyst, apply_policy):
+    apply_policy("bank_02", tables={"customers": {"min_group_size": 10}})
+    contract = create_query(
+        "SELECT region, count(DISTINCT name) FROM bank_02.customers "
+        "JOIN bank_02.regions USING (region) GROUP BY 1",
+        conditions={"min_group_size": 5},
+        omit_small_groups=True,
+    )
+    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 2
+
+
 def test_omit_small_groups_is_strict_only_under_a_rule(alliance, analyst, apply_policy):
     tables = {"customers": {"min_group_size": 10}}
     sql = "SELECT region, sum(flag) FROM bank_02.customers GROUP BY 1"

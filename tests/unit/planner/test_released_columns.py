@@ -39,6 +39,13 @@ def test_saved_column_that_can_fail_counts_as_output(alliance):
     assert format_usage(alliance.plan(sql, save=["s"])) == "id:output kind: memo:output"
 
 
+def test_saved_column_with_valid_constants_has_no_use(alliance):
+    columns = "amount > 100, coalesce(src, $x), paid_at > '2027-01-01'"
+    sql = f"WITH s AS (SELECT id, {columns} FROM alliance.payments) SELECT id FROM s"
+    plan = alliance.plan(sql, {"x": 1}, save=["s"])
+    assert format_usage(plan) == "id:output src: amount: paid_at:"
+
+
 def test_step_is_not_reused_if_owners_would_release_more(alliance):
     saving_sql = "WITH listed AS (FROM alliance.accounts) SELECT count(*) FROM listed"
     steps = [(alliance.plan(saving_sql, save=["listed"]).steps[0], {})]

@@ -1,9 +1,12 @@
 """Queries that an officer may approve, whose groups look larger than they are."""
 
+import random
+
 import pytest
 
 from tests.unit.planner.execution import Alliance
 from tests.unit.planner.test_group_guards import SIZE_MIN, banks, list_rows, run_query
+from tests.unit.planner.test_use_independence import MATCHES, TESTS
 
 __all__ = ["banks"]
 
@@ -43,6 +46,8 @@ LARGE_GROUP_QUERIES = [
     "UNION ALL SELECT 'other', balance FROM bank_03.accounts) GROUP BY 1",
     f"{TOTALS} UNION ALL SELECT 'all', sum(balance) FROM {ACCOUNTS}",
     f"SELECT list(total ORDER BY total) FROM ({TOTALS}) t(region, total)",
+    f"FROM ({TOTALS}) g WHERE EXISTS (SELECT 1 FROM bank_02.lists WHERE label > g.region)",
+    f"SELECT g.* FROM ({TOTALS}) g JOIN bank_02.lists ON label > region AND id = 7",
 ]
 
 
@@ -71,6 +76,46 @@ def test_subquery_per_row_of_a_limited_table_has_size_one(banks, subject):
     rank_sql = "SELECT count(*) FROM bank_03.payments WHERE amount * 20 < balance"
     sql = f"SELECT ({rank_sql}) FROM {ACCOUNTS}"
     assert run_query(banks, sql, is_strict=False, subject=subject) == "small"
+
+
+DISTINCT = f"(SELECT DISTINCT id, balance FROM {ACCOUNTS})"
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [f"JOIN {DISTINCT} ON balance = value", f"WHERE value IN (SELECT balance FROM {DISTINCT})"],
+)
+def test_constants_that_match_unread_groups_have_their_size(banks, condition):
+    sql = f"SELECT value, max(n) FROM {COUNT} c(n), {VALUES} {condition} GROUP BY 1"
+    assert run_query(banks, sql, is_strict=False) == "small"
+
+
+# The form with HAVING has all rows in each group. It is a weighted aggregate, which no size bounds.
+@pytest.mark.parametrize(
+    "index", [i for i, sql in enumerate(MATCHES) if "guess" in sql and "HAVING" not in sql]
+)
+def test_generated_query_that_lists_balances_is_refused(banks, index):
+    generator, rows = random.Random(index), f"id, balance AS secret FROM {ACCOUNTS}"
+    secrets = [f"SELECT {rows}", f"SELECT DISTINCT {rows}", f"SELECT {rows} UNION SELECT {rows}"]
+    guesses = [
+        f"SELECT value AS guess FROM {VALUES}",
+        f"SELECT value + 0 * n AS guess FROM {VALUES}, {COUNT} c(n)",
+        "SELECT amount + 1000 AS guess FROM bank_03.payments, bank_03.lists",
+        "SELECT DISTINCT amount + 1000 AS guess FROM bank_03.payments, bank_03.lists",
+    ]
+    outputs = [
+        f"SELECT value, {COUNT} FROM m",
+        "SELECT DISTINCT value FROM m",
+        f"SELECT value, max(n) FROM m, {COUNT} c(n) GROUP BY 1",
+    ]
+    for _ in range(12):
+        test = generator.choice(TESTS[:6]).format(*generator.sample(["guess", "secret"], 2))
+        matches = MATCHES[index].format(test=test).replace("OFFSET", "1030")
+        sql = (
+            f"WITH s AS ({generator.choice(secrets)}), g AS ({generator.choice(guesses)}), "
+            f"m AS ({matches}) {generator.choice(outputs)}"
+        )
+        assert run_query(banks, sql, is_strict=False) == "small", sql
 
 
 def create_accounts(own_sql, other_sql):

@@ -11,6 +11,7 @@ from tests.unit.policy.factories import create_contract
 
 GUARD = GroupGuard(((None, "transactions"),))
 TEMPLATE = {"name": "reviewed", "hash": get_template_hash(create_contract())}
+UUID = "aaaaaaaa-0000-4000-8000-000000000000"
 RULE = {"name": "all", "when": "true", "action": "approve"}
 
 
@@ -63,6 +64,8 @@ def test_text_does_not_meet_max_items(value, expected_action):
             ["2026-2-1", "2026/01/01", "epoch", "2026-12-01 (BC)", "2026-12-01T00:00:00+14:00"],
         ),
         ('<= "2026-12-01T08:00:00Z"', ["2026-12-01 07:00:00"], ["2026-12-01 09:00", " 2027-01-01"]),
+        ('>= "17:00"', ["17:30"], ["9:00", "9:5:0"]),
+        (f'!= "{UUID}"', [UUID.replace("a", "b")], [UUID.upper(), UUID.replace("-", "")]),
         ("!= 42", [41, "41", "x"], ["42", "042", "4.2e1", "0x2A"]),
         ('!= "0123"', ["0124", "x"], [123, "123"]),
         ('in ["0123", "NO"]', ["0123", "NO"], ["123"]),
@@ -100,3 +103,21 @@ def test_reject_rule_binds_under_any_reading(test, first_action):
     last = RULE | {"action": "approve" if first_action == "reject" else "reject"}
     evaluation = evaluate_policy(create_contract(values={"ids": ["42"]}), rules=[rule, last])
     assert evaluation.action == (first_action if '"42"' in test else "reject")
+
+
+@pytest.mark.parametrize(("subject", "expected_size"), [(None, 1), ("amount", 5)])
+def test_officers_size_is_a_separate_threshold_only_for_an_unlimited_subject(
+    subject, expected_size
+):
+    contract = create_contract(subject=subject, group_guard=GroupGuard(((None, "other"),)))
+    conditions = Conditions(min_group_size=5).cover_all_tables(contract.computation)
+    assert conditions.min_result_group_size == expected_size
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rule has no reading of text as an INTERVAL"
+)
+def test_reject_rule_matches_another_spelling_of_an_interval():
+    rule = {"name": "long", "when": 'contract.parameters.span == "90 days"', "action": "reject"}
+    contract = create_contract(values={"span": "2160 hours"})
+    assert evaluate_policy(contract, rules=[rule, RULE]).action == "reject"
