@@ -1,10 +1,11 @@
 # A node with `storage_error` kept purged and revoked data
 
 - **Found by:** a model-run test of disk faults.
-- **Symptom:** A part with an erased row, a revoked result and retained cells stayed on its disk.
-- **Cause:** It learned of deletions only from its own replica, which stored no record any more.
-- **Fix:** Such a node reads the deletions of its files from a majority: of parts and results every 20 s, and of cells
-  and saved steps every minute.
-- **Cost:** One read per 500 files and period, while the error lasts.
-- **Test:** `tests/simulation/tables/test_purged_files.py::test_node_that_cannot_write_its_ledger_deletes_purged_parts`
+- **Symptom:** Its disk still had the purged part, the retained cells and the result.
+- **Cause:** Deletions follow the local replica, which stored nothing after a failed sync.
+- **Fix:** Such a replica follows its peers in memory, and acknowledges nothing. Callers avoid the node. It exits once
+  it holds 50,000 changes, and deletes the rest at its next start.
+- **Cost:** That exit.
+- **Test:** `tests/simulation/tables/test_restoring.py::test_node_with_a_failed_sync_still_removes_deleted_blobs`,
+  `tests/simulation/ledger/test_health.py::test_replica_with_a_failed_sync_acknowledges_nothing_and_stops_when_full`
 - **Failed attempts:** None.

@@ -115,7 +115,10 @@ class Endpoint:
             raise NodeFaultError(f"{self.url} returned HTTP status {response.status}") from None
         if response.status == 500:
             raise NodeFaultError(f"{self.url}: {info.message}")
-        raise ConsentryError.from_info(info)
+        error = ConsentryError.from_info(info)
+        if response.status == 503 and type(error) is ConsentryError:  # Only nodes define its code.
+            raise UnavailableError(info.message)
+        raise error
 
     @contextmanager
     def translate_errors(self) -> Iterator[None]:

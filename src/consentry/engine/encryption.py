@@ -6,7 +6,6 @@ offset and whether it is the last, so a moved, truncated or exchanged record fai
 """
 
 import io
-import mmap
 import os
 import struct
 
@@ -65,11 +64,10 @@ class ObjectReader:
 
     def __init__(self, source: ObjectFile) -> None:
         self._cipher = AESGCM(source.key)
-        if os.pread(source.file.fileno(), len(HEADER), 0) != HEADER:
+        if _read_range(source.file, 0, len(HEADER)) != HEADER:
             raise UnavailableError(f"the object does not have format version {FORMAT_VERSION}")
-        mapping = mmap.mmap(source.file.fileno(), source.byte_count, access=mmap.ACCESS_READ)
-        self._data = memoryview(mapping)
-        self.byte_count = len(self._data)
+        self._file = source.file
+        self.byte_count = source.byte_count or os.fstat(source.file.fileno()).st_size
 
     def read_record(self, offset: int, plaintext_size: int) -> bytearray:
         plaintext = bytearray(plaintext_size)
@@ -80,7 +78,8 @@ class ObjectReader:
         end = offset + len(plaintext) + TAG_BYTES
         try:
             nonce = _NONCE.pack(offset, end == self.byte_count)
-            self._cipher.decrypt_into(nonce, self._data[offset:end], None, plaintext)
+            ciphertext = _read_range(self._file, offset, min(end, self.byte_count))
+            self._cipher.decrypt_into(nonce, ciphertext, None, plaintext)
         except (InvalidTag, ValueError, struct.error):
             raise UnavailableError(f"the stored object is corrupt at offset={offset}") from None
 
@@ -92,6 +91,14 @@ class ObjectReader:
             raise IndexError(chunk_index)
         chunk = self.read_record(offset, min(remaining_bytes, RESULT_CHUNK_BYTES))
         return bytes(chunk), remaining_bytes <= RESULT_CHUNK_BYTES
+
+
+def _read_range(file: io.FileIO, start: int, end: int) -> bytes:
+    """In a mapped file, an unreadable sector would kill the process with SIGBUS."""
+    try:
+        return os.pread(file.fileno(), end - start, start)
+    except OSError as error:
+        raise UnavailableError(f"cannot read the stored object: {error.strerror}") from None
 
 
 def write_fully(file: io.FileIO, data: Bytes) -> None:

@@ -130,7 +130,11 @@ class ResultSender:
         except NotFoundError as error:
             # Deleted or expired meanwhile: the next attempt gets the refusal with its reason.
             raise UnavailableError(str(error)) from None
-        return await self._resources.engine.read_result(blob, chunk_index)
+        try:
+            return await self._resources.engine.read_result(blob, chunk_index)
+        except UnavailableError:
+            self._resources.blobs.report_corruption(blob.blob_id)
+            raise
 
     async def _prepare_chunk(self, result: StoredResult, chunk_index: int) -> tuple[bytes, bool]:
         """Read the first chunk, and make this the only result that the escrow delivers."""

@@ -44,6 +44,7 @@ async def pull_from_replicas(
     *,
     is_spooled: bool = False,
     lagging: asyncio.Event | None = None,
+    stall_timeout_seconds: float = _TOTAL_STALL_SECONDS_MAX,
 ) -> ResultT:
     """Call `pull` with the healthy one of `nodes` at `offset`, and with the next on each stall.
 
@@ -73,13 +74,16 @@ async def pull_from_replicas(
     async def wait_for_total_stall() -> None:
         while True:
             await gather_or_cancel(event.wait() for event in stalls.values())
-            await asyncio.sleep(_TOTAL_STALL_SECONDS_MAX)
+            await asyncio.sleep(stall_timeout_seconds)
             if all(event.is_set() for event in stalls.values()):
                 return
 
     async def watch_member() -> NoReturn:
-        await has_stalled.wait()
-        await wait_for_first([wait_for_total_stall(), wait_until_unreachable(transport, nodes)])
+        if len(nodes) == 1:  # `hedge` watches a node only if another can follow it.
+            await wait_for_total_stall()
+        else:
+            await has_stalled.wait()
+            await wait_for_first([wait_for_total_stall(), wait_until_unreachable(transport, nodes)])
         raise UnavailableError(f"no node of {member} delivers the stream")
 
     ranked = nodes if is_spooled else _rank_nodes(resources, nodes, offset)

@@ -4,15 +4,18 @@ The low 32 bits of `records.checksum` cover the record's time and value, and are
 replicas. The high bits cover the other columns. `redo_log.checksum` covers the other tables.
 """
 
+import hashlib
 import sqlite3
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from functools import reduce
+from operator import xor
 from typing import Any
 
 import msgspec
 
-from consentry.ledger.interface import Record
+from consentry.ledger.interface import BOOT_PREFIX, Record
 from consentry.ledger.locators import compute_locator
 
 RECORD_CHECKSUM_MASK = 0xFFFFFFFF
@@ -31,6 +34,11 @@ _pack_time = struct.Struct("<d").pack
 def compute_checksum(record: Record) -> int:
     """Return a number that distinguishes different contents under one key."""
     return zlib.crc32(record.value, zlib.crc32(_pack_time(record.time)))
+
+
+def compute_boot_hash(key: str) -> int:
+    """The XOR of these is the hash of a set of boots, incremental and independent of order."""
+    return int.from_bytes(hashlib.sha256(key.encode()).digest()[:8], signed=True)
 
 
 def compute_stored_checksum(row: Sequence[Any]) -> int:
@@ -95,11 +103,29 @@ def verify_database(connection: sqlite3.Connection) -> str | None:
     if result != "ok":
         raise sqlite3.DatabaseError(describe_corruption(result))
     verify_state_checksum(connection)
+    return next(map(describe_corrupt_row, _iter_corrupt_sequences(connection)), None)
+
+
+def _iter_corrupt_sequences(connection: sqlite3.Connection) -> Iterator[int]:
     for row in connection.execute(f"SELECT {HEADER_COLUMNS}, value FROM records"):
         record = Record(row[1], row[-1], row[3])
         if not (is_intact_header(row) and is_intact_record(record, row[2] & RECORD_CHECKSUM_MASK)):
-            return describe_corrupt_row(row[0])
-    return None
+            yield row[0]
+
+
+def delete_corrupt_rows(connection: sqlite3.Connection) -> None:
+    """Leave a replica that has never had its corrupt records, and so pulls them again."""
+    sequences = [(sequence,) for sequence in _iter_corrupt_sequences(connection)]
+    with connection:
+        connection.execute("BEGIN")
+        for table in ("records", "open_records"):
+            connection.executemany(f"DELETE FROM {table} WHERE sequence = ?", sequences)
+        connection.execute("DELETE FROM cursors")
+        connection.execute("UPDATE boots SET last_sequence = 0")  # Resets the peers' cursors
+        rows = connection.execute("SELECT key FROM records WHERE instr(key, ?) = 1", (BOOT_PREFIX,))
+        boot_hash = reduce(xor, (compute_boot_hash(key) for (key,) in rows), 0)
+        connection.execute("UPDATE replica SET boot_hash = ?", (boot_hash,))
+        store_state_checksum(connection)
 
 
 def describe_corrupt_row(sequence: int) -> str:

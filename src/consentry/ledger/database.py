@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Protocol
 
 from consentry.ledger.archive.files import DIRECTORY_NAME, ArchiveDirectory, ArchiveFiles
-from consentry.ledger.checksums import verify_database
+from consentry.ledger.checksums import delete_corrupt_rows, verify_database
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import (
     REPLICA_ROW_KEY,
@@ -193,6 +193,10 @@ class FileDatabase:
         """Commit `rows`. No ledger may be running on this database."""
         self.apply_log()
         apply_changes(self._writer, rows, self.read_log().frame_id)
+
+    def delete_corrupt_records(self) -> None:
+        """The replica must count as restored, and no ledger may be running on it."""
+        delete_corrupt_rows(self._writer)
 
     def set_initialized(self, is_initialized: bool) -> None:
         """Declare whether the replica can have lost nothing. No ledger may be running on it."""

@@ -33,7 +33,8 @@ class GroupCommit:
 
     A reader must combine the result of `read` with `pending_rows`, which take precedence.
     After a failed write its changes stay in memory, and new ones are refused until a retry
-    succeeds. A failed sync is permanent for this boot.
+    succeeds. A failed sync is permanent for this boot. Writes then stay in memory, unacknowledged,
+    so that the node still learns of deletions.
     """
 
     def __init__(self, database: Database, release_memory: Callable[[], None]) -> None:
@@ -52,7 +53,9 @@ class GroupCommit:
         self._checkpoint_waiter: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._release_timer: asyncio.TimerHandle | None = None
-        self._is_broken = False
+        self._is_broken = self._is_closed = False
+        self._sync_start_time = 0.0
+        self.has_overflowed = asyncio.Event()  # After a failed sync, no further write fits
         self._read_error: str | None = None  # Until a later sync succeeds
         self._corruption = database.corruption
         self._log_error: str | None = None
@@ -89,11 +92,25 @@ class GroupCommit:
         rows = {row[0]: row for row in self.read(f"SELECT {columns} FROM {name}")}
         return [row for row in (rows | self.pending_rows[table]).values() if row is not None]
 
+    @property
+    def sync_seconds(self) -> float:
+        """The age of the running sync, or 0."""
+        return 0.0 if self._syncing_callbacks is None else self._loop.time() - self._sync_start_time
+
+    def verify_durability(self) -> None:
+        """Raise unless a write can become durable."""
+        if self._is_broken:
+            raise self._create_error()
+        self.verify_writable()
+
     def verify_writable(self) -> None:
         """Must precede the `write` calls of one atomic step."""
-        if self._log_error or self._checkpoint_error:
+        has_error = self._log_error or self._checkpoint_error
+        if self._is_closed or (has_error and not self._is_broken):
             raise self._create_error()
         if len(self._changes) > UNSYNCED_CHANGE_COUNT_MAX:
+            if self._is_broken:
+                self.has_overflowed.set()
             raise UnavailableError("ledger storage is too slow: too many writes wait for a sync")
 
     def write(self, table: Table, key: RowKey, row: Row | None) -> None:
@@ -138,6 +155,7 @@ class GroupCommit:
             await self.resolve_when_synced()
         except UnavailableError:
             _logger.warning("closing the ledger without its last unacknowledged writes")
+        self._is_closed = True
         self._break("the ledger is closed")
         await self._wait_for_checkpoint()
         self._checkpoint_synced_log()
@@ -184,6 +202,7 @@ class GroupCommit:
             self._start_checkpoint()
         changes, self._changes = self._changes, []
         self._syncing_callbacks, self._callbacks = self._callbacks, []
+        self._sync_start_time = self._loop.time()
         frame, next_frame_id = encode_frame(log.frame_id, changes)
         finish = partial(self._finish_sync, changes, len(frame), next_frame_id, self.last_sequence)
         self._database.write_log(log.file_index, log.offset, frame, finish)

@@ -11,10 +11,10 @@ import statistics
 from collections.abc import Collection
 
 from consentry.ledger.holds import HOLD_PREFIX, create_cold_start_record
-from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.interface import BOOT_PREFIX, CLOSED_PREFIX, Record
 from consentry.ledger.messages import HistoryState, LogPage
 from consentry.ledger.schema import Table
-from consentry.ledger.store import BOOT_PREFIX, Store
+from consentry.ledger.store import Store
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId

@@ -13,6 +13,8 @@ from consentry.model.identity import NodeId
 from consentry.model.records import VOID_PREFIX, get_sequence_key, get_sequence_number
 
 CLOSED_PREFIX = "closed/"
+# Boot ids are records, so that anti-entropy merges the sets incrementally.
+BOOT_PREFIX = "boot/"
 
 
 class Record(Struct, frozen=True, array_like=True):

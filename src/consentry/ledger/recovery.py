@@ -8,11 +8,17 @@ from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.clock import MemberClock
 from consentry.ledger.history import History
 from consentry.ledger.holds import HOLD_PREFIX, create_hold_record
-from consentry.ledger.interface import CLOSED_PREFIX, Record, VoidEvent, get_next_void_key
+from consentry.ledger.interface import (
+    BOOT_PREFIX,
+    CLOSED_PREFIX,
+    Record,
+    VoidEvent,
+    get_next_void_key,
+)
 from consentry.ledger.log import LogClient, LogServer
 from consentry.ledger.messages import ReplicaState
 from consentry.ledger.paxos import merge_registers
-from consentry.ledger.store import BOOT_PREFIX, Store
+from consentry.ledger.store import Store
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, ConsentryError, UnavailableError

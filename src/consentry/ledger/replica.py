@@ -38,7 +38,7 @@ class Replica:
         """Return the outcome, and whether it must not be reported before the next sync."""
         if isinstance(operation, Append):
             if not operation.records and not operation.guard:  # From `check_writable`
-                self.store.commits.verify_writable()
+                self.store.commits.verify_durability()
                 return None, False
             return self._append(operation), True
         if isinstance(operation, Prepare):

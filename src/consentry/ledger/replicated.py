@@ -5,7 +5,7 @@ import sys
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager, suppress
 from functools import partial
-from typing import cast
+from typing import NoReturn, cast
 
 from msgspec.structs import replace
 
@@ -69,8 +69,11 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.records import AUDIT_TOPIC
-from consentry.model.tasks import TaskSet
+from consentry.model.tasks import TaskSet, retry_while_unavailable
 from consentry.transport.interface import Peer, Transport
+
+_SLOW_SYNC_SECONDS = 2.0
+_HUNG_SYNC_SECONDS = 10.0
 
 
 class ReplicatedLedger:
@@ -99,6 +102,7 @@ class ReplicatedLedger:
         self._proposer = Proposer(environment, self._quorum, store, self.append)
         self._activated = asyncio.Event()
         self._tasks = TaskSet()
+        self._probe: tuple[asyncio.Task[None], float] | None = None  # With its start time
         self._clock: MemberClock | None = None
         self._main_task: asyncio.Task[None] | None = None
         self._listeners: list[tuple[str, Callable[[Record], None]]] = []
@@ -150,7 +154,16 @@ class ReplicatedLedger:
 
     def get_status(self) -> LedgerStatus:
         waiting_for = () if self.is_active else self._recovery.get_unreached_nodes()
-        return LedgerStatus(self.is_active, waiting_for, self._store.commits.error)
+        commits = self._store.commits
+        error = commits.error
+        if error is None and commits.sync_seconds > _HUNG_SYNC_SECONDS:
+            error = f"a sync of the ledger has been running for {commits.sync_seconds:.0f} s"
+        return LedgerStatus(self.is_active, waiting_for, error)
+
+    async def watch_storage(self) -> NoReturn:
+        """Raise once the replica cannot follow the ledger any more, not even in memory."""
+        await self._store.commits.has_overflowed.wait()
+        raise UnavailableError(f"ledger storage failed: {self._store.commits.error}")
 
     async def end_recovery_wait(self, user: str, reason: str) -> Record:
         """Finish recovery without the unreachable nodes, and void the member's approvals."""
@@ -186,9 +199,19 @@ class ReplicatedLedger:
             await self.append(result.records)
             raise GuardError([record.key for record in result.records])
 
-    def has_lost_majority(self) -> bool:
-        """Return whether operations are waiting in vain. This is a hint for callers' routing."""
-        return self._quorum.has_lost_majority()
+    def is_impaired(self) -> bool:
+        """Return whether the disk fails, or operations wait in vain. Callers route by this hint."""
+        commits = self._store.commits
+        has_disk_fault = commits.error is not None or commits.sync_seconds > _SLOW_SYNC_SECONDS
+        return has_disk_fault or self._quorum.has_lost_majority()
+
+    def probe_majority(self) -> bool:
+        """Return False if no majority has been writable for seconds. Each call starts a probe."""
+        now = asyncio.get_running_loop().time()
+        if self._probe is None or self._probe[0].done():
+            probe = retry_while_unavailable(self._environment.random, self.check_writable)
+            self._probe = self._tasks.start(probe), now
+        return now - self._probe[1] < CALL_TIMEOUT_SECONDS
 
     async def check_writable(self) -> None:
         start_round = partial(self._quorum.start_write, Append([]))

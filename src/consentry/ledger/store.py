@@ -1,23 +1,19 @@
 """The records, Paxos registers and boot ids of one replica."""
 
 import asyncio
-import hashlib
 from collections.abc import Callable, Sequence
 
 from consentry.ledger.archive.format import MANIFEST_PREFIX
 from consentry.ledger.archive.reader import ArchiveReader
-from consentry.ledger.checksums import compute_checksum
+from consentry.ledger.checksums import compute_boot_hash, compute_checksum
 from consentry.ledger.database import Database
 from consentry.ledger.fingerprints import RecentFingerprints, compute_fingerprint
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.index import Entry, RecordIndex, create_record_row
-from consentry.ledger.interface import CLOSED_PREFIX, Record, get_precedence
+from consentry.ledger.interface import BOOT_PREFIX, CLOSED_PREFIX, Record, get_precedence
 from consentry.ledger.messages import Register
 from consentry.ledger.schema import REPLICA_ROW_KEY, ChangedRows, Row, RowKey, Table
 from consentry.model.encoding import decode, encode
-
-# Boot ids are records, so that anti-entropy merges the sets incrementally.
-BOOT_PREFIX = "boot/"
 
 
 def _list_related_keys(records: Sequence[Record]) -> list[str]:
@@ -140,9 +136,7 @@ class Store:
             if (closed := self._entries[key.removeprefix(CLOSED_PREFIX)]) is not None:
                 self._close(closed)
         elif key.startswith(BOOT_PREFIX):
-            # XOR makes the hash of the set incremental and independent of order.
-            digest = hashlib.sha256(key.encode()).digest()
-            self.boot_hash ^= int.from_bytes(digest[:8], signed=True)
+            self.boot_hash ^= compute_boot_hash(key)
             self._write_replica_row()
 
     def _close(self, entry: Entry) -> None:

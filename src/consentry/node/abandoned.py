@@ -3,6 +3,7 @@
 import shutil
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from consentry.ledger.archive.reader import ArchiveFileError
@@ -11,8 +12,9 @@ from consentry.model.files import sync_paths, sync_tree, write_file
 from consentry.node.config import ABANDONED_DIRECTORY_NAME, BLOB_DIRECTORY_NAME, LEDGER_FILE_NAME
 from consentry.tables.records import BLOB_PREFIX
 
-# The blob files that the node had at that time. It exists until `move_unknown_blobs` has run.
+# The table parts that the node had at that time. It exists until `move_unknown_blobs` has run.
 _BLOB_LIST_NAME = "blobs.txt"
+_PARQUET_MAGIC = b"PAR1"
 
 
 def abandon_ledger(directory: Path) -> Path:
@@ -22,7 +24,7 @@ def abandon_ledger(directory: Path) -> Path:
     prefix = time.strftime("%Y%m%dT%H%M%SZ-", time.gmtime())
     destination = Path(tempfile.mkdtemp(prefix=prefix, dir=parent))
     paths = (directory / BLOB_DIRECTORY_NAME).iterdir()
-    blob_ids = [path.name for path in paths if path.is_file() and not path.suffix]
+    blob_ids = [path.name for path in paths if _is_table_part(path)]
     write_file(destination / _BLOB_LIST_NAME, "\n".join(blob_ids).encode())
     sync_tree(parent)
     # The database moves first. Without it, the next start ignores any log that remains.
@@ -43,6 +45,13 @@ def move_unknown_blobs(directory: Path, ledger: Ledger) -> None:
                 shutil.move(path, destination / blob_id)
         sync_paths([destination])
         list_path.unlink()
+
+
+def _is_table_part(path: Path) -> bool:
+    """A result must stay where the sweep deletes it, since it holds other members' data."""
+    with suppress(OSError), path.open("rb") as file:
+        return not path.suffix and file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC
+    return False
 
 
 def _is_listed(ledger: Ledger, blob_id: str) -> bool:

@@ -94,7 +94,7 @@ async def _serve(config: NodeConfig, template: Template | None) -> bool:
 
         async def serve_forever() -> None:
             await _start_node(context, identity, clock, components, servers)
-            await loop.create_future()
+            await context.ledger.watch_storage()
 
         async def wait_for_signal() -> None:
             await stop_event.wait()
@@ -187,7 +187,7 @@ def _create_context(
     node_count = len(roster.get_member(config.member).nodes)
     database = open_database(config.directory / LEDGER_FILE_NAME, node_count)
     ledger = ReplicatedLedger(environment, transport, database)
-    transport.has_lost_majority = ledger.has_lost_majority
+    transport.is_ledger_impaired = ledger.is_impaired
     signer = Signer(config.member, member_secrets.signing_key, roster)
     engine_config = EngineConfig(
         directory=config.directory / ENGINE_DIRECTORY_NAME,

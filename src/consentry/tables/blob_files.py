@@ -1,5 +1,6 @@
 """Blocking file operations on one node's blob directory. The blob store runs them in threads."""
 
+import errno
 import os
 import re
 import secrets
@@ -70,8 +71,13 @@ class BlobDirectory:
                 return self._rewrite(blob)
             _sync_file(path)
             fingerprint = _read_fingerprint(path)
-            checksum, block_checksums = compute_checksums(path)
         except FileNotFoundError:
+            return None
+        try:
+            checksum, block_checksums = compute_checksums(path)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.EIO):
+                raise
             return None
         if checksum != blob.checksum:
             return None

@@ -82,7 +82,10 @@ class ReplicatedBlobStore:
         if not self.is_restoring and self._unchecked_blobs:
             with contextlib.suppress(TimeoutError, UnavailableError):
                 async with asyncio.timeout(_FINAL_COPY_TIMEOUT_SECONDS):
-                    await self._fetch_missing_blobs(list(self._unchecked_blobs.values()))
+                    blobs, files = list(self._unchecked_blobs.values()), self._replica.files
+                    await self._fetch_missing_blobs(
+                        await self._replica.run_io(files.list_missing, blobs)
+                    )
 
     async def stop(self) -> None:
         await self._tasks.stop()
@@ -111,7 +114,9 @@ class ReplicatedBlobStore:
             data = await self._replica.run_io(read_range, blob.blob_id, 0, CHUNK_BYTES)
         value = encode(LiveBlob(blob, expires_at))
         record = Record(BLOB_PREFIX + blob.blob_id, value, self._environment.get_time(), BLOB_GROUP)
-        await asyncio.gather(self._ledger.append([record]), self._replicate(StoreBlob(blob, data)))
+        # In this order, so that no node waits for the file of a commit that a crash interrupted.
+        await self._replicate(StoreBlob(blob, data))
+        await self._ledger.append([record])
 
     async def ensure_local(self, blob: Blob) -> Path:
         if not self._is_deleted(blob.blob_id):
@@ -142,9 +147,12 @@ class ReplicatedBlobStore:
             yield
         except CorruptPartError:
             for file in files:
-                if blob := self._replica.discard_verification(file.blob_id):
-                    self._queue_check(blob)
+                self.report_corruption(file.blob_id)
             raise
+
+    def report_corruption(self, blob_id: str) -> None:
+        if blob := self._replica.discard_verification(blob_id):
+            self._queue_check(blob)
 
     async def delete(self, blob: Blob) -> None:
         key = _DELETION_PREFIX + blob.blob_id
@@ -203,7 +211,7 @@ class ReplicatedBlobStore:
         return [key.removeprefix(prefix) for key in keys]
 
     async def _restore_missing_blobs(self) -> None:
-        """Repeat until each live blob has a file, or every node has answered that it has none."""
+        """Repeat until each live blob has a verified file, or is missing on every node."""
         backoff = Backoff(self._environment.random, 1.0, _RESTORE_RETRY_SECONDS_MAX)
         while self.is_restoring:
             try:
@@ -222,7 +230,6 @@ class ReplicatedBlobStore:
 
     async def _fetch_missing_blobs(self, blobs: list[Blob]) -> None:
         """Try each of `blobs` once. Fail if one remains that is neither deleted nor lost."""
-        blobs = await self._replica.run_io(self._replica.files.list_missing, blobs)
         errors = []
 
         async def fetch_blob(blob: Blob) -> None:

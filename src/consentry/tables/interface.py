@@ -24,6 +24,9 @@ class BlobStore(Protocol):
         Raises `NotFoundError` for a deleted blob, and `UnavailableError` if no copy is reachable.
         """
 
+    def report_corruption(self, blob_id: str) -> None:
+        """Verify the local file again before its next use, and repair it if necessary."""
+
     async def delete(self, blob: Blob) -> None:
         """Record the deletion in the ledger. Each node removes its copy when it learns of it."""
 

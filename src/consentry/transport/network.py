@@ -35,7 +35,7 @@ class TlsTransport:
         self._loop = asyncio.get_running_loop()
         self._dispatcher = Dispatcher(node.member)
         self._starvation = StarvationMeter()
-        self.has_lost_majority: Callable[[], bool] = bool  # Of the local member's ledger
+        self.is_ledger_impaired: Callable[[], bool] = bool
         self._server = Server(identity, self._dispatcher, self.is_impaired)
         self._local_peer = Peer(node, _LOCAL_CONNECTION_ID)
         self._local_calls = PendingCalls(node)
@@ -146,13 +146,13 @@ class TlsTransport:
         return all(verdicts)
 
     def is_impaired(self) -> bool:
-        """Return whether this node is starved, or reaches no majority or no other member."""
+        """Return whether this node is starved, isolated, or lacks a working ledger."""
         if (now := monotonic()) - self._isolation_check_time > _ISOLATION_CHECK_SECONDS:
             self._isolation_check_time = now
             is_doubtful = self._is_isolated or self._load.silences.get_timeout_factor(now) > 1
             witnesses = self._list_witnesses() if is_doubtful else []
             self._is_isolated = len(witnesses) > 1 and self.are_unreachable(witnesses)
-        return self._starvation.is_starved() or self._is_isolated or self.has_lost_majority()
+        return self._starvation.is_starved() or self._is_isolated or self.is_ledger_impaired()
 
     def reset_deliveries(self, node: NodeId) -> None:
         reason = "deliveries were reset"

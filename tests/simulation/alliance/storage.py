@@ -31,6 +31,9 @@ class FakeStorage:
     async def commit(self, blob, expires_at=None):
         self._storage.blob_holders[blob.blob_id] = await self._reach_majority()
 
+    def report_corruption(self, blob_id):
+        """Every `ensure_local` looks at the simulated file."""
+
     async def ensure_local(self, blob):
         if blob.blob_id in self._storage.deleted_blob_ids:
             raise NotFoundError(f"blob {blob.blob_id} was deleted")

@@ -4,7 +4,9 @@ import asyncio
 import errno
 import shutil
 
+from consentry.ledger.interface import Record
 from consentry.tables.blob_files import BlobDirectory
+from consentry.tables.replica import CHUNK_BYTES, ReadBlobChunk
 
 
 async def replace_disk(machine):
@@ -48,6 +50,50 @@ def test_blob_counts_as_lost_only_after_every_node_has_answered(simulate):
         assert not any(machine.blobs.is_restoring for machine in machines)
 
     simulate(run_scenario)
+
+
+def test_interrupted_commit_keeps_no_restarted_node_restoring(simulate):
+    async def run_scenario(machines):
+        blob = await machines[0].write_blob(bytes(2 * CHUNK_BYTES))
+        machines[0].world.network.get_extra_delay = lambda _, __, request, is_reply: (
+            5.0 * isinstance(request, ReadBlobChunk)
+        )
+        machines[0].process.create_task(machines[0].blobs.commit(blob))
+        await asyncio.sleep(1)
+        machines[0].crash()
+        await machines[1].restart()
+        await asyncio.sleep(60)
+        assert not machines[1].blobs.is_restoring
+
+    simulate(run_scenario)
+
+
+def test_node_is_restoring_until_it_has_repaired_a_corrupt_blob(simulate):
+    async def run_scenario(machines):
+        blob = await machines[0].commit_blob(b"part")
+        await asyncio.sleep(2)
+        path = machines[2].directory / blob.blob_id
+        path.write_bytes(b"pars")
+        await machines[2].restart()
+        while machines[2].blobs.is_restoring:
+            await asyncio.sleep(0.01)
+        assert path.read_bytes() == b"part"
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_node_with_a_failed_sync_still_removes_deleted_blobs(simulate):
+    async def run_scenario(machines):
+        machines[1].disk.fails_next_sync = True
+        blob = await machines[0].commit_blob(b"part")
+        await asyncio.sleep(10)
+        assert machines[1].ledger.get_status().storage_error
+        assert machines[1].list_files() == [blob.blob_id]
+        await machines[0].ledger.append([Record(f"closed/blob/{blob.blob_id}", b"", 0.0)])
+        await asyncio.sleep(30)
+        assert machines[1].list_files() == []
+
+    simulate(run_scenario, node_count=3)
 
 
 def test_stopping_node_fetches_a_blob_that_it_has_missed(simulate):

@@ -50,6 +50,9 @@ class StubLedger:
     async def wait_until_active(self):
         pass
 
+    def probe_majority(self):
+        return True
+
     def get_status(self):
         return LedgerStatus(self.is_active, (), None)
 

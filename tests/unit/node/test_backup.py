@@ -39,13 +39,15 @@ def member(tmp_path):
 def directory(member):
     directory = member.get_node_directory(0)
     files = BlobDirectory(directory / "blobs")
-    records = [Record(f"lost/{LOST_RESULT}", b"", 0.0)]
+    records = [Record(f"lost/{item}", b"", 0.0) for item in (PART, UNUSED_PART, LOST_RESULT)]
     for blob_id, expires_at in EXPIRY_TIMES.items():
         files.get_path(blob_id).write_text(blob_id)
         value = encode(LiveBlob(files.describe(blob_id), expires_at))
         records.append(Record(f"blob/{blob_id}", value, 0.0, "blobs"))
     table = TableInfo("payments", (), "s", 1, 32, 0.0, "admin")
     records += [
+        Record("snapshot/r", encode(Snapshot(table, (Part(files.describe(UNUSED_PART), 1),))), 0.0),
+        Record("catalog/0", encode(CatalogVersion(0, {"payments": "r"})), 0.0, topic="catalog"),
         Record("snapshot/s", encode(Snapshot(table, (Part(files.describe(PART), 1),))), 0.0),
         Record("catalog/1", encode(CatalogVersion(1, {"payments": "s"})), 0.0, topic="catalog"),
         Record(f"part/{PART}", b"", 0.0, "parts"),
@@ -100,6 +102,8 @@ def test_backup_of_a_corrupt_record_fails(directory, tmp_path):
     path.write_bytes(path.read_bytes().replace(b"the policy", b"the police"))
     result = run_node_command("backup", directory, tmp_path / "backup")
     assert (result.exit_code, "ledger.db" in result.output) == (1, True), result.output
+    with closing(open_database(tmp_path / "backup" / "ledger.db", 1)) as database:
+        assert database.corruption is None  # So peers can copy its other records.
 
 
 def test_failed_write_is_reported_before_sqlite_can_discard_it(directory, tmp_path, monkeypatch):

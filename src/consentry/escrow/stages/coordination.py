@@ -62,6 +62,8 @@ async def compute_stages(
             return JoinReply(home.location, ())
         if resources.transport.is_suspected(node) and resources.transport.are_unreachable([node]):
             return None
+        if node != home.location.node and resources.engine.is_path_stalled(node):
+            return None
         try:
             return await resources.transport.call(node, JoinRun(run, scheme), _JOIN_TIMEOUT_SECONDS)
         except UnavailableError:

@@ -19,6 +19,9 @@ from consentry.runtime.priority import Priority
 PieceParts = Mapping[tuple[int, str], Sequence[StagedPart]]  # By `Piece.bucket` and `Piece.owner`
 _Groups = tuple[tuple[PieceId, ...], ...]
 
+# With the 2 s until a stream counts as stalled, the time after which a silent worker is removed
+_STALL_TIMEOUT_SECONDS = 2.0
+
 
 class LostInputError(UnavailableError):
     def __init__(self, message: str, location: Location | None = None) -> None:
@@ -118,7 +121,12 @@ class PieceStore:
 
         try:
             return (
-                await pull_from_replicas(self._resources, [location.node], pull_from_node)
+                await pull_from_replicas(
+                    self._resources,
+                    [location.node],
+                    pull_from_node,
+                    stall_timeout_seconds=_STALL_TIMEOUT_SECONDS,
+                )
             ).parts
         except DiskWriteError:
             raise

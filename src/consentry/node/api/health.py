@@ -97,6 +97,8 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
     suspected_nodes = [str(node) for node in nodes if context.transport.is_suspected(node)]
     if 2 * len(suspected_nodes) > len(nodes):
         return "no_quorum", f"no answer from {', '.join(suspected_nodes)}"
+    if not context.ledger.probe_majority():
+        return "no_quorum", "no majority of the member's nodes accepts writes"
     if context.blobs.is_restoring:
         return "recovering", _describe_copy("table parts and results", context.blobs.restore_error)
     if context.ledger.archive.is_restoring:

@@ -1,0 +1,36 @@
+"""A stream that only one node can send is watched too."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from consentry.escrow.stream_hedging import pull_from_replicas
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from tests.simulation.runner import run_simulation
+
+RESOURCES = SimpleNamespace(
+    transport=SimpleNamespace(is_suspected=lambda node: False),
+    engine=SimpleNamespace(is_path_stalled=lambda node: False),
+)
+
+
+def pull_with_stall(stall_seconds):
+    async def pull_rows(node, stalled):
+        stalled.set()
+        await asyncio.sleep(stall_seconds)
+        stalled.clear()
+        await asyncio.sleep(100)
+        return "rows"
+
+    return run_simulation(pull_from_replicas(RESOURCES, [NodeId("bank", 0)], pull_rows))
+
+
+def test_stream_survives_a_short_stall():
+    assert pull_with_stall(3) == "rows"
+
+
+def test_stream_fails_after_a_long_stall():
+    with pytest.raises(UnavailableError):
+        pull_with_stall(30)
