@@ -12,7 +12,7 @@ import pyarrow
 
 from consentry.engine import spill_file_system
 from consentry.model.parameters import get_python_value
-from consentry.model.plan import Column, Parameter
+from consentry.model.plan import TOP_N_COMMENT, Column, Parameter
 from consentry.model.sql import quote_identifier
 from consentry.planner.api import SESSION_SQL
 
@@ -155,10 +155,12 @@ def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.
 
 
 @contextmanager
-def disable_optimizers(names: str, *, enabled_name: str = "") -> Iterator[None]:
+def disable_optimizers(names: str, enabled_names: Sequence[str] = ()) -> Iterator[None]:
     """`names` has commas between them, and may be empty."""
     previous = _applied_settings.setdefault("disabled_optimizers", _DISABLED_REWRITES)
-    disabled = (name for name in f"{previous},{names}".split(",") if name not in ("", enabled_name))
+    disabled = (
+        name for name in f"{previous},{names}".split(",") if name not in ("", *enabled_names)
+    )
     apply_settings(disabled_optimizers=",".join(disabled))
     try:
         yield
@@ -202,7 +204,9 @@ def submit_query(
 ) -> ResultT:
     """Call `execute`, which runs `sql`, and again with fewer rewrites if the plan is invalid."""
     # A DISTINCT aggregate applies the collation of its argument only in that rewrite.
-    with disable_optimizers("", enabled_name=_SLOW_REWRITE if _COLLATE_PATTERN.search(sql) else ""):
+    enabled_names = [_SLOW_REWRITE] if _COLLATE_PATTERN.search(sql) else []
+    enabled_names += ["top_n_window_elimination"] if TOP_N_COMMENT in sql else []
+    with disable_optimizers("", enabled_names):
         try:
             with _preserve_nulls(cursor, sql, values):
                 return execute()

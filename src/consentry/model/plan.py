@@ -150,6 +150,8 @@ class ReusedStep(Struct, frozen=True):
 # DuckDB's first rewrite evaluates a correlated subquery for rows that no outer row selects. The
 # second evaluates an unused aggregate, on the NULLs that replace its unreleased columns.
 EAGER_REWRITES = "deliminator,grouping_sets"
+# Marks SQL that needs `top_n_window_elimination`, and whose values that rewrite cannot change.
+TOP_N_COMMENT = "/* __consentry_top_n */ "
 
 
 class Query(Struct, frozen=True, omit_defaults=True):

@@ -44,15 +44,6 @@ def has_many_cross_products(root: Relation) -> bool:
     return count > _CROSS_PRODUCT_COUNT_MAX
 
 
-def has_join_cycle(root: Relation) -> bool:
-    """Return whether the equalities of inner joins connect two tables along several paths."""
-    if sum(isinstance(item, Join) and item.kind == "INNER" for item in list_relations([root])) < 2:
-        return False
-    rewriter = _JoinRewriter(root, lambda _: 1)
-    rewriter.rewrite(root)
-    return rewriter.has_cycle
-
-
 def order_joins(root: Relation, estimate_rows: RowCounter = lambda _: 1) -> Relation:
     return _JoinRewriter(root, estimate_rows).rewrite(root)
 
@@ -89,7 +80,6 @@ class _Cycle:
 
 class _JoinRewriter:
     def __init__(self, root: Relation, estimate_rows: RowCounter) -> None:
-        self.has_cycle = False
         self._estimate_rows = estimate_rows
         self._consumer_counts = Counter(c for item in list_relations([root]) for c in item.inputs)
         self._shared: dict[Relation, Relation] = {}
@@ -158,7 +148,6 @@ class _JoinRewriter:
             relation = self.rewrite(leaf, graph.take_predicates(positions))
             subtrees.append(_Subtree(relation, positions, self._estimate_rows(relation)))
         tree = graph.join_subtrees(subtrees)
-        self.has_cycle |= bool(graph.cycles)
         remaining = [renumber_columns(p, tree.positions.__getitem__) for p in graph.predicates]
         result = _create_filter(tree.relation, remaining)
         return Project((result,), tuple(result.columns[tree.positions[i]] for i in outputs))
@@ -185,7 +174,6 @@ class _JoinGraph:
     def __init__(self) -> None:
         self.leaves: list[tuple[Relation, list[int]]] = []
         self.predicates: list[Expression] = []  # Those that no relation evaluates yet
-        self.cycles: list[_Cycle] = []
         self._column_count = 0
 
     def add_leaf(self, relation: Relation) -> list[int]:
@@ -213,7 +201,9 @@ class _JoinGraph:
             members: min((s.row_count for s in subtrees if _find_member(members, s)), default=1)
             for members in classes
         }
-        self.cycles = _find_cycles(subtrees, classes)
+        pairs_of_keys = (item.children for item in filter(is_key_equality, self.predicates))
+        others = [pair for pair in pairs_of_keys if not any(set(pair) <= set(c) for c in classes)]
+        cycles = _find_cycles(subtrees, classes + others)
         estimates: dict[tuple[_Subtree, _Subtree], tuple[bool, bool, float]] = {}
         while len(subtrees) > 1:
             pairs = list(combinations(subtrees, 2))
@@ -222,7 +212,7 @@ class _JoinGraph:
                     is_cross_product, row_count = self._estimate_join(*pair, value_counts)
                     is_partial = any(
                         cycle.is_joined_partly(*sides)
-                        for cycle in self.cycles
+                        for cycle in cycles
                         for sides in (pair, pair[::-1])
                     )
                     estimates[pair] = is_cross_product, is_partial, row_count

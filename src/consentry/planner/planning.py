@@ -13,6 +13,7 @@ from msgspec import structs
 
 from consentry.model.errors import InvalidContractError
 from consentry.model.plan import (
+    TOP_N_COMMENT,
     Column,
     GroupGuard,
     Plan,
@@ -39,8 +40,10 @@ from consentry.planner.group_checks import (
 from consentry.planner.group_filters import filter_small_groups
 from consentry.planner.group_sizes import append_size, measure_groups
 from consentry.planner.inference.reductions import reduce_fragments
-from consentry.planner.join_order import has_join_cycle, has_many_cross_products
+from consentry.planner.join_cycles import has_join_cycle
+from consentry.planner.join_order import has_many_cross_products
 from consentry.planner.lineage import Demand, demand_columns, trace_columns
+from consentry.planner.nearest_joins import is_top_n_exact, needs_sign_columns
 from consentry.planner.partial_aggregation import find_partial_aggregations
 from consentry.planner.relation_sql import (
     add_measured_sql,
@@ -218,10 +221,13 @@ class Planner:
         if draft.can_be_generated:
             unfiltered, root = root, filter_small_groups(root)
             is_generated |= root is not unfiltered or bool(list_iterated_reads(root))
+            is_generated |= needs_sign_columns(root, len(columns))
         if is_generated:
             sql = format_relation(root, [column.name for column in columns], format_scan)
         else:
             sql = self._format_statement(draft, step_queries)
+            if is_top_n_exact(root, len(columns), draft.query.bound.plan):
+                sql = TOP_N_COMMENT + sql
         checks = (format_relation(item, CHECK_COLUMN_NAMES, format_scan) for item in draft.checks)
         has_eager_rewrite = not draft.is_generated and any(
             isinstance(relation, Domain)

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from consentry.model.plan import GROUP_SIZE, Query
+from consentry.model.plan import GROUP_SIZE, TOP_N_COMMENT, Query
 from consentry.model.stages import RECURSION_PREFIX
 from consentry.planner.database import format_identifier
 from consentry.planner.expression_sql import format_expression
@@ -22,6 +22,7 @@ from consentry.planner.fragments import format_stored_column
 from consentry.planner.group_sizes import append_size
 from consentry.planner.join_order import has_many_cross_products, order_joins
 from consentry.planner.lineage import demand_columns, trace_columns
+from consentry.planner.nearest_joins import add_sign_columns
 from consentry.planner.predicates import is_within
 from consentry.planner.relations import (
     Aggregate,
@@ -54,9 +55,11 @@ _RELATION_DEPTH_MAX = 200  # Keeps nested subqueries within the limit of DuckDB'
 
 def format_relation(root: Relation, names: Sequence[str], format_scan: ScanFormatter) -> str:
     """Return a query for the first `len(names)` columns of `root`, or raise `UnsupportedError`."""
-    formatter = _Formatter(root, len(names), format_scan)
+    signed = add_sign_columns(root, len(names))
+    formatter = _Formatter(signed or root, len(names), format_scan)
     items = (f"c{index} AS {format_identifier(name)}" for index, name in enumerate(names))
-    sql = f"SELECT {', '.join(items)} FROM {formatter.sources[formatter.root]}"
+    comment = "" if signed is None else TOP_N_COMMENT
+    sql = f"SELECT {comment}{', '.join(items)} FROM {formatter.sources[formatter.root]}"
     return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
 
 
@@ -93,7 +96,9 @@ def _omit_final_operators(relation: Relation, kinds: tuple[type[Relation], ...])
 
 def can_format_relation(root: Relation, column_count: int) -> bool:
     try:
-        _Formatter(root, column_count, lambda scan, indexes: "")
+        _Formatter(
+            add_sign_columns(root, column_count) or root, column_count, lambda scan, indexes: ""
+        )
     except UnsupportedError:
         return False
     return True

@@ -27,7 +27,7 @@ def create_scan(path, sql):
 
 def compute_column(sql, thread_count=1):
     (query,) = create_plan(PlanRequest((("sql", sql),), ())).queries
-    with open_session({}, thread_count, 1 << 30) as session:
+    with open_session({}, thread_count, 128 << 20) as session:
         return session.open_reader(query.sql).read_all()[0].to_pylist()
 
 
@@ -84,6 +84,14 @@ def test_nearest_join_keeps_the_sign_of_zero():
         "FROM range(4)) b EXACT NEAREST 2 BY DISTANCE abs(a.id - b.id)"
     )
     assert [math.copysign(1, value) for value in compute_column(sql)] == [-1] * 4
+
+
+@pytest.mark.parametrize("type_name", ["BIGINT", "DOUBLE"])
+def test_nearest_join_does_not_hold_all_pairs(type_name):
+    """Its 9 million pairs exceed the session's memory."""
+    rows = f"(SELECT unnest(range(3000)) AS id, -(id * 0)::{type_name} AS x)"
+    sql = f"SELECT b.x, b.id FROM {rows} a JOIN {rows} b NEAREST 1 BY DISTANCE abs(a.id - b.id)"
+    assert list(map(str, compute_column(sql))) == ["0" if type_name == "BIGINT" else "-0.0"] * 3000
 
 
 @pytest.mark.parametrize("name", ["arg_min_nulls_last", "arg_max_nulls_last"])

@@ -12,14 +12,15 @@ TABLE_COUNT = 12
 
 
 @pytest.mark.parametrize("payment_bytes", [LARGE * 10, LARGE, LARGE // 4])
-def test_stages_do_not_join_on_one_key_of_a_cycle(payment_bytes):
+@pytest.mark.parametrize("operator", ["=", "IS NOT DISTINCT FROM"])
+def test_stages_do_not_join_on_one_key_of_a_cycle(payment_bytes, operator):
     setup_sql = """
         CREATE TABLE bank_01.accounts AS SELECT range AS id, range % 2 AS country FROM range(300);
         CREATE TABLE bank_01.payments AS
             SELECT range % 300 AS payer, range * 7 % 299 AS payee FROM range(600)"""
     sql = (
         "SELECT a.country, count(*) FROM bank_01.payments JOIN bank_01.accounts a ON a.id = payer "
-        "JOIN bank_01.accounts b ON b.id = payee WHERE a.country = b.country GROUP BY 1"
+        f"JOIN bank_01.accounts b ON b.id = payee WHERE a.country {operator} b.country GROUP BY 1"
     )
     sizes = {"payments": payment_bytes}
     assert assert_stages_match_pooled(

@@ -19,7 +19,7 @@ from consentry.planner.expressions import (
     get_column_indexes,
     has_exact_equality,
 )
-from consentry.planner.join_order import has_join_cycle
+from consentry.planner.join_cycles import has_join_cycle
 from consentry.planner.lineage import Demand
 from consentry.planner.relation_sql import format_relation
 from consentry.planner.relations import (

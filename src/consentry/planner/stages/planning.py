@@ -35,7 +35,8 @@ from consentry.planner.expressions import (
 )
 from consentry.planner.group_checks import CHECK_COLUMN_NAMES
 from consentry.planner.group_sizes import append_size
-from consentry.planner.join_order import has_join_cycle, order_joins
+from consentry.planner.join_cycles import has_join_cycle
+from consentry.planner.join_order import order_joins
 from consentry.planner.planning import Draft, Planner, match_steps
 from consentry.planner.predicates import is_hashable, is_key_equality
 from consentry.planner.relations import (
