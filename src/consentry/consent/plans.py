@@ -10,9 +10,10 @@ from consentry.consent.resources import Resources
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import InvalidContractError, OverloadedError
+from consentry.model.flows import Flows
 from consentry.model.plan import ColumnUsage, ContainedPlan, Plan
 from consentry.model.version import VERSION
-from consentry.protocol.containment import find_excess, find_new_uses
+from consentry.protocol.containment import add_shared_uses, find_excess, find_new_uses
 from consentry.runtime.cache import LruCache
 
 _CACHE_SIZE = 512
@@ -32,18 +33,27 @@ class Plans:
         """Return the plan for a new run. Raises `InvalidContractError` if it exceeds the flows."""
         if (contained := self._cache.get(contract_id)) is None:
             plan = await self._derive_plan(contract)
-            if excess := find_excess(contract.computation, contract.plan, plan):
-                raise InvalidContractError(
-                    f"the plan that {self._resources.member} derives with Consentry {VERSION} "
-                    f"exceeds the contract's flows: {excess}. Submit a new contract; if this one "
-                    "is new, check that all members run the same version"
-                )
+            self._check_containment(contract, add_shared_uses(contract.plan, plan), plan)
             names = plan.checked_parameters
             if checked := tuple(p for p in contract.parameters if p.name.lower() in names):
                 await self._resources.engine.check_parameter_values(contract.computation, checked)
             contained = ContainedPlan(plan, compute_digest(plan))
             self._cache.put(contract_id, contained)
         return contained
+
+    async def check_new_contract(self, contract_id: str, contract: Contract) -> None:
+        """Like `get_plan`, but require every use to be listed, as a first decision does."""
+        plan = (await self.get_plan(contract_id, contract)).plan
+        if find_new_uses(contract.plan, plan):
+            self._check_containment(contract, contract.plan, plan)
+
+    def _check_containment(self, contract: Contract, flows: Flows, plan: Plan) -> None:
+        if excess := find_excess(contract.computation, flows, plan):
+            raise InvalidContractError(
+                f"the plan that {self._resources.member} derives with Consentry {VERSION} "
+                f"exceeds the contract's flows: {excess}. Submit a new contract; if this one "
+                "is new, check that all members run the same version"
+            )
 
     async def add_current_uses(self, contract_id: str, contract: Contract) -> Contract:
         """Return `contract` with the uses that an earlier planner missed, or else `contract`.
@@ -54,8 +64,9 @@ class Plans:
         if self._resources.member not in contract.owners:
             return contract
         with suppress(InvalidContractError):
-            await self.get_plan(contract_id, contract)
-            return contract
+            plan = (await self.get_plan(contract_id, contract)).plan
+            flows = add_shared_uses(contract.plan, plan)
+            return contract if flows is contract.plan else replace(contract, plan=flows)
         flows = contract.plan
         try:
             added = find_new_uses(flows, await self._derive_plan(contract))

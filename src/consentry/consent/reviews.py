@@ -228,6 +228,7 @@ class Reviews:
         if assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         check_approved(member, assessment.proposal)
+        await self._contracts.plans.check_new_contract(entry.contract_id, contract)
         return CheckResult(
             assessment.proposal, required_officers=assessment.policy.required_officers
         )

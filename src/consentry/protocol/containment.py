@@ -44,6 +44,22 @@ def find_new_uses(flows: Flows, plan: Plan) -> list[ColumnUsage]:
     ]
 
 
+def add_shared_uses(flows: Flows, plan: Plan) -> Flows:
+    """Return `flows` with the `group` and `aggregate` uses that a listed join passes on.
+
+    Releases up to 0.4.0 did not list these. An approval that they gave holds if the policy allows
+    the uses, which each permit checks. No contract is newly approved without them.
+    """
+    joined = {(u.owner, u.table, u.column) for u in flows.column_usage if "join" in u.uses}
+    added = [
+        usage
+        for usage in find_new_uses(flows, plan)
+        if (usage.owner, usage.table, usage.column) in joined
+        and {"group", "aggregate"}.issuperset(usage.uses)
+    ]
+    return replace(flows, column_usage=(*flows.column_usage, *added)) if added else flows
+
+
 def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None:
     """Return the approved flow that covers the keys of `flow`, which is part of `plan`."""
     source, target = map(plan.get_fragment, (flow.source_fragment, flow.target_fragment))

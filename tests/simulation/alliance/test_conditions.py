@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from consentry.consent import decisions
 from consentry.model.contract import Conditions
@@ -172,6 +173,47 @@ def test_status_shows_a_use_that_an_earlier_release_missed(monkeypatch):
 
     monkeypatch.setattr(planner, "create_plan", understate_uses)
     run_simulation(run_scenario())
+
+
+def add_group_use(request):
+    plan = understate_uses(request)
+    usage = (replace(item, uses=("join", "group")) for item in plan.column_usage)
+    return replace(plan, column_usage=tuple(usage))
+
+
+async def run_with_a_gained_use(monkeypatch, allowed_uses, is_decided):
+    """Return the state of a run after the upgrade, or None if an officer cannot approve."""
+    async with start_workload(0) as workload:
+        world, draft = workload.world, workload.create_draft(max_runs=2)
+        [(_, table), *_] = planner.find_tables([("", draft.sql)])
+        tables = {table: {"columns": {"account_id": allowed_uses}}}
+        await apply_policy(world, OWNERS[0], 1, rules=[RULE] * is_decided, tables=tables)
+        contract_id = (await submit_draft(workload, max_runs=2)).contract_id
+        await upgrade_members(world, monkeypatch, MEMBERS, add_group_use)
+        if not is_decided:
+            with pytest.raises(InvalidContractError, match="as group, which the flows do not list"):
+                await approve_contract(world, OWNERS[0], contract_id, None)
+            return None
+        return (await finish_run(world, lambda item: item.start_run(contract_id))).status.state
+
+
+@pytest.mark.parametrize(
+    ("allowed_uses", "is_decided", "expected_state"),
+    [(["join", "group"], True, "ready"), (["join"], True, "refused"), (["output"], False, None)],
+)
+def test_join_column_of_an_earlier_approval_may_gain_an_allowed_use(
+    monkeypatch, allowed_uses, is_decided, expected_state
+):
+    monkeypatch.setattr(planner, "create_plan", understate_uses)
+    scenario = run_with_a_gained_use(monkeypatch, allowed_uses, is_decided)
+    assert run_simulation(scenario) == expected_state
+
+
+def test_gained_use_that_no_permit_checks_is_detected(monkeypatch):
+    monkeypatch.setattr(planner, "create_plan", understate_uses)
+    edit = Edit("consent.plans:Plans.add_current_uses", "flows is contract.plan", "True")
+    with apply_mutation([edit]):
+        assert run_simulation(run_with_a_gained_use(monkeypatch, ["join"], True)) == "ready"
 
 
 def test_approval_of_an_earlier_release_is_evaluated_again():
