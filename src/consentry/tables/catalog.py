@@ -18,6 +18,7 @@ from consentry.model.records import (
     get_audit_index_fields,
     get_sequence_key,
 )
+from consentry.model.storage import TableInfo
 from consentry.runtime.cache import LruCache
 from consentry.tables.change_lock import ChangeLock
 from consentry.tables.records import (
@@ -83,10 +84,20 @@ class VersionedCatalog:
             key = SNAPSHOT_PREFIX + snapshot_id
             record = self._ledger.get_local(key) or (await self._ledger.read([key])).get(key)
             if record is None:
-                raise NotFoundError(f"snapshot {snapshot_id} does not exist")
+                return self._describe_lost_snapshot(snapshot_id)
             snapshot = decode_value(record, Snapshot)
             self._snapshots.put(snapshot_id, snapshot)
         return snapshot
+
+    def _describe_lost_snapshot(self, snapshot_id: str) -> Snapshot:
+        """The loss of most disks can leave a table without its snapshot.
+
+        Such a table has no columns, so it can only be replaced or dropped.
+        """
+        for name, current_id in self._last_version.snapshot_ids.items():
+            if current_id == snapshot_id:
+                return Snapshot(TableInfo(name, (), snapshot_id, 0, 0, 0.0, ""), ())
+        raise NotFoundError(f"snapshot {snapshot_id} does not exist")
 
     async def write_snapshot(self, snapshot: Snapshot) -> None:
         key = SNAPSHOT_PREFIX + snapshot.table.snapshot_id

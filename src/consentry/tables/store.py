@@ -72,12 +72,15 @@ class TableStore:
         version = await self._catalog.read_current()
         if self._listing[0] != version.number:
             snapshots = await self._catalog.read_snapshots(version.snapshot_ids.values())
-            self._listing = (version.number, {item.table.name: item.table for item in snapshots})
+            tables = {item.table.name: item.table for item in snapshots if item.table.columns}
+            self._listing = (version.number, tables)
         return dict(self._listing[1])
 
     async def get_parts(self, snapshot_id: str) -> tuple[PartFile, ...]:
         try:
             snapshot = await self._catalog.read_snapshot(snapshot_id)
+            if not snapshot.table.columns:
+                raise NotFoundError(f"snapshot {snapshot_id} was lost")
             parts = [part for part in snapshot.parts if part.row_count]
             return await self._blobs.get_part_files([part.blob for part in parts])
         except (NotFoundError, LostBlobError):

@@ -4,7 +4,10 @@ import asyncio
 import errno
 import shutil
 
+import pytest
+
 from consentry.ledger.interface import Record
+from consentry.model.errors import ConflictError
 from consentry.tables.blob_files import BlobDirectory
 from consentry.tables.replica import CHUNK_BYTES, ReadBlobChunk
 
@@ -89,9 +92,40 @@ def test_node_with_a_failed_sync_still_removes_deleted_blobs(simulate):
         await asyncio.sleep(10)
         assert machines[1].ledger.get_status().storage_error
         assert machines[1].list_files() == [blob.blob_id]
-        await machines[0].ledger.append([Record(f"closed/blob/{blob.blob_id}", b"", 0.0)])
+        deletion, observed_records = Record(f"closed/blob/{blob.blob_id}", b"", 0.0), []
+        machines[1].ledger.add_listener(deletion.key, observed_records.append)
+        await machines[0].ledger.append([deletion])
         await asyncio.sleep(30)
+        assert observed_records == [deletion]  # Retained cells are deleted by such a listener.
         assert machines[1].list_files() == []
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_lost_snapshot_disables_only_its_own_table(simulate):
+    async def run_scenario(machines):
+        first, second, survivor = machines
+        await first.load({"id": [1]})
+        await asyncio.sleep(60)
+        first.world.network.cut_links = {(first.node, survivor.node)}
+        await first.load({"id": [1]}, name="missed")
+        await asyncio.sleep(7)
+        first.world.network.cut_links = set()
+        await first.load({"id": [1]}, name="latest")
+        await asyncio.sleep(2)
+        await survivor.ledger.append([Record("synced", b"", 0.0)])
+        for machine in (first, second):
+            machine.restore()
+        for machine in (first, second):
+            machine.boot()
+        await asyncio.sleep(5)
+        await first.ledger.end_recovery_wait("admin", "disks lost")
+        assert sorted(await first.tables.list_tables()) == ["latest", "transfers"]
+        await first.tables.apply_retention()
+        with pytest.raises(ConflictError):  # An append must not pass for the whole table.
+            await first.load({"id": [2]}, name="missed")
+        await first.load({"id": [1, 2]}, "replace", name="missed")
+        assert (await first.tables.list_tables())["missed"].row_count == 2
 
     simulate(run_scenario, node_count=3)
 
