@@ -194,6 +194,8 @@ class Approvals:
             ):
                 check_columns(member, entry.contract, tables)
                 await check_catalog_is_current(resources, entry.contract, tables)
+            policy_version = assessment.proposal.policy_version
+            decision = await self._decisions.preview_approval(entry, decision, policy_version)
         elif assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         elif assessment.evaluation.action == "review":

@@ -268,6 +268,18 @@ class Decisions:
             with suppress(GuardError):  # The next evaluation reads the revocation.
                 record = await self._decide_renewal(*records, added_scopes)
 
+    async def preview_approval(
+        self, entry: SignedContract, decision: DecisionRecord, policy_version: int
+    ) -> DecisionRecord:
+        """Return the approval that the next permit would record after `decision`.
+
+        Returns `decision` instead of a refusal, which only a permit may record and report.
+        """
+        if is_evaluated(decision, policy_version):
+            return decision
+        renewal = await self._reevaluate(entry, decision)
+        return renewal if renewal.is_approved else decision
+
     async def _decide_renewal(
         self,
         record: Record,

@@ -4,6 +4,7 @@ A value of type `io.FileIO` or `socket.socket` in a message is passed as a file 
 """
 
 import asyncio
+import errno
 import io
 import os
 import socket
@@ -71,7 +72,9 @@ class Channel:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._is_waiting_to_write = False
 
-    def attach(self, on_message: Callable[[Message], None], on_close: Callable[[], None]) -> None:
+    def attach(
+        self, on_message: Callable[[Message], None], on_close: Callable[[Exception], None]
+    ) -> None:
         """Serve the socket from the running event loop."""
 
         def read_messages() -> None:
@@ -80,8 +83,8 @@ class Channel:
                     on_message(message)
             except BlockingIOError:
                 return
-            except (OSError, ValueError):
-                on_close()
+            except (OSError, ValueError) as error:
+                on_close(error)
 
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
@@ -113,7 +116,9 @@ class Channel:
         data, ancillary, flags, _ = self._socket.recvmsg(_READ_BYTES, _ANCILLARY_BYTES)
         for _, _, descriptors in ancillary:
             self._input_files += [io.FileIO(item, "r+") for item in array("i", descriptors)]
-        if not data or flags & _TRUNCATED_FLAG or len(self._input_files) > _DESCRIPTOR_COUNT_MAX:
+        if flags & _TRUNCATED_FLAG:  # The kernel has dropped descriptors of the message.
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+        if not data or len(self._input_files) > _DESCRIPTOR_COUNT_MAX:
             raise ConnectionError("the channel is closed or exceeds the descriptor limit")
         self._input += data
         messages = []

@@ -19,7 +19,13 @@ from consentry.engine.workers import (
     Worker,
     WorkerFailedError,
 )
-from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import (
+    DiskWriteError,
+    RefusalReason,
+    RefusedError,
+    SpoolWriteError,
+    UnavailableError,
+)
 from consentry.runtime.priority import Priority
 
 # Below this stored size, an estimate costs about as much as the scan.
@@ -182,7 +188,7 @@ class Scanners:
             except WorkerFailedError as error:
                 raise ScannerFailedError(str(error)) from None
             except DiskWriteError as error:  # The escrow would take it for its own disk's
-                raise UnavailableError(f"the owner's scan failed: {error}") from None
+                raise SpoolWriteError(f"the owner's scan failed: {error}") from None
 
     def _limit_bulk_scans(self) -> None:
         """The kernel moves waiting threads to a core that is idle, but late to one that is not."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import io
 import logging
 import mmap
@@ -58,6 +59,7 @@ class Worker:
         self.process_id = template_process_id  # Until the worker has started
         self._on_call = on_call
         self._is_hung = False
+        self._lacks_descriptors = False  # The node could not receive a reply
         self._loop = asyncio.get_running_loop()
         self._channel = Channel(control_socket)
         self._liveness_socket = liveness_socket
@@ -69,7 +71,7 @@ class Worker:
         self.is_demoted = False
         self.spill_directory: Path | None = None
         self.exited: asyncio.Future[None] = self._loop.create_future()
-        self._channel.attach(self._handle_reply, self.kill)
+        self._channel.attach(self._handle_reply, self._handle_channel_error)
 
     @property
     def is_alive(self) -> bool:
@@ -190,17 +192,23 @@ class Worker:
         if cancellation is not None:
             raise cancellation
 
+    def _handle_channel_error(self, error: Exception) -> None:
+        self._lacks_descriptors = isinstance(error, OSError) and error.errno == errno.EMFILE
+        self.kill()
+
     def _create_exit_error(self) -> UnavailableError:
+        if self._lacks_descriptors:
+            return UnavailableError("the node has no free file descriptor")
         if self._is_hung:
             return WorkerHungError(f"the {self.role} worker made no progress")
         return WorkerFailedError("the worker process has exited")
 
     def _read_memory_sizes(self) -> tuple[int, int]:
-        """Return the resident and the shared bytes, or zeros if the process is gone."""
+        """Return the resident and the shared bytes, or zeros if they cannot be read."""
         try:
             with io.FileIO(f"/proc/{self.process_id}/statm") as file:
                 fields = file.read(256).split()
-        except (FileNotFoundError, ProcessLookupError):
+        except OSError:  # The process is gone, or the node has no free descriptor.
             return 0, 0
         return int(fields[1]) * mmap.PAGESIZE, int(fields[2]) * mmap.PAGESIZE
 

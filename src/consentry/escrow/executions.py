@@ -20,6 +20,8 @@ from consentry.escrow.history import RunHistory
 from consentry.escrow.jobs import Jobs
 from consentry.escrow.messages import (
     EXECUTION_TIMEOUT_SECONDS,
+    RELEASING_ERRORS,
+    AttemptFailedError,
     AwaitJob,
     ExecuteRun,
     ExecutionReply,
@@ -29,7 +31,6 @@ from consentry.escrow.messages import (
 from consentry.escrow.saved_steps import Reuse, SavedSteps
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
 from consentry.model.errors import (
-    DiskWriteError,
     NotFoundError,
     PermissionDeniedError,
     RefusalReason,
@@ -143,11 +144,11 @@ class Executions:
         """Run the job on the `holder` of a saved step, or else recompute it on this node."""
         transport, local_node = self._resources.transport, self._resources.environment.node
 
-        async def run_on_node(node: NodeId) -> ExecutionReply | DiskWriteError:
+        async def run_on_node(node: NodeId) -> ExecutionReply | UnavailableError:
             if node == local_node:
                 try:
                     return await self._run_job(entry, request, None)
-                except DiskWriteError as error:
+                except RELEASING_ERRORS as error:
                     return error  # `hedge` would repeat it, and its releases, for a silent holder.
             forwarded = replace(request, is_forwarded=True)
             reply = await transport.call(node, forwarded, EXECUTION_TIMEOUT_SECONDS)
@@ -156,7 +157,7 @@ class Executions:
             return reply
 
         outcome = await hedge(transport, [holder, local_node], run_on_node)
-        if isinstance(outcome, DiskWriteError):
+        if isinstance(outcome, UnavailableError):
             raise outcome
         return outcome
 
@@ -199,10 +200,15 @@ class Executions:
                 with stopwatch.activate():
                     result = await self._jobs.compute_result(entry, request, reuse, history)
         except AttemptStoppedError:
-            return ExecutionReply()
+            return ExecutionReply(has_requested_inputs=_has_requested_inputs(stopwatch))
         except MemberUnavailableError as error:
             _logger.info("attempt stalled: %s", error, extra={"run_id": request.run_id})
-            return ExecutionReply(None, (error.member,), get_wait_reason(error))
+            reply = ExecutionReply(None, (error.member,), get_wait_reason(error))
+            return replace(reply, has_requested_inputs=_has_requested_inputs(stopwatch))
+        except UnavailableError as error:
+            if _has_requested_inputs(stopwatch) and not isinstance(error, RELEASING_ERRORS):
+                raise AttemptFailedError(str(error)) from None
+            raise
         except (NotFoundError, PermissionDeniedError):  # Retryable if an approver was just removed
             resources = self._resources
             check_members(resources.member, resources.environment.roster, entry.contract.approvers)
@@ -225,3 +231,7 @@ class Executions:
             await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
             if reason != (reason := PHASE_REASONS[stopwatch.phase]):
                 self._resources.send_hint(driver, ReportWait(run_id, reason))
+
+
+def _has_requested_inputs(stopwatch: Stopwatch) -> bool:
+    return "transfer" in stopwatch.get_timings()

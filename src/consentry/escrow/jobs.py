@@ -34,7 +34,7 @@ from consentry.model.flows import Flows
 from consentry.model.plan import Plan
 from consentry.model.runs import ResultReference
 from consentry.model.saved_steps import DamagedStepError, StepPiece, StepUnavailableError
-from consentry.model.tasks import gather_or_cancel
+from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.protocol.releasing import are_origins_permitted
 from consentry.runtime.timings import enter_phase
 
@@ -276,10 +276,23 @@ class Jobs:
         notify_driver(resources, held, AnnounceResult(attempt.run_id, reference))
         # Each node looks for saved steps in its own replica, which could otherwise lag by a second.
         with resources.ledger.expedite_operations() if pieces else nullcontext():
-            await gather_or_cancel(
-                [
-                    resources.blobs.commit(output.result, contract.expires_at),
-                    resources.ledger.append(records),
-                ]
-            )
+            try:
+                await gather_or_cancel(
+                    [
+                        resources.blobs.commit(output.result, contract.expires_at),
+                        resources.ledger.append(records),
+                    ]
+                )
+            except UnavailableError:
+                discard = partial(self._discard_result, result)
+                resources.tasks.start(
+                    retry_while_unavailable(resources.environment.random, discard)
+                )
+                raise
         return reference
+
+    async def _discard_result(self, result: StoredResult) -> None:
+        """Delete a result that no driver has received, and that no run can therefore commit."""
+        resources = self._resources
+        await resources.blobs.delete(result.blob)
+        await resources.ledger.append([resources.create_closure(result.key)], is_urgent=False)

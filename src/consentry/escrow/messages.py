@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from consentry.consent.messages import Delegation
 from consentry.model.consent import Snapshots
+from consentry.model.errors import CorruptFileError, DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
 from consentry.model.runs import ResultReference
@@ -18,6 +19,16 @@ from consentry.transport.interface import Lane, Request
 EXECUTION_TIMEOUT_SECONDS = 6 * 3600.0
 
 
+class AttemptFailedError(UnavailableError):
+    """An attempt failed at its escrow node, after it had requested its inputs."""
+
+    code = "attempt_failed"
+
+
+# A retry after one of these makes the owners release their rows again.
+RELEASING_ERRORS = (AttemptFailedError, CorruptFileError, DiskWriteError)
+
+
 class ExecutionReply(Struct, frozen=True):
     """Without a result, the attempt stalled or was stopped, and the driver asks again."""
 
@@ -25,6 +36,7 @@ class ExecutionReply(Struct, frozen=True):
     waiting_for: tuple[str, ...] = ()
     wait_reason: WaitReason = "outage"
     timings: Timings = {}  # Only with a result
+    has_requested_inputs: bool = False  # Only without a result
 
 
 class Level(IntEnum):

@@ -1,6 +1,7 @@
 """Saved steps: which may serve a contract, and computing each once."""
 
 import asyncio
+import logging
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -19,7 +20,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import Snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
-from consentry.model.errors import InvalidContractError
+from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.model.plan import Plan, ReuseCandidate, ReuseRequest
 from consentry.model.saved_steps import StepPiece
@@ -28,6 +29,9 @@ from consentry.model.storage import Blob
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
 
 _CANDIDATE_BATCH_SIZE = 128  # Keeps each request to the planner short
+_SEARCH_SECONDS_MAX = 20.0  # No further batch starts after this time
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -177,6 +181,8 @@ class SavedSteps:
         ]
         usable.sort(key=lambda item: item.parameters != contract.parameters)
         best: Reuse | None = None
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + _SEARCH_SECONDS_MAX
         for start in range(0, len(usable), _CANDIDATE_BATCH_SIZE):
             items = (
                 *(best.sources if best else ()),
@@ -187,11 +193,11 @@ class SavedSteps:
                 for item in items
             )
             request = ReuseRequest(contract.computation, contract.parameters, candidates)
-            if (plan := await self._resources.engine.create_reuse_plan(request)) is not None:
+            if (plan := await self._create_reuse_plan(request)) is not None:
                 reuse = Reuse(plan, request, items)
                 if len(reuse.origins) < ORIGIN_COUNT_MAX:
                     best = reuse
-            if best is not None and not best.plan.fragments:
+            if (best is not None and not best.plan.fragments) or get_time() > deadline:
                 break
         return best
 
@@ -219,7 +225,7 @@ class SavedSteps:
             other, origins = computation.entry.contract, (create_origin(computation.entry),)
             try:
                 plan = (await self._plans.get_plan(computation.entry.contract_id, other)).plan
-            except InvalidContractError:  # That run is refused
+            except ConsentryError:  # That run fails too
                 continue
             candidates = [
                 ReuseCandidate(step, other.parameters, other.owners == contract.owners)
@@ -277,6 +283,14 @@ class SavedSteps:
     async def _match(self, contract: Contract, candidates: list[ReuseCandidate]) -> Plan | None:
         if not candidates:
             return None
-        return await self._resources.engine.create_reuse_plan(
+        return await self._create_reuse_plan(
             ReuseRequest(contract.computation, contract.parameters, tuple(candidates))
         )
+
+    async def _create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
+        """Return None after a failure too, whose cause may be another contract's step."""
+        try:
+            return await self._resources.engine.create_reuse_plan(request)
+        except ConsentryError as error:
+            _logger.warning("cannot match saved steps: code=%s", error.code)
+            return None

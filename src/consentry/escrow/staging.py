@@ -21,7 +21,7 @@ from consentry.escrow.stripes import (
     get_stream_count_max,
 )
 from consentry.model.encoding import encode
-from consentry.model.errors import DiskWriteError, UnavailableError
+from consentry.model.errors import DiskWriteError, SpoolWriteError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.plan import Fragment, LocalJoin
 from consentry.model.tasks import gather_or_cancel, wait_for_first
@@ -49,10 +49,16 @@ async def pull_from_owner(
     lagging: asyncio.Event | None = None,
 ) -> StagedStream:
     """Like `pull_from_replicas`, with the errors on which a run's driver acts."""
+    spool_errors: dict[NodeId, SpoolWriteError] = {}
 
     async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream | DiskWriteError:
+        if node in spool_errors:  # Each request would be another release.
+            raise spool_errors[node]
         try:
             return await pull(node, stalled)
+        except SpoolWriteError as error:
+            spool_errors[node] = error
+            raise
         except DiskWriteError as error:  # Returned, so that no other replica is tried
             return error
 
@@ -61,7 +67,9 @@ async def pull_from_owner(
             resources, nodes, pull_from_node, offset, is_spooled=is_spooled, lagging=lagging
         )
     except UnavailableError as error:
-        raise MemberUnavailableError(str(error), nodes[0].member) from None
+        is_majority_full = len(spool_errors) > len(nodes) // 2
+        cause = next(iter(spool_errors.values())) if is_majority_full else None
+        raise MemberUnavailableError(str(error), nodes[0].member) from cause
     if isinstance(stream, DiskWriteError):
         raise stream
     return stream

@@ -1,6 +1,12 @@
 """Names what a run waits for, without a size or an estimate of any member's data."""
 
-from consentry.model.errors import OverloadedError
+from consentry.escrow.messages import AttemptFailedError
+from consentry.model.errors import (
+    CorruptFileError,
+    DiskWriteError,
+    OverloadedError,
+    SpoolWriteError,
+)
 from consentry.model.views import Phase, WaitReason
 
 # The queues have one name, since the one in which a job waits would disclose its size class.
@@ -28,4 +34,8 @@ def get_wait_reason(error: Exception) -> WaitReason:
     """Classify the retryable failure of a call to another member."""
     if isinstance(error, OverloadedError):
         return "overload"
+    if isinstance(error, DiskWriteError) or isinstance(error.__cause__, SpoolWriteError):
+        return "disk"
+    if isinstance(error, AttemptFailedError | CorruptFileError):
+        return "retry"
     return next((reason for text, reason in _TEXT_REASONS.items() if text in str(error)), "outage")

@@ -124,6 +124,12 @@ class DiskWriteError(UnavailableError):
     code = "disk_write_failed"
 
 
+class SpoolWriteError(UnavailableError):
+    """An owner's node has no disk space for the rows that it is to send."""
+
+    code = "spool_write_failed"
+
+
 class CorruptFileError(UnavailableError):
     """A node's disk did not return what was written to a new or temporary file."""
 

@@ -61,7 +61,8 @@ class Drafter:
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
         others = [*draft.owners, *draft.approvers]
         approvers = tuple(dict.fromkeys([member, *others]))
-        members = dict.fromkeys([*others, *candidates[:_DEFAULT_ESCROW_COUNT]])
+        consulted = others if draft.escrows else approvers
+        members = dict.fromkeys([*consulted, *candidates[:_DEFAULT_ESCROW_COUNT]])
         self._catalogs.prefetch_catalogs(members)
         self._prepare_nodes(draft.owners, (draft.escrows or candidates)[0])
         parameters = create_parameters(draft.parameters)
@@ -192,12 +193,14 @@ class Drafter:
     ) -> tuple[str, ...]:
         requester = self._resources.member
         interested = {requester, *(name.partition("/")[0] for name in draft.recipients)}
+        approvers = catalogs.keys() & {requester, *draft.owners, *draft.approvers}
+        revoked = {name for approver in approvers for name in catalogs[approver].revoked_members}
         trusted = (
             candidate
             for candidate in candidates
-            if all(
+            if candidate not in revoked
+            and all(
                 matches_member(catalogs[owner].trusted_escrows, candidate)
-                and candidate not in catalogs[owner].revoked_members
                 for owner in draft.owners
                 if owner in catalogs
             )

@@ -17,12 +17,9 @@ from consentry.escrow.messages import (
     ExecutionReply,
     ReportWait,
 )
-from consentry.escrow.waits import get_wait_reason
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
-    CorruptFileError,
-    DiskWriteError,
     RefusalReason,
     RefusedError,
     UnavailableError,
@@ -41,6 +38,7 @@ from consentry.runs.collector import ApprovalCollector
 from consentry.runs.placement import Placement, place_run
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
+from consentry.runs.retries import RetryPolicy
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
@@ -49,7 +47,6 @@ from consentry.transport.hedging import hedge
 _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0
 _MESSAGE_LENGTH_MAX = 2000
-_CORRUPTION_COUNT_MAX = 5  # Each attempt makes the owners release their rows again
 
 _logger = logging.getLogger(__name__)
 
@@ -96,8 +93,7 @@ class Driver:
         self._called_escrows: dict[str, None] = {}
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
-        self._full_nodes: set[NodeId] = set()  # Those whose disk could not hold this job
-        self._corruption_count = 0
+        self._retries = RetryPolicy()
         self._placement: Placement | None = None
         age_seconds = resources.environment.get_time() - run.submitted_at
         self._is_new_run = age_seconds < _DELEGATION_SECONDS  # However long its approval takes
@@ -179,7 +175,7 @@ class Driver:
         backoff = Backoff(self._resources.environment.random)
         while True:
             self.progress.stopwatch.enter_phase("approval")
-            await collector.collect_approvals(entry, others)
+            await self._collect_approvals(entry, others)
             if not self.has_called_escrow:
                 self.progress.window_entry.report_approval()
             reply = await self._execute(entry)
@@ -191,6 +187,13 @@ class Driver:
             # Approvals are asked for again after a stall, since a revocation may be its cause.
             await collector.collect_own_approval(entry)
             self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
+
+    async def _collect_approvals(self, entry: SignedContract, approvers: Sequence[str]) -> None:
+        await self.collector.collect_approvals(entry, approvers)
+        try:
+            self._list_escrows(entry)
+        except RefusedError:  # A policy may have changed while a later approver was deciding.
+            await self.collector.collect_approvals(entry, entry.contract.approvers)
 
     def _may_delegate(self, entry: SignedContract, others: Sequence[str]) -> bool:
         """Return whether rules will probably approve a new run that saves no step."""
@@ -209,7 +212,7 @@ class Driver:
 
         async def collect_unreported() -> None:
             if unreported := [name for name in others if name not in collector.approvals]:
-                await collector.collect_approvals(entry, unreported)
+                await self._collect_approvals(entry, unreported)
                 self._show_execution([*self._list_escrows(entry), *self._called_escrows][-1])
 
         async def collect_after_delay() -> ExecutionReply:
@@ -280,9 +283,9 @@ class Driver:
     ) -> ExecutionReply:
         transport, collector, contract = self._resources.transport, self.collector, entry.contract
         nodes = await self._rank_escrow_nodes(entry)
-        if self._full_nodes.issuperset(nodes):
-            message = "no escrow node has enough free disk space for the job; read fewer rows"
-            raise RefusedError(RefusalReason.EXECUTION_FAILED, nodes[0].member, message)
+        self._retries.check_disk_space(nodes)
+        if (stall := self._retries.get_pending_stall()) is not None:
+            return stall
         owners = () if delegation else contract.owners
         snapshots = {owner: collector.approvals[owner][1].snapshots for owner in owners}
         unasked = [name for name in contract.approvers if name not in collector.node_indexes]
@@ -295,8 +298,7 @@ class Driver:
             escrow = node.member
             if escrow in self._declined_escrows:
                 raise UnavailableError(f"{escrow} has declined the run")
-            if node in self._full_nodes:  # Each attempt makes the owners release their rows again.
-                raise UnavailableError(f"the disk of {node} cannot hold the job")
+            self._retries.start_attempt(node)
             self._called_escrows[escrow] = None
             if len(collector.approvals) == len(contract.approvers):
                 self._show_execution(escrow)
@@ -311,25 +313,15 @@ class Driver:
             )
             try:
                 reply = await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
-            except DiskWriteError:
-                self._full_nodes.add(node)
-                raise
-            except CorruptFileError as error:
-                self._corruption_count += 1
-                if self._corruption_count < _CORRUPTION_COUNT_MAX:
-                    raise
-                message = f"the disks of {escrow} have corrupted the job repeatedly: {error}"
-                raise RefusedError(RefusalReason.EXECUTION_FAILED, escrow, message) from None
             except RefusedError as error:
                 if error.reason is not RefusalReason.NO_TRUSTED_ESCROW:
                     raise
                 self._declined_escrows[escrow] = error
                 raise UnavailableError(str(error)) from None
-            except UnavailableError:
-                raise
             except ConsentryError as error:
-                message = f"escrow {escrow} could not run the contract: {error}"
-                raise RefusedError(RefusalReason.EXECUTION_FAILED, escrow, message) from None
+                self._retries.record_error(node, error)
+                raise
+            self._retries.record_reply(node, reply)
             self._router.cut_links.record_failure(
                 node, set(reply.waiting_for) & set(contract.approvers)
             )
@@ -339,8 +331,9 @@ class Driver:
             reply = await hedge(transport, nodes, execute_on_node)
         except UnavailableError as error:
             _logger.info("no escrow node ran the job: %s", error, extra={"run_id": self.run.run_id})
-            self.progress.unreachable_members[nodes[0].member] = None
-            return ExecutionReply(None, (nodes[0].member,), get_wait_reason(error))
+            escrow = nodes[0].member
+            self.progress.unreachable_members[escrow] = None
+            return ExecutionReply(None, (escrow,), self._retries.get_escrow_reason(escrow, error))
         self.progress.unreachable_members.clear()
         self.progress.escrow_timings = reply.timings
         return reply

@@ -9,7 +9,7 @@ from consentry.model.views import RunEvent, RunState, Timings, WaitReason
 from consentry.runs.window import WindowEntry
 from consentry.runtime.timings import Stopwatch
 
-_STALLS: tuple[WaitReason, ...] = ("outage", "overload", "roster", "version")
+_STALLS: tuple[WaitReason, ...] = ("outage", "overload", "disk", "retry", "roster", "version")
 
 
 @dataclass(slots=True)

@@ -87,7 +87,7 @@ MUTATIONS = {
         broken_stream_skipped=[
             Edit(
                 "escrow.staging:pull_from_owner",
-                "raise MemberUnavailableError(str(error), nodes[0].member) from None",
+                "raise MemberUnavailableError(str(error), nodes[0].member) from cause",
                 "return StagedStream(())",
             )
         ],

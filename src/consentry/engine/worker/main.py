@@ -120,7 +120,7 @@ async def _serve_concurrently(channel: Channel) -> None:
         task.add_done_callback(tasks.discard)
 
     closed = asyncio.Event()
-    channel.attach(start_call, closed.set)
+    channel.attach(start_call, lambda _: closed.set())
     await closed.wait()
     os._exit(0)
 

@@ -1,5 +1,6 @@
 """The calls of a scanner: a worker that evaluates one fragment at a time over an owner's parts."""
 
+import errno
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from consentry.engine.part_file_system import URL_PREFIX
 from consentry.engine.worker import cell_scans, estimates, sandbox, scans
 from consentry.engine.worker.segments import EncodedSegment
 from consentry.engine.worker.spool import Spool
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import SpoolWriteError, UnavailableError
 
 _RETAINED_HEAP_BYTES = 256 << 20  # A task that hashes rows holds about this much
 _OUTPUT_BYTES_PER_CALL = 64 << 20
@@ -77,5 +78,8 @@ def continue_scan() -> ScanOutput:
                 is_last = False
                 break
     except OSError as error:
-        raise UnavailableError(f"the owner's node cannot spool rows: {error.strerror}") from None
+        error_type = (
+            SpoolWriteError if error.errno in (errno.ENOSPC, errno.EDQUOT) else UnavailableError
+        )
+        raise error_type(f"the owner's node cannot spool rows: {error.strerror}") from None
     return ScanOutput(replace(spool.get_contents(), buckets=buckets), is_last)

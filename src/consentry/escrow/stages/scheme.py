@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from consentry.escrow.stripes import OwnerEstimate, get_stream_count_max, list_s
 from consentry.model.consent import Snapshots
 from consentry.model.contract import Conditions
 from consentry.model.encoding import compute_digest
+from consentry.model.errors import InvalidContractError
 from consentry.model.plan import Fragment
 from consentry.model.saved_steps import StepPiece
 from consentry.model.stages import FragmentLayout, Stage, StageInput, StagePlan, StageRequest
@@ -220,7 +222,10 @@ async def create_scheme(
     request = StageRequest(computation, size_classes, bucket_count, measures_groups, integers)
     if reuse is not None:
         request = replace(request, reuse=reuse.request, step_sizes=reuse.step_sizes)
-    if (plan := await resources.engine.create_stage_plan(request)) is None:
+    plan = None
+    with suppress(InvalidContractError):  # The plan for one job is within the planner's limits.
+        plan = await resources.engine.create_stage_plan(request)
+    if plan is None:
         return None
     get_fragment = execution.plan.plan.get_fragment
     run_id, sources = execution.held.attempt.run_id, []

@@ -9,6 +9,8 @@ const TIME_UNITS = [
 const WAIT_DESCRIPTIONS = {
   outage: "not answering",
   overload: "overloaded",
+  disk: "too little free disk space",
+  retry: "an attempt failed, and will be repeated",
   roster: "a roster entry is missing or outdated",
   version: "runs another protocol version",
   queue: "queued behind other jobs",
