@@ -9,4 +9,5 @@
 - **Cost:** Pattern matches for each value of a column with exponents; not measured.
 - **Test:** `tests/unit/loading/test_exact_values.py::test_text_is_converted_exactly`,
   `tests/unit/loading/test_exact_values.py::test_inferred_double_rounds_no_decimal`
-- **Failed attempts:** None.
+- **Failed attempts:** The first fix inferred a number for an IP address among zeros, which a model-run test of it
+  found.

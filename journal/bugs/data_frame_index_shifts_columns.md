@@ -8,4 +8,5 @@
   for a new table if a frame has only integers in it.
 - **Cost:** None expected; not measured.
 - **Test:** `tests/unit/loading/test_complete_rows.py::test_unnamed_index_level_shifts_no_column`
-- **Failed attempts:** None.
+- **Failed attempts:** The first fix loaded the index of `set_index(drop=False)` as a second copy, which a model-run
+  test of it found.

@@ -7,4 +7,5 @@
   the metadata, as pandas does.
 - **Cost:** Such a Parquet file is copied through Arrow; not measured.
 - **Test:** `tests/unit/loading/test_complete_rows.py::test_evenly_spaced_named_index_is_a_column`
-- **Failed attempts:** None.
+- **Failed attempts:** None. A file that another program has sorted while it kept pandas' metadata gets the ids that
+  pandas would give it, which nothing in the file contradicts.

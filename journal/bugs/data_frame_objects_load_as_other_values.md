@@ -8,4 +8,4 @@
   export's own error is an `InvalidRequestError`.
 - **Cost:** One pass in Python over each column of date or time objects.
 - **Test:** `tests/unit/loading/test_exact_values.py::test_column_that_its_export_would_change_is_refused`
-- **Failed attempts:** None.
+- **Failed attempts:** The first fix missed nested values, and integers among dates, which a model-run test of it found.

@@ -7,4 +7,5 @@
   a local time that occurs once.
 - **Cost:** A file with zone abbreviations must be exported again.
 - **Test:** `tests/unit/loading/test_exact_values.py::test_text_that_its_type_would_change_is_refused`
-- **Failed attempts:** None.
+- **Failed attempts:** The first fix refused `%z %Z` and fractions without a point, and missed that ICU drops the
+  minutes of UTC+05:30. A model-run test of it found both.

@@ -9,4 +9,4 @@
   loaded again.
 - **Cost:** Such a file is read up to three more times; not measured.
 - **Test:** `tests/unit/loading/test_exact_values.py::test_wrong_statistics_do_not_reach_a_part`
-- **Failed attempts:** None.
+- **Failed attempts:** One query for each column chunk took over 100 s for 30,000 chunks. There is one for each column.

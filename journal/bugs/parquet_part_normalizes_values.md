@@ -8,4 +8,5 @@
 - **Cost:** Such columns must be declared as `VARCHAR`, or converted.
 - **Test:** `tests/unit/loading/test_exact_values.py::test_text_that_its_type_would_change_is_refused`,
   `tests/unit/loading/test_exact_values.py::test_column_that_its_export_would_change_is_refused`
-- **Failed attempts:** None.
+- **Failed attempts:** The PostgreSQL source discarded the first fix's refusal, so the whole column loaded as NULL. A
+  model-run test of the fix found that.

@@ -6,4 +6,5 @@
 - **Fix:** The user's options are passed on. A `numeric` column always has a decimal point.
 - **Cost:** None expected; not measured.
 - **Test:** `tests/integration/loading/test_postgres.py::test_text_options_apply_to_text_but_not_to_numeric`
-- **Failed attempts:** None.
+- **Failed attempts:** The first fix applied `--null-values` to `numeric` columns too, which a model-run test of it
+  found.

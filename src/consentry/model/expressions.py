@@ -29,6 +29,18 @@ def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql:
     return {name.lower() for node in nodes for name in node.get("column_names", ())}
 
 
+def list_parsed_names(connection: duckdb.DuckDBPyConnection, sql: str) -> set[str]:
+    """Return the lower-case names that the expression `sql` casts to a type other than text."""
+    [(text,)] = connection.execute("SELECT json_serialize_sql(?)", [f"SELECT {sql}"]).fetchall()
+    return {
+        name.lower()
+        for node in _iter_nodes(json.loads(text))
+        if node.get("class") == "CAST"
+        and node["type_expr"].get("type_name", "").upper() not in ("VARCHAR", "TEXT", "STRING")
+        for name in node["child"].get("column_names", ())
+    }
+
+
 def parse_type(connection: duckdb.DuckDBPyConnection, type_name: str) -> DuckDBPyType:
     """Raises `duckdb.Error`. `sqltype` alone ignores a clause such as DEFAULT or NOT NULL."""
     connection.extract_statements(f"SELECT CAST(NULL AS {type_name})")

@@ -9,13 +9,15 @@ from collections.abc import Callable
 
 import duckdb
 import pyarrow
+import pyarrow.compute
 import pyarrow.parquet
 
 _TRUSTED_WRITERS = ("DuckDB", "parquet-cpp-arrow")
 _STATISTICS_SQL = """
-    SELECT row_group_id, column_id, coalesce(stats_min_value, stats_min),
-        coalesce(stats_max_value, stats_max), stats_null_count
-    FROM parquet_metadata(?)
+    SELECT column_id, list(coalesce(stats_min_value, stats_min) ORDER BY row_group_id),
+        list(coalesce(stats_max_value, stats_max) ORDER BY row_group_id),
+        list(stats_null_count ORDER BY row_group_id)
+    FROM parquet_metadata(?) GROUP BY column_id
 """
 
 
@@ -30,27 +32,50 @@ def find_wrong_statistics(
     names = set()
     with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
         rows = connection.execute(_STATISTICS_SQL, [glob.escape(os.path.abspath(path))]).fetchall()
-        for group_index, column_index, low, high, null_count in rows:
-            column = parquet.schema.column(column_index)
-            values = read_values(group_index, column_index)
-            is_flat = column.path == column.name
-            has_wrong_count = is_flat and null_count not in (None, values.null_count)
-            if has_wrong_count or not _is_within_bounds(connection, values, low, high):
+        for column_index, lows, highs, null_counts in rows:
+            column, extremes = parquet.schema.column(column_index), []
+            for group_index, null_count in enumerate(null_counts):
+                values = read_values(group_index, column_index)
+                if column.path == column.name and null_count not in (None, values.null_count):
+                    names.add(column.path)
+                extremes.append(_select_extremes(values))
+            if not _is_within_bounds(connection, extremes, lows, highs):
                 names.add(column.path)
     return names
 
 
-def _is_within_bounds(
-    connection: duckdb.DuckDBPyConnection, values: pyarrow.Array, low: str | None, high: str | None
-) -> bool:
-    if low is None and high is None:
-        return True
-    is_outside = "(value < cast_to_type($1, value) OR value > cast_to_type($2, value))"
+def _select_extremes(values: pyarrow.Array) -> pyarrow.Array:
+    """Return the minimum and the maximum, ignoring NaN: parts are read with `can_have_nan`."""
+    if isinstance(values, pyarrow.ExtensionArray):
+        return values.type.wrap_array(_select_extremes(values.storage))
+    if pyarrow.types.is_dictionary(values.type):
+        values = values.dictionary_decode()
+    if values.type.has_variadic_buffers:
+        is_text = pyarrow.types.is_string_view(values.type)
+        values = values.cast(pyarrow.large_string() if is_text else pyarrow.large_binary())
     if pyarrow.types.is_floating(values.type):
-        is_outside += " AND NOT isnan(value)"  # Parts are read with `can_have_nan`.
+        values = values.filter(pyarrow.compute.invert(pyarrow.compute.is_nan(values)))
     try:
-        connection.register("chunk", pyarrow.table({"value": values}))
-        sql = f"SELECT 1 FROM chunk WHERE {is_outside} LIMIT 1"
-        return not connection.execute(sql, [low, high]).fetchall()
+        return pyarrow.array(pyarrow.compute.min_max(values).values(), values.type)
+    except pyarrow.ArrowNotImplementedError:
+        return values
+
+
+def _is_within_bounds(
+    connection: duckdb.DuckDBPyConnection,
+    chunks: list[pyarrow.Array],
+    lows: list[str | None],
+    highs: list[str | None],
+) -> bool:
+    def repeat_bounds(bounds: list[str | None]) -> pyarrow.Array:
+        pairs = zip(bounds, chunks, strict=True)
+        return pyarrow.array([item for item, chunk in pairs for _ in chunk], pyarrow.string())
+
+    columns = [pyarrow.chunked_array(chunks), repeat_bounds(lows), repeat_bounds(highs)]
+    try:
+        connection.register("chunks", pyarrow.table(columns, ["v", "low", "high"]).combine_chunks())
+        return not connection.execute(
+            "SELECT 1 FROM chunks WHERE v < cast_to_type(low, v) OR v > cast_to_type(high, v)"
+        ).fetchall()
     except duckdb.Error:
         return False

@@ -159,7 +159,8 @@ def format_policy(document: Mapping[str, Any]) -> str:
     with suppress(InvalidRequestError):
         if convert_document(load_document(text), Policy) == convert_document(document, Policy):
             return text
-    return json.dumps(document, indent=2) + "\n"
+    # YAML, as which a client reads the text below a comment, has no escaped surrogate pairs.
+    return json.dumps(document, indent=2, ensure_ascii=False) + "\n"
 
 
 def _normalize_names(path: str, entries: dict[str, ValueT]) -> dict[str, ValueT]:

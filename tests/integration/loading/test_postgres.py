@@ -150,6 +150,17 @@ def test_numeric_type_determines_the_column_type(uri, expression, expected_type)
     assert convert(PostgresSource(uri, query=f"SELECT {expression} AS v"))["v"][0] == expected_type
 
 
+def test_null_values_do_not_apply_to_numeric(uri):
+    source = PostgresSource(uri, query="SELECT 0::numeric AS balance, '0' AS day")
+    actual = convert(source, null_values=["0"], schema={"day": "DATE"})
+    assert (actual["balance"][1], actual["day"][1]) == (["0.00"], [None])
+
+
+def test_interval_that_parquet_would_change_is_refused(uri):
+    with pytest.raises(InvalidRequestError, match="1,193 hours"):
+        convert(PostgresSource(uri, query="SELECT '1500 hours'::interval AS v"))
+
+
 def test_timestamp_beyond_the_range_of_arrow_is_refused(uri):
     with pytest.raises(InvalidRequestError, match="valid_until"):
         convert(PostgresSource(uri, query="SELECT '294276-12-31'::timestamp AS valid_until"))

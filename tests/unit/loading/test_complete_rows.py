@@ -121,6 +121,11 @@ def test_evenly_spaced_named_index_is_a_column(tmp_path, is_parquet):
     assert convert_values(data) == {"amount": ["5", "6", "7"], "id": ["1005", "1003", "1001"]}
 
 
+def test_index_that_repeats_a_column_is_not_loaded_twice():
+    frame = pd.DataFrame({"card": ["A1"]}).set_index("card", drop=False)
+    assert convert_values(frame) == {"card": ["A1"]}
+
+
 def test_unnamed_index_level_shifts_no_column(tmp_path):
     month = pd.DataFrame({"account_id": ["A1"], "amount": [5]}).set_index("account_id")
     assert convert_values(pd.concat({"jan": month})) == {

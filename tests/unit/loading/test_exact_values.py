@@ -43,6 +43,9 @@ def convert_texts(texts, sql_type, **options):
         ("1/2/2026 10:00:00.1234567", "TIMESTAMP_NS", "%d/%m/%Y", "2026-02-01 10:00:00.1234567"),
         ("2026-07-13 10:00 Europe/London", None, ZONE_FORMAT, "2026-07-13 09:00:00+00"),
         ("2026-07-13 10:00 GMT", None, ZONE_FORMAT, "2026-07-13 10:00:00+00"),
+        ("2026-07-13 10:00 UTC+05:30", None, ZONE_FORMAT, "2026-07-13 04:30:00+00"),
+        ("2026-07-13 10 +0100 BST", None, "%Y-%m-%d %H %z %Z", "2026-07-13 09:00:00+00"),
+        ("20260113.230000000", "TIMESTAMP", "%Y%m%d.%H%M%S%g", "2026-01-13 23:00:00"),
         ("[1.5, NULL]", "DECIMAL(9,2)[]", None, "[1.50, NULL]"),
         ("{a: [1], b: 2026-01-13}", "STRUCT(a INT[], b DATE)", None, "{'a': [1], 'b': 2026-01-13}"),
         ("00:00:00.999", "INTERVAL", None, "00:00:00.999"),
@@ -119,6 +122,8 @@ def create_object_frame(*values):
         create_object_frame(pd.Timestamp("2026-01-01 00:00:00.000000001")),
         create_object_frame(datetime.time(10, tzinfo=datetime.UTC)),
         create_object_frame(10**30),
+        create_object_frame(datetime.date(2026, 1, 1), 46035),
+        create_object_frame([datetime.date(2026, 1, 1), datetime.datetime(2026, 1, 2, 13)]),
         pa.table({"v": [pa.MonthDayNano([0, 0, 1200 * 3600 * 10**9])]}),
         pa.table({"v": [[pa.MonthDayNano([0, 0, 1000])]]}),
     ],
@@ -155,12 +160,37 @@ def test_derivation_uses_the_time_zone():
     assert actual["instant"][1] == actual["booked_at"][1] == ["2026-01-14 01:30:00+00"]
 
 
-@pytest.mark.parametrize("option", ["schema", "table_types"])
-def test_replaced_text_column_is_read_as_text_if_its_expression_accepts_text(option):
+def test_replaced_text_column_is_read_as_text_if_its_expression_accepts_text():
     derive = {"id": "'B-' || id", "day": "strftime(day, '%Y')"}
-    types = {option: {"id": "VARCHAR", "day": "VARCHAR"}}
+    types = {"schema": {"id": "VARCHAR", "day": "VARCHAR"}}
     actual = convert(b"id,day\n4711.1,2026-01-13\n4712,2027-01-13\n", derive=derive, **types)
     assert (actual["id"][1], actual["day"][1]) == (["B-4711.1", "B-4712"], ["2026", "2027"])
+
+
+@pytest.mark.parametrize("option", ["schema", "table_types"])
+def test_cast_of_a_replaced_column_uses_the_date_format(option):
+    options = {option: {"v": "VARCHAR"}, "date_format": "%d/%m/%y"}
+    actual = convert(b"v\n13/01/26\n", derive={"v": "strftime(v::DATE, '%Y-%m')"}, **options)
+    assert actual["v"][1] == ["2026-01"]
+
+
+def test_expression_reads_a_pandas_column_without_values_as_double():
+    actual = convert(pd.DataFrame({"v": [float("nan")]}), derive={"v": "coalesce(v, 0)"})
+    assert actual == {"v": ("DOUBLE", ["0.0"])}
+
+
+@pytest.mark.parametrize(
+    ("value", "sql_type"),
+    [(datetime.datetime(2026, 1, 13, 12), "TIMESTAMPTZ[]"), ("Müller".encode(), "VARCHAR[]")],
+)
+def test_nested_cast_that_changes_a_value_is_refused(value, sql_type):
+    with pytest.raises(InvalidRequestError, match="row 1"):
+        convert(pa.table({"v": [[value]]}), schema={"v": sql_type})
+
+
+def test_address_among_zeros_is_not_inferred_as_a_number():
+    with pytest.raises(InvalidRequestError, match="not a number"):
+        convert_texts(["0", "0", "192.168.100.200"], None)
 
 
 def write_legacy_spark_file(path, values):
@@ -202,7 +232,10 @@ def test_checksum_of_a_dictionary_page_is_verified_alone(tmp_path):
         convert(path, columns=["v"])
 
 
-@pytest.mark.parametrize(("suffix", "hour"), [("Z", 22), (" UTC", 22), ("+01:00", 21)])
+@pytest.mark.parametrize(
+    ("suffix", "hour"),
+    [("Z", 22), (" (UTC)", 22), (":00.000Z", 22), ("+01:00", 21), (" GMT+01:00", 21)],
+)
 def test_literal_zone_in_the_date_format_is_applied(suffix, hour):
     options = {"date_format": f"%m/%d/%Y %H:%M{suffix}", "time_zone": "America/Juneau"}
     actual = convert_texts([f"01/13/2026 22:00{suffix}"], None, **options)

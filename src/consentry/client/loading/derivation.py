@@ -11,7 +11,12 @@ from consentry.client.loading.projection import Projection
 from consentry.client.loading.source import Source, normalize_header
 from consentry.client.loading.time_zones import check_time_zone
 from consentry.model.errors import InvalidRequestError
-from consentry.model.expressions import describe_error, format_expression, parse_expression
+from consentry.model.expressions import (
+    describe_error,
+    format_expression,
+    list_parsed_names,
+    parse_expression,
+)
 from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier, quote_literal
 
@@ -27,8 +32,8 @@ def derive_columns(
     """Return `source` with the derived columns, and the mapping that remains to be applied.
 
     An expression reads converted values. A derived column replaces the source's of that name, and
-    the type that `mapping` or the table has for the name applies to the result. If that is VARCHAR,
-    it applies to the source's text too, unless an expression that reads it accepts no text.
+    the type that `mapping` or the table has for the name applies to the result. A declared VARCHAR
+    applies to the source's text too, unless an expression casts the column or accepts no text.
     """
     column_names = ColumnNames(source, mapping.rename)
     names, header_cells = column_names.names, column_names.header_cells
@@ -60,8 +65,7 @@ def derive_columns(
         for name, sql_type in mapping.schema.items()
         if _is_among(name, input_names) and not _is_among(name, expressions)
     }
-    types = {column.name.lower(): column.type for column in table_columns}
-    types |= {name.lower(): sql_type for name, sql_type in mapping.schema.items()}
+    types = {name.lower(): sql_type for name, sql_type in mapping.schema.items()}
     text_names = read_names & {
         name
         for index, name in enumerate(map(str.lower, names))
@@ -69,6 +73,8 @@ def derive_columns(
         and name in expressions
         and _is_text_type(connection, types.get(name))
     }
+    for sql in expressions.values():  # A cast of the text would ignore the date and number options.
+        text_names -= list_parsed_names(connection, sql)
     if mapping.time_zone is not None:
         check_time_zone(connection, mapping.time_zone)
         connection.execute(f"SET SESSION TimeZone = {quote_literal(mapping.time_zone)}")
@@ -78,7 +84,7 @@ def derive_columns(
             schema = input_schema | dict.fromkeys(text_names, "VARCHAR")
             inputs = Projection(
                 connection,
-                source,
+                replace(source, valueless_indexes=frozenset()),
                 replace(mapping, columns=input_names, schema=schema),
                 [column for column in table_columns if column.name.lower() not in expressions],
             )
@@ -114,6 +120,7 @@ def derive_columns(
         decimal_lengths={
             i: item for i, item in source.decimal_lengths.items() if i in kept_indexes
         },
+        valueless_indexes=source.valueless_indexes & kept_indexes,
         problems={i: problem for i, problem in source.problems.items() if i in kept_indexes},
     )
     columns = list(mapping.columns)

@@ -20,6 +20,8 @@ _EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "
 def cast_exactly(value: str, source_type: str, target_type: str) -> str:
     """Return SQL for `value` as `target_type`, or NULL if that changes the value."""
     cast = _format_cast(value, source_type, target_type)
+    if target_type != "VARCHAR" and source_type.count("BLOB") > target_type.count("BLOB"):
+        cast = rf"CASE WHEN NOT contains({cast}::VARCHAR, '\x') THEN {cast} END"  # Escaped bytes
     return f"CASE WHEN {_format_cast(cast, target_type, source_type)} = {value} THEN {cast} END"
 
 

@@ -72,7 +72,7 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
             types = _get_types(cursor, relation, columns)
             expressions = map(_get_expression, columns, names, types)
             cursor.execute(f"SELECT {', '.join(expressions)} FROM {relation}")
-            open_stream(workspace, cursor.fetch_record_batch())
+            rows = open_stream(workspace, cursor.fetch_record_batch())
     except (postgresql.Error, OSError) as error:
         message = str(error).replace(source.uri, "URI")
         for match in _PASSWORD_PATTERN.finditer(source.uri):  # libpq quotes an invalid one.
@@ -85,8 +85,9 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
         if b"POSTGRESQL:typmod" in (schema.field(index).metadata or {})
     }
     lengths = {index: _decode_lengths(value) for index, value in modifiers.items() if value >= 0}
-    return Source(
-        names,
+    return replace(
+        rows,
+        names=names,
         text_indexes=indexes,
         decimal_indexes=indexes,
         decimal_lengths={i: item for i, item in lengths.items() if sum(item) <= _PRECISION_MAX},

@@ -43,6 +43,8 @@ from consentry.model.tables import UNDETERMINED_TYPE, check_column_names, unite_
 
 _UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index under such a name.
 _LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only some values.
+_ZONED_TYPE_PATTERN = re.compile("WITH TIME ZONE|TIMESTAMPTZ")
+_TIME_TYPE_PATTERN = re.compile("TIME|DATE")
 _DATE_NAME_PATTERN = re.compile(r"(^|_)(date|datetime|timestamp|dob|fecha)(_|$)|datum$|_(at|on)$")
 _DATE_SERIAL_RANGE_SQL = "BETWEEN 10000 AND 73051"  # The years 1927 to 2099
 
@@ -123,7 +125,7 @@ class Projection:
                 failure = f"CASE WHEN {conversion.value} IS NOT NULL THEN error('bad value') END"
                 sql = f"coalesce({conversion.sql}, {failure})"
             elif output.index in self._source.text_indexes:
-                sql = clean_text(sql, self._source.text_options)
+                sql = clean_text(sql, self._source.get_text_options(output.index))
             expressions.append(f"{sql} AS {quote_identifier(output.name)}")
         return expressions
 
@@ -144,6 +146,8 @@ class Projection:
     ) -> list[_Output]:
         names = self._names.names
         types = self._connection.sql(f"FROM {self._source.view}").types
+        for index in self._source.valueless_indexes:
+            types[index] = self._connection.sqltype(UNDETERMINED_TYPE)
 
         def is_omitted(index: int) -> bool:
             if not names[index].startswith(_UNNAMED_INDEX_PREFIX):
@@ -151,7 +155,7 @@ class Projection:
             if table_columns:
                 return all(column.name != names[index] for column in table_columns)
             # These are the former positions of rows that were filtered or sorted.
-            return self._source.is_stream and types[index].id in INTEGER_TYPE_IDS
+            return self._source.is_stream and types[index].id in INTEGER_TYPE_IDS | {"null"}
 
         indexes = [self._names.find_index("columns", name) for name in mapping.columns]
         indexes = indexes or [index for index in range(len(names)) if not is_omitted(index)]
@@ -215,6 +219,8 @@ class Projection:
                 is_exact = format_text_test(f"{output.column}::VARCHAR", source_type)
                 sql = f"CASE WHEN {is_exact} THEN {output.column} END"
                 output.conversion = Conversion(str(source_type), sql, output.column)
+            if output.index in self._source.valueless_indexes:
+                output.conversion = self._convert_typed_column(output, target_type or source_type)
             is_text = output.index in self._source.text_indexes
             if target_type == source_type:
                 if is_text and not output.is_declared:
@@ -222,7 +228,11 @@ class Projection:
             elif is_text or (source_type.id == "varchar" and target_type is not None):
                 reject = partial(self._reject, output)
                 column = TextColumn(
-                    output.column, self._source.text_options, target_type, self._time_zone, reject
+                    output.column,
+                    self._source.get_text_options(output.index),
+                    target_type,
+                    self._time_zone,
+                    reject,
                 )
                 text_columns.append((output, column))
             elif target_type is not None:
@@ -260,7 +270,7 @@ class Projection:
             )
 
     def _refuse_rounded_numbers(self, output: _Output) -> Conversion:
-        value = clean_text(output.column, self._source.text_options)
+        value = clean_text(output.column, self._source.get_text_options(output.index))
         is_rounded = f"regexp_full_match({value}, '{ROUNDED_PATTERN}')"
         # `contains` spares nearly every value the pattern.
         is_rounded = f"CASE WHEN contains({output.column}, 'E+') THEN {is_rounded} END"
@@ -286,6 +296,14 @@ class Projection:
                 f"{column} IS NOT NULL",
                 f"has a time zone, which {target_type} cannot store. Declare the column as "
                 "TIMESTAMPTZ, or derive it",
+            )
+        zone_counts = {len(_ZONED_TYPE_PATTERN.findall(str(t))) for t in (source_type, target_type)}
+        has_times = all(_TIME_TYPE_PATTERN.search(str(t)) for t in (source_type, target_type))
+        if len(zone_counts) > 1 and has_times:
+            self._reject(
+                output,
+                f"{column} IS NOT NULL",
+                f"would gain or lose a time zone as {target_type}. Derive the column instead",
             )
         sql = cast_exactly(column, str(source_type), str(target_type))
         return Conversion(str(target_type), sql, column)

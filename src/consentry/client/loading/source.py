@@ -44,7 +44,12 @@ class Source:
     header_cells: Sequence[str] = ()  # The names as a CSV file spells them
     # For some of `decimal_indexes`, the digits that their type has before and after the point
     decimal_lengths: Mapping[int, tuple[int, int]] = field(default_factory=dict)
+    valueless_indexes: frozenset[int] = frozenset()  # Their type is only a default of the source.
     is_stream: bool = False  # A data frame or an Arrow stream
+
+    def get_text_options(self, index: int) -> CsvOptions:
+        """The user's options describe text, and not the numbers that are transported as text."""
+        return CsvOptions() if index in self.decimal_indexes else self.text_options
 
 
 @contextmanager

@@ -86,7 +86,7 @@ class TextColumn:
     ) -> None:
         self.name = column
         self.value = clean_text(column, options)
-        self._options = options
+        self.options = options
         self._target_type = target_type
         self._time_zone = time_zone
         self._reject = reject
@@ -175,7 +175,9 @@ class TextColumn:
         self, profile: TextProfile, valid_forms: frozenset[Form], *, is_decimal: bool = False
     ) -> Conversion:
         forms = frozenset(profile.form_counts)
-        if invalid_forms := forms - valid_forms - {Form.POINT_GROUPS}:
+        if self._target_type or Form.COMMA in forms or self.options.decimal_separator == ",":
+            valid_forms |= {Form.POINT_GROUPS}
+        if invalid_forms := forms - valid_forms:
             self._reject_forms(invalid_forms, f"is not a number. {_FORMS_HINT}")
         separator = "." if is_decimal else self._choose_decimal_separator(profile.form_counts)
         number = normalize_number(self.value, separator)
@@ -211,7 +213,12 @@ class TextColumn:
             if scale > precision:
                 self._reject(
                     f"strlen({self.value}) > {precision}",
-                    "has too many digits for DECIMAL. Declare the column as DOUBLE or VARCHAR",
+                    "has too many digits for DECIMAL. "
+                    + (
+                        "Round it in the source, or declare the column as VARCHAR"
+                        if is_decimal
+                        else "Declare the column as DOUBLE or VARCHAR"
+                    ),
                 )
             sql_type = f"DECIMAL({precision},{scale})"
         else:
@@ -221,7 +228,7 @@ class TextColumn:
     def _choose_decimal_separator(self, counts: dict[Form, int]) -> str:
         point_count = counts.get(Form.POINT, 0) + counts.get(Form.EXPONENT, 0)
         comma_count = counts.get(Form.COMMA, 0) + counts.get(Form.POINT_GROUPS, 0)
-        separator = self._options.decimal_separator
+        separator = self.options.decimal_separator
         if separator is None:
             if Form.POINT_OR_COMMA in counts and not point_count and not comma_count:
                 self._reject_forms(
@@ -243,9 +250,9 @@ class TextColumn:
         counts = profile.form_counts
         forms = frozenset(counts)
         valid_forms = DATE_FORMS
-        if self._options.date_format is not None:
+        if self.options.date_format is not None:
             valid_forms = frozenset({Form.DATE_FORMAT, Form.YEAR_FIRST, Form.ZONED})
-        if forms and forms <= NUMBER_FORMS and self._options.date_format is None:
+        if forms and forms <= NUMBER_FORMS and self.options.date_format is None:
             self._reject_forms(
                 forms,
                 f"is a number, not a date. For digits such as 20260113, set date_format to %Y%m%d. "
@@ -268,10 +275,10 @@ class TextColumn:
 
     def _parse_dates(self, profile: TextProfile) -> Conversion:
         forms = frozenset(profile.form_counts)
-        has_offset_format = has_zone(self._options.date_format or "")
+        has_offset_format = has_zone(self.options.date_format or "")
         zoned_forms = forms & {Form.ZONED, *([Form.DATE_FORMAT] if has_offset_format else [])}
         has_time = profile.has_time or (
-            Form.DATE_FORMAT in forms and has_time_specifier(self._options.date_format or "")
+            Form.DATE_FORMAT in forms and has_time_specifier(self.options.date_format or "")
         )
         local_forms = forms - zoned_forms
         if self._target_type is not None:
@@ -285,8 +292,8 @@ class TextColumn:
                 f"has a time zone, which {sql_type} cannot store. Declare the column as "
                 "TIMESTAMPTZ, or derive it",
             )
-        timestamp = parse_date(self.value, forms, self._options, "TIMESTAMP")
-        sql = parse_date(self.value, forms, self._options, sql_type)
+        timestamp = parse_date(self.value, forms, self.options, "TIMESTAMP")
+        sql = parse_date(self.value, forms, self.options, sql_type)
         if is_zoned and local_forms:
             if self._time_zone is None:
                 self._reject_forms(local_forms, MISSING_ZONE_PROBLEM)
@@ -299,7 +306,7 @@ class TextColumn:
             return Conversion(sql_type, instant, self.value, LOCAL_TIME_PROBLEM)
         if sql_type == "DATE" and has_time:
             sql = f"CASE WHEN {timestamp} = {timestamp}::DATE THEN {timestamp}::DATE END"
-        has_zone_name = Form.DATE_FORMAT in forms and "%Z" in (self._options.date_format or "")
+        has_zone_name = Form.DATE_FORMAT in forms and "%Z" in (self.options.date_format or "")
         return Conversion(sql_type, sql, self.value, _ZONE_NAME_PROBLEM if has_zone_name else None)
 
     def _reject_forms(self, forms: Iterable[Form], problem: str) -> NoReturn:
@@ -307,7 +314,7 @@ class TextColumn:
 
     def _format_form_test(self, forms: Iterable[Form]) -> str:
         values = ", ".join(f"{item:d}" for item in forms)
-        return f"{classify_text(self.value, self._options, str(self.is_date))} IN ({values})"
+        return f"{classify_text(self.value, self.options, str(self.is_date))} IN ({values})"
 
 
 def _get_scale(number_type: DuckDBPyType) -> int:
@@ -320,10 +327,19 @@ def _get_scale(number_type: DuckDBPyType) -> int:
 def compute_profiles(
     connection: DuckDBPyConnection, columns: Sequence[TextColumn], source: Source
 ) -> tuple[int, list[TextProfile]]:
-    """Return the source's row count and the profile of each of `columns`, in one scan."""
-    options = source.text_options
+    """Return the source's row count and the profile of each of `columns`, in one scan.
+
+    Columns with other options than the first one need a further scan.
+    """
     if not columns:
         return connection.execute(f"SELECT count(*) FROM {source.view}").fetchall()[0][0], []
+    options = columns[0].options
+    if others := [column for column in columns if column.options != options]:
+        first = [column for column in columns if column.options == options]
+        row_count, profiles = compute_profiles(connection, first, source)
+        profiles += compute_profiles(connection, others, source)[1]
+        by_column = dict(zip([*first, *others], profiles, strict=True))
+        return row_count, [by_column[column] for column in columns]
     is_number = f"form BETWEEN {Form.INTEGER:d} AND {Form.POINT_OR_COMMA:d}"
     length = "length(value) - (suffix(value, '-') OR suffix(value, ')'))::INTEGER"
     lengths = []

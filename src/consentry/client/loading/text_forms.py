@@ -55,9 +55,6 @@ _OVER_TWELVE = "(1[3-9]|2[0-9]|3[01])"
 _MONTH = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _TIME_FORMATS = ("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%f", " %I:%M %p", " %I:%M:%S %p")
 _TIME_SPECIFIER_PATTERN = re.compile(r"%-?[HIMSTXcfgn]")
-_LITERAL_ZONE_PATTERN = re.compile(
-    r"(?<=%[MSTfgnp])( ?)(?:(?:Z|UTC|GMT)|([-+]\d\d(?::?\d\d)?))(?= |$)"
-)
 _DAY = r"\d{4}(-\d\d?-\d\d?|/\d\d?/\d\d?)"
 _YEAR_FIRST = rf"{_DAY}([T ]{_CLOCK})?"
 _ZONED = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}{OFFSET_PATTERN}"
@@ -159,7 +156,7 @@ def normalize_number(value: str, decimal_separator: str) -> str:
 
 
 def has_zone(date_format: str) -> bool:
-    return "%z" in date_format.lower() or bool(_LITERAL_ZONE_PATTERN.search(date_format))
+    return "%z" in date_format.lower() or _find_literal_offset(date_format) is not None
 
 
 def has_time_specifier(date_format: str) -> bool:
@@ -187,32 +184,46 @@ def parse_date(value: str, forms: frozenset[Form], options: CsvOptions, sql_type
     return f"coalesce({', '.join(f'TRY_CAST({parser} AS {sql_type})' for parser in parsers)})"
 
 
+def _find_literal_offset(date_format: str) -> str | None:
+    """Return the UTC offset that `date_format` has as plain text after its time."""
+    text = re.sub(r"%-?.", " ", " ".join(_TIME_SPECIFIER_PATTERN.split(date_format)[1:]))
+    if match := re.search(r"[-+]\d\d:?\d\d|\+\d\d|-\d\d$", text):
+        return match[0]
+    return "+00" if re.search(r"(?<![A-Za-z])(Z|UTC|GMT)(?![A-Za-z])", text) else None
+
+
 def _parse_date_format(value: str, date_format: str, sql_type: str) -> str:
     def parse_text(text: str) -> str:
         if sql_type.endswith("_NS"):
             return _parse_formats(text, [date_format], "%n")
         # With `%n`, the result has nanoseconds: it would be rounded, and end in the year 2262.
-        return _parse_formats(_trim_fraction(text), [date_format.replace("%n", "%f")])
+        formats = [date_format.replace("%n", "%f")]
+        parsers = (_parse_formats(item, formats) for item in (text, _trim_fraction(text)))
+        return f"coalesce({', '.join(parsers)})"
 
     if match := re.match("(%[Yymd]){3}", date_format):
         # Without separators, a missing digit would shift the other fields.
         digit_count = 6 + 2 * match[0].count("Y")
         value = rf"CASE WHEN regexp_matches({value}, '^\d{{{digit_count}}}') THEN {value} END"
-    if "%z" not in date_format.lower() and (match := _LITERAL_ZONE_PATTERN.search(date_format)):
-        return f"TRY_CAST({parse_text(value)}::VARCHAR || '{match[2] or '+00'}' AS {sql_type})"
+    if "%z" not in date_format.lower() and (offset := _find_literal_offset(date_format)):
+        return f"TRY_CAST({parse_text(value)}::VARCHAR || '{offset}' AS {sql_type})"
     if "%Z" not in date_format:
         return parse_text(value)
+    if "%z" in date_format:  # The offset decides, so the name is replaced with a neutral one.
+        return parse_text(rf"regexp_replace({value}, '(\d \(?)[A-Z]{{3,5}}(\)?)$', '\1UTC\2')")
+    # ICU drops the minutes of UTC+05:30, but not those of GMT+05:30.
+    value = rf"regexp_replace({value}, 'UTC([-+]\d)', 'GMT\1')"
     # An abbreviation such as BST has several meanings.
     zone = f"regexp_extract({value}, '{_ZONE_NAME}')"
     local_time = parse_text(f"regexp_replace({value}, '{_ZONE_NAME}', 'UTC')")
-    instant = convert_local_time(f"make_timestamp(epoch_us({local_time}))", zone)
+    instant = convert_local_time(f"make_timestamp(epoch_us({local_time}::TIMESTAMPTZ))", zone)
     is_unique = rf"if({zone} = '', regexp_matches({value}, 'UTC|GMT'), {instant} IS NOT NULL)"
     return f"CASE WHEN {is_unique} THEN {parse_text(value)} END"
 
 
 def _trim_fraction(value: str) -> str:
     """Return SQL for `value` without zeros after the sixth digit of its fraction."""
-    return rf"regexp_replace({value}, '([.,]\d{{6}})0+(\D|$)', '\1\2')"
+    return rf"regexp_replace({value}, '([.,:]\d{{6}})0+(\D|$)', '\1\2')"
 
 
 def _parse_formats(value: str, date_formats: Sequence[str], fraction_specifier: str = "%f") -> str:

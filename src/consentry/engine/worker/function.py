@@ -15,9 +15,9 @@ import pyarrow
 from consentry.engine.messages import FunctionOutcome
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.compaction import compact_batch
-from consentry.engine.worker.inferred_times import check_times, has_times
 from consentry.model.contract import Function
 from consentry.model.functions import is_contract_function
+from consentry.model.inferred_times import check_times, has_times
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import RESULT_QUERY, Parameter
 

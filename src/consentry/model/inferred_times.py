@@ -1,6 +1,7 @@
-"""Checks the dates and times whose Arrow type was inferred from a function's Python values.
+"""Checks the dates and times whose Arrow type was inferred from Python values.
 
 Arrow takes the type of the first value, and converts the others to it even if that changes them.
+The node process must not import this module.
 """
 
 import datetime
