@@ -54,3 +54,11 @@ A fault run (seed 67367) made P1 invalid. An officer's approval was decided, the
 within the six seconds that two paused nodes delayed the officer's call. The call then read that revocation, and
 reported `revoked`. Every release had its approval, but the officer was told otherwise. A request whose own decision was chosen
 now succeeds, and returns the contract in the state `revoked`. A new request is still refused.
+
+## Every change
+
+Independent tests later found the same fault in policies, revocations, holds, tokens and table changes. The agreement on the checks
+became one mechanism for all of them, `ledger/requests.py`; submissions keep their own key. [bugs/](bugs/) has each case.
+
+Making `token revoke` complete or refuse every request that its token had begun was considered and not built. It would cost each
+change another ledger round, and revoking a stolen token would then finish the thief's interrupted requests.

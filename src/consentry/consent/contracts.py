@@ -1,10 +1,11 @@
 """Verification and lookup of signed contracts."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
-from consentry.ledger.interface import Record
+from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.contract import Contract
 from consentry.model.drafts import validate_contract
 from consentry.model.encoding import decode
@@ -61,6 +62,16 @@ class Contracts:
 
     def create_record(self, entry: SignedContract) -> Record:
         return create_contract_record(self._resources, entry)
+
+    async def discard_contract(self, contract_id: str) -> None:
+        """Record that the submission which stored this contract has started no run of it."""
+        resources = self._resources
+        await resources.ledger.append([resources.create_closure(get_contract_key(contract_id))])
+
+    async def select_discarded(self, keys: Sequence[str]) -> set[str]:
+        """Return those of the contract `keys` for which `discard_contract` was called."""
+        closures = await self._resources.ledger.read([CLOSED_PREFIX + key for key in keys])
+        return {key.removeprefix(CLOSED_PREFIX) for key in closures}
 
     def cache_contract(self, entry: SignedContract) -> None:
         """Spare `get_contract` the decoding of a contract that this member has stored."""

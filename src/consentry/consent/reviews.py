@@ -126,12 +126,17 @@ class Reviews:
     ) -> list[ContractInfo]:
         """Return the contracts that were proposed to this member, newest first."""
         user.require_role("officer", "auditor")
-        records = await self._resources.ledger.list_records(
-            CONTRACT_TOPIC,
-            cursor=cursor and (cursor[0], get_contract_key(cursor[1])),
-            limit=limit,
-            is_descending=True,
-        )
+        records: list[Record] = []
+        position = cursor and (cursor[0], get_contract_key(cursor[1]))
+        while missing_count := limit - len(records):
+            page = await self._resources.ledger.list_records(
+                CONTRACT_TOPIC, cursor=position, limit=missing_count, is_descending=True
+            )
+            discarded_keys = await self._contracts.select_discarded([item.key for item in page])
+            records += (record for record in page if record.key not in discarded_keys)
+            if len(page) < missing_count:
+                break
+            position = page[-1].time, page[-1].key
         return await gather_or_cancel(
             self._describe_entry(self._contracts.decode_record(record), record.time)
             for record in records

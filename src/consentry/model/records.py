@@ -6,6 +6,7 @@ id, if any, as their subject.
 | Key                                      | Value                                        |
 |------------------------------------------|----------------------------------------------|
 | `contract/<contract>`                    | `Signed` contract; topic `contract`          |
+| `closed/contract/<contract>`             | Empty: its submission lost to another        |
 | `review/<contract>/<run>`                | `ReviewRecord`; open until decided           |
 | `endorsement/<contract>/<user>[/<id>]` * | `EndorsementRecord`                          |
 | `request/<digest>/<n>`                   | Result of the checks of a user's request     |

@@ -5,13 +5,14 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
-from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.resources import Resources
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.contract import ContractDraft, is_recipient
 from consentry.model.drafts import draft_to_document
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
+    NotFoundError,
     PermissionDeniedError,
     RefusalReason,
     RefusedError,
@@ -95,6 +96,8 @@ class Gateway:
 
         async def get_contract() -> SignedContract:
             entry = await self._contracts.get_contract(contract_id)
+            if await self._contracts.select_discarded([get_contract_key(contract_id)]):
+                raise NotFoundError(f"the submission of contract {contract_id} was not accepted")
             contract = entry.contract
             if contract.requester != member or not (
                 contract.requester_user == user.name

@@ -84,13 +84,26 @@ class Submissions:
                         submission, run_id, proposal, get_time() - started_at
                     )
                 if record.group == RUN_GROUP:
+                    if not is_new:
+                        await self._discard_proposal(submission, proposal)
                     return record, is_new
                 refusal = decode(record.value, RefusedSubmission)
                 if is_new or (refusal.request_id and refusal.request_id == submission.request_id):
+                    await self._discard_proposal(submission, proposal)
                     raise ConsentryError.from_info(refusal.error)
         raise ConflictError(
             f"{REFUSAL_COUNT_MAX} submissions with this idempotency key were refused; use a new key"
         )
+
+    async def _discard_proposal(
+        self, submission: Submission, proposal: SignedContract | RefusedSubmission | None
+    ) -> None:
+        """A contract that this call has drafted is stored with its vote, even if that has lost."""
+        if (
+            isinstance(proposal, SignedContract)
+            and proposal.contract_id != submission.request_digest
+        ):
+            await self._contracts.discard_contract(proposal.contract_id)
 
     def _iter_run_ids(self, submission: Submission) -> Iterator[str]:
         member = self._resources.member

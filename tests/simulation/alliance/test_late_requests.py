@@ -8,7 +8,7 @@ import pytest
 from consentry.consent.audit_records import create_audit_record
 from consentry.consent.older_attempts import StopOlderAttempts
 from consentry.ledger.requests import RecordedOutcome
-from consentry.model.errors import ConflictError
+from consentry.model.errors import ConflictError, NotFoundError
 from consentry.model.holds import EndHoldRequest
 from consentry.model.identity import User
 from consentry.model.records import AUDIT_TOPIC
@@ -16,8 +16,8 @@ from tests.simulation.alliance.clients import create_outcome
 from tests.simulation.alliance.consents import create_policy
 from tests.simulation.alliance.restores import end_hold, get_hold, roll_back, take_snapshot
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
-from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS
+from tests.simulation.alliance.users import ANALYST, OFFICER
+from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.mutation import Edit, apply_mutation
 from tests.simulation.runner import run_simulation
 
@@ -193,5 +193,28 @@ def test_outdated_policy_request_succeeds_only_while_its_policy_is_in_force():
             assert (await repeat_request()).version == 2
             await officer.apply_policy(INITIAL_POLICY)
             assert isinstance(await get_error(repeat_request()), ConflictError)
+
+    run_simulation(run_scenario())
+
+
+def test_submission_that_loses_its_key_leaves_no_contract():
+    async def run_scenario():
+        async with start_workload(0, [REQUESTER]) as workload:
+            first, _, last = workload.world.list_machines(REQUESTER)
+            submissions = [
+                machine.process.create_task(
+                    machine.services.gateway.submit(ANALYST, workload.create_draft(), "key")
+                )
+                for machine in (first, last)
+            ]
+            await asyncio.wait(submissions)
+            [status] = [task.result() for task in submissions if task.exception() is None]
+            [refused_id] = workload.world.checker.contracts.keys() - {status.contract_id}
+            listed = await last.process.create_task(last.services.reviews.list_contracts(OFFICER))
+            assert [info.contract_id for info in listed] == [status.contract_id]
+            start = last.process.create_task(
+                last.services.gateway.start_run(ANALYST, refused_id, "other")
+            )
+            assert isinstance(await get_error(start), NotFoundError)
 
     run_simulation(run_scenario())

@@ -15,6 +15,7 @@ from consentry.model.identity import User
 from consentry.model.part_files import PartTooWideError
 from consentry.model.records import AUDIT_TOPIC, EventRecord, RosterVersion
 from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
+from consentry.node.authentication import TokenStore
 from consentry.node.roster_store import RosterStore
 from consentry.tables import parquet_tasks, store
 from consentry.tables.records import Snapshot
@@ -307,3 +308,32 @@ def test_append_succeeds_although_its_parts_are_too_wide_to_merge(simulate, monk
 
     simulate(run_scenario, node_count=1)
     parquet_tasks.merge_parts.assert_called()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a node that pauses between its last token check and its write completes the write",
+)
+def test_write_that_has_passed_its_token_check_does_not_follow_the_revocation(simulate, tmp_path):
+    async def run_scenario(machines):
+        [machine] = machines
+        tokens = TokenStore(machine.environment, machine.ledger, tmp_path)
+        issued = await tokens.create_token("admin", ["admin"], "admin", 3600)
+        await machine.load({"id": [1]})
+
+        async def authenticate_and_pause():
+            await tokens.authenticate(issued.token)
+            await asyncio.sleep(10)
+
+        outcome = RecordedOutcome(machine.environment, machine.ledger, "id", authenticate_and_pause)
+        deletion = asyncio.ensure_future(
+            machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest("true"), outcome)
+        )
+        await asyncio.sleep(1)
+        await tokens.revoke_token(issued.info.token_id, "admin")
+        expected = await machine.tables.list_tables()
+        await asyncio.wait([deletion])
+        assert await machine.tables.list_tables() == expected
+
+    simulate(run_scenario, node_count=1)
