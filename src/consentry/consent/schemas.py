@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
+from itertools import zip_longest
 
 from msgspec.structs import replace
 
@@ -95,7 +97,8 @@ async def check_catalog_is_current(
     """Refuse `contract` if its SQL means something else since a change of `tables`.
 
     An added column changes `SELECT *` and NATURAL joins, and can take over a name. A narrower type
-    changes casts and arithmetic, although the planned type holds its values.
+    changes casts and arithmetic, although the planned type holds its values. Another order changes
+    SQL that reads columns by position, such as a UNION of `SELECT *`.
     """
     member, computation = resources.member, contract.computation
     if not has_changed_columns(member, contract, tables):
@@ -111,7 +114,10 @@ async def check_catalog_is_current(
     if _has_planned_types(member, contract, tables):
         with suppress(InvalidContractError):
             plan = await resources.engine.create_plan(replace(computation, tables=schemas))
-            if _summarize_plan(plan) == _summarize_plan(contract.plan):
+            if _summarize_plan(plan) == _summarize_plan(contract.plan) and not (
+                any(map(partial(_has_moved_column, member, contract), computation.tables, schemas))
+                and await resources.engine.check_draft(computation, contract.parameters)
+            ):
                 return
     raise RefusedError(
         RefusalReason.INPUT_UNAVAILABLE,
@@ -129,6 +135,19 @@ def _has_planned_types(member: str, contract: Contract, tables: Mapping[str, Tab
     return digest[_DIGEST_LENGTH:] == contract.schema_digests[member][_DIGEST_LENGTH:] or all(
         planned == own for planned, own in _list_read_types(computation, plan, member, columns)
     )
+
+
+def _has_moved_column(
+    member: str, contract: Contract, planned: TableSchema, current: TableSchema
+) -> bool:
+    """Return whether a column that is read has another index. A union has its first owner's."""
+    if member != (planned.owner or contract.owners[0]):
+        return False
+    planned_names, names = ([c.name.lower() for c in item.columns] for item in (planned, current))
+    names = [name for name in names if planned.owner or name in planned_names]
+    read_names = list_read_columns(contract.plan, planned.owner, planned.table)
+    pairs = zip_longest(planned_names, names)
+    return any(planned_name != name and planned_name in read_names for planned_name, name in pairs)
 
 
 def _update_schema(schema: TableSchema, table: TableInfo) -> TableSchema:

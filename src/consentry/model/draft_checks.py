@@ -22,5 +22,5 @@ class ConstantCheck(Struct, frozen=True):
 
 class DraftChecks(Struct, frozen=True):
     constants: tuple[ConstantCheck, ...]  # Those that depend on the values of parameters
-    # Whether a star or a NATURAL join makes the result depend on columns that the SQL does not name
+    # Whether the result can depend on the order of columns, or on some that the SQL does not name
     has_unnamed_columns: bool

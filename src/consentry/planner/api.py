@@ -12,7 +12,6 @@ from consentry.planner.planning import create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
 from consentry.planner.stages.planning import create_stage_plan, find_hash_keys
 from consentry.planner.statements import find_table_reads
-from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import parse_select
 
 __all__ = [
@@ -44,10 +43,9 @@ def find_draft_checks(request: PlanRequest) -> DraftChecks:
     """Raise `InvalidContractError` for invalid SQL or literals, and return the remaining checks."""
     queries = analyze_request(request)
     types = {name.lower(): type_name for name, type_name in request.parameter_types}
-    nodes = iter_nodes([query.statement.root for query in queries])
     return DraftChecks(
         tuple(check for query in queries for check in check_literals(query, types)),
-        any(node.get("class") == "STAR" or node.get("ref_type") == "NATURAL" for node in nodes),
+        any(query.statement.has_unnamed_columns for query in queries),
     )
 
 

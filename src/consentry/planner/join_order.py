@@ -5,7 +5,7 @@ DuckDB no cross product to keep.
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import combinations
 from math import prod
@@ -267,11 +267,15 @@ class _JoinGraph:
 def _find_cycles(
     tables: Sequence[_Subtree], classes: Sequence[tuple[Expression, ...]]
 ) -> list[_Cycle]:
-    """`tables` are in the order of the statement."""
+    """`tables` are in the order of the statement, which need not start with its fact table."""
     keys = {table: {c for c in classes if _find_member(c, table)} for table in tables}
+    candidates = [t for t in tables if not _has_self_join_key(t, tables, keys[t])] or tables
+    first = max(candidates, key=lambda table: table.row_count)
+    if first.row_count < _FACT_ROWS_PER_ROW_MIN * candidates[0].row_count:
+        first = candidates[0]
     components: list[list[_Subtree]] = []
     cycles = []
-    for table in tables:
+    for table in dict.fromkeys([first, *tables]):
         connected = [items for items in components if any(keys[table] & keys[t] for t in items)]
         for component in connected:
             partners = [other for other in component if keys[table] & keys[other]]
@@ -283,6 +287,19 @@ def _find_cycles(
         components = [items for items in components if items not in connected]
         components.append([*(other for items in connected for other in items), table])
     return cycles
+
+
+def _has_self_join_key(
+    table: _Subtree, tables: Sequence[_Subtree], classes: Iterable[tuple[Expression, ...]]
+) -> bool:
+    """Return whether a key is the same expression in `table` and in another with its types."""
+
+    def localize_key(members: Sequence[Expression], subtree: _Subtree) -> Expression | None:
+        key = _find_member(members, subtree)
+        return key and renumber_columns(key, subtree.positions.__getitem__)
+
+    twins = [t for t in tables if t is not table and t.relation.types == table.relation.types]
+    return any(localize_key(c, table) == localize_key(c, twin) for c in classes for twin in twins)
 
 
 def _is_part_of_graph(relation: Relation) -> bool:

@@ -67,6 +67,17 @@ class Statement:
     conjuncts: list[Json]  # Terms of WHERE and ON clauses that an owner might evaluate
     parameters: ParameterUses
 
+    @property
+    def has_unnamed_columns(self) -> bool:
+        """Whether the result can depend on the order of columns, or on some that are not named."""
+        row_values = [[node["alias"].lower()] for node, _ in self.reads]
+        return any(node["column_name_alias"] for node, _ in self.reads) or any(
+            node.get("class") in ("STAR", "POSITIONAL_REFERENCE")
+            or node.get("ref_type") == "NATURAL"
+            or [name.lower() for name in node.get("column_names", ())] in row_values
+            for node in iter_nodes(self.root)
+        )
+
     def format_for_binding(
         self,
         saved_labels: Collection[str],

@@ -56,7 +56,8 @@ class BindingForm:
         types = self.statement.parameters.argument_types
         others = {name: list_sample_texts(t)[1] for name, t in types.items() if t != "VARCHAR"}
         text_names = [name for name in types if name not in others]
-        probes = [others, *(dict.fromkeys(text_names, text) for text in _TEXT_PROBES)]
+        texts = _TEXT_PROBES if text_names else _TEXT_PROBES[:1]
+        probes = (others | dict.fromkeys(text_names, text) for text in texts)
         return any(map(self._depends_on_probe, probes))
 
     def _depends_on_probe(self, texts: Mapping[str, str]) -> bool:

@@ -13,14 +13,17 @@ TABLE_COUNT = 12
 
 @pytest.mark.parametrize("payment_bytes", [LARGE * 10, LARGE, LARGE // 4])
 @pytest.mark.parametrize("operator", ["=", "IS NOT DISTINCT FROM"])
-def test_stages_do_not_join_on_one_key_of_a_cycle(payment_bytes, operator):
+@pytest.mark.parametrize("step", [1, -1], ids=["fact_table_first", "fact_table_last"])
+def test_stages_do_not_join_on_one_key_of_a_cycle(payment_bytes, operator, step):
     setup_sql = """
-        CREATE TABLE bank_01.accounts AS SELECT range AS id, range % 2 AS country FROM range(300);
+        CREATE TABLE bank_01.accounts AS
+            SELECT range AS id, (range % 2)::VARCHAR AS country FROM range(300);
         CREATE TABLE bank_01.payments AS
             SELECT range % 300 AS payer, range * 7 % 299 AS payee FROM range(600)"""
+    tables = ["bank_01.payments", "bank_01.accounts a", "bank_01.accounts b"][::step]
     sql = (
-        "SELECT a.country, count(*) FROM bank_01.payments JOIN bank_01.accounts a ON a.id = payer "
-        f"JOIN bank_01.accounts b ON b.id = payee WHERE a.country {operator} b.country GROUP BY 1"
+        f"SELECT a.country, count(*) FROM {', '.join(tables)} "
+        f"WHERE a.id = payer AND b.id = payee AND a.country {operator} b.country GROUP BY 1"
     )
     sizes = {"payments": payment_bytes}
     assert assert_stages_match_pooled(
