@@ -10,7 +10,7 @@ from unittest import mock
 
 from nacl.exceptions import BadSignatureError
 
-from consentry.consent.messages import FenceAttempts
+from consentry.consent.messages import FenceAttempts, StopAttempts
 from consentry.escrow.admission import EscrowLimits
 from consentry.model import signing
 from consentry.node.roster_store import RosterStore
@@ -110,6 +110,20 @@ class AllianceMachine(ClockMachine):
         )
         self.services.start()
         self._observe_fences()
+        self._observe_attempts()
+
+    def _observe_attempts(self):
+        """An execution's attempt is registered directly after its workspace is created."""
+        attempts = self.transport.dispatcher._handlers[StopAttempts].__self__
+        register_attempt = attempts.register_attempt
+
+        def register_observed(*arguments, **fields):
+            held = register_attempt(*arguments, **fields)
+            if held.attempt.kind == "execution":
+                self.engine.bind_workspace(held.attempt)
+            return held
+
+        attempts.register_attempt = register_observed
 
     def _observe_fences(self):
         releases = self.transport.dispatcher._handlers[FenceAttempts].__self__

@@ -172,20 +172,6 @@ class Checker:
         is_complete = is_exact_cover(slices, slices[0].snapshot_id)
         self._require(is_complete, "P4", f"an owner takes its own keys from only {slices}")
 
-    def find_attempt(self, holder, parameters, start_step, run_ids):
-        """Return the attempt of a workspace that was created at `start_step` and pulled nothing."""
-        attempts = (
-            attempt
-            for attempt, step, _ in self._attempts.values()
-            if step >= start_step
-            and (attempt.kind, attempt.holder) == ("execution", holder)
-            and self.contracts[attempt.contract_id].parameters == parameters
-            and (not run_ids or attempt.run_id in run_ids)
-        )
-        attempt = next(attempts, None)
-        self._require(attempt is not None, "P5", f"{holder} computes without asking for permits")
-        return attempt
-
     def observe_exchange(self, stream):
         """Rows of a stage, on which no condition was checked, leave a node of the escrow."""
         sender, peer = stream.sender.node, stream.peer
@@ -209,9 +195,10 @@ class Checker:
                 shares.add(frozenset(piece.hash_share for piece in slices))
         self._require(len(shares) <= 1, "P4", f"{flow} joins different buckets: {shares}")
 
-    def observe_computation(self, derived, sources, inputs, machine, start_step):
+    def observe_computation(self, attempt, derived, sources, inputs, machine, start_step):
         contract, escrow = self.contracts[derived.contract_id], machine.node.member
         flow = f"computation of {derived.run_id}"
+        self._check_permits(attempt, machine.node, flow)
         self.check_complete(derived, flow, [item.table for item in contract.computation.tables])
         self._check_unpurged(derived.slices, start_step, flow)
         is_reduced = any(item.is_matched for item in derived.slices)

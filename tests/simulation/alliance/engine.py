@@ -49,6 +49,7 @@ class FakeWorkspace:
         self._engine = machine.engine
         self._world = machine.world
         self._start_step = self._world.loop.step_count
+        self.attempt = None
         self.streams = []
         self._parts = {}  # Lists of `Rows`, by part id
         self._is_closed = False
@@ -96,15 +97,13 @@ class FakeWorkspace:
     async def compute_task(self, job, task):
         """The task of bucket 0 accounts for the rows of a broadcast."""
         self._verify_open()
-        world, stage = self._world, task.stage
+        world, stage, attempt = self._world, task.stage, self.attempt
         check_engine_version(self.machine, task.engine_version)
         world.report_event("task", self.machine)
         inputs = {
             item.name: self._list_rows(s.part for s in job.inputs if s.fragment_name == item.name)
             for item in stage.inputs
         }
-        all_rows = [rows for items in inputs.values() for rows in items]
-        attempt = self._get_attempt(job, all_rows)
         for name in job.saved_steps:
             inputs[name] = self._read_step(job, name, attempt)
         for name, buckets in task.input_buckets.items():
@@ -185,10 +184,12 @@ class FakeWorkspace:
         world = self._world
         world.report_event("compute", self.machine)
         inputs = self._list_rows(staged.part for staged in job.inputs)
-        attempt, row_count = self._get_attempt(job, inputs), planner.get_row_count(job.plan)
+        attempt, row_count = self.attempt, planner.get_row_count(job.plan)
         inputs += [rows for name in job.saved_steps for rows in self._read_step(job, name, attempt)]
         derived, sources = self._derive(attempt, inputs, row_count), self._list_sources(inputs)
-        world.checker.observe_computation(derived, sources, inputs, self.machine, self._start_step)
+        world.checker.observe_computation(
+            attempt, derived, sources, inputs, self.machine, self._start_step
+        )
         await world.sleep_in_worker()
         self._verify_open()
         if job.function == FAILING_FUNCTION:
@@ -209,13 +210,6 @@ class FakeWorkspace:
         await self._world.sleep_in_worker()
         for stream in self.streams:
             stream.reset()
-
-    def _get_attempt(self, job, inputs):
-        if pull := next((stream for stream in self.streams if not stream.is_exchange), None):
-            return pull.attempt
-        run_ids = [rows.attempt.run_id for rows in inputs]
-        checker, node = self._world.checker, self.machine.node
-        return checker.find_attempt(node, job.parameters, self._start_step, run_ids)
 
     def _list_rows(self, parts):
         try:
@@ -244,6 +238,7 @@ class FakeEngine:
         self.handler = None
         self.streams = {}  # Outgoing
         self.steps = machine.step_store
+        self._unbound_workspace = None
 
     async def find_tables(self, queries):
         return planner.find_tables(queries)
@@ -309,7 +304,12 @@ class FakeEngine:
         return False
 
     def create_workspace(self):
-        return FakeWorkspace(self._machine)
+        self._unbound_workspace = FakeWorkspace(self._machine)
+        return self._unbound_workspace
+
+    def bind_workspace(self, attempt):
+        if self._unbound_workspace is not None:
+            self._unbound_workspace.attempt, self._unbound_workspace = attempt, None
 
     async def read_result(self, result, chunk_index):
         self._machine.world.report_event("read", self._machine)

@@ -3,7 +3,8 @@
 import pytest
 
 from tests.simulation.alliance.scenarios import pause_machine, start_workload
-from tests.simulation.alliance.workload import OWNERS
+from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.workload import OWNERS, REQUESTER
 from tests.simulation.loop import NO_PROCESS
 from tests.simulation.runner import run_simulation
 
@@ -11,8 +12,9 @@ PAUSE_SECONDS = 10
 RUN_SECONDS_MAX = 2.5  # An abandoned decision is completed no earlier than after 3 s.
 
 
+@pytest.mark.parametrize("is_fetch_early", [False, True])
 @pytest.mark.parametrize("seed", range(8))
-def test_other_nodes_grant_permits_before_they_have_the_decided_records(seed):
+def test_other_nodes_grant_permits_before_they_have_the_decided_records(seed, is_fetch_early):
     async def run_scenario():
         async with start_workload(seed, OWNERS[:1]) as workload:
             world, paused = workload.world, []
@@ -28,9 +30,14 @@ def test_other_nodes_grant_permits_before_they_have_the_decided_records(seed):
             times = {}  # The simulated client then takes up to a second to read each chunk.
             world.event_listeners.append(lambda name, _: times.update({name: world.loop.now}))
             started_at = world.loop.now
-            await workload.run_analysis(workload.create_draft())
+            analyst = Analyst(world, REQUESTER)
+            workload.analysts.append(analyst)
+            await analyst.submit(workload.create_draft())
+            if is_fetch_early:  # It overlaps the run's commit.
+                await analyst.fetch_result(REQUESTER)
+            await workload.follow_run(analyst, fetch_count=0 if is_fetch_early else 1)
             assert paused
-            assert world.counts["delivered results"] >= 1  # A fetch may also start early.
+            assert world.counts["delivered results"] == 1
             assert times["write"] - started_at < RUN_SECONDS_MAX
 
     run_simulation(run_scenario())
