@@ -30,8 +30,14 @@ def testbed(tmp_path_factory, bank_count, partition_bytes):
 
 
 @pytest.fixture(scope="module")
-def module_users(testbed):
-    users = Users(testbed.alliance, Recorder(testbed.directory / "history.jsonl"), seed=1)
+def retaining_banks():
+    return ()
+
+
+@pytest.fixture(scope="module")
+def module_users(testbed, retaining_banks):
+    recorder = Recorder(testbed.directory / "history.jsonl")
+    users = Users(testbed.alliance, recorder, seed=1, retaining_banks=retaining_banks)
     users.set_up_banks(ROW_COUNT)
     return users
 
@@ -41,6 +47,12 @@ def users(testbed, module_users):
     yield module_users
     testbed.wait_until_serving(testbed.nodes)
     assert_no_violation(testbed, module_users)
+
+
+@pytest.fixture
+def hidden_host_load(testbed):
+    with testbed.hide_host_load():
+        yield
 
 
 @pytest.fixture

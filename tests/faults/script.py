@@ -14,12 +14,13 @@ class Script:
     """`a` requests, `b` owns, and `e` is the escrow. Times are seconds."""
 
     def __init__(self):
-        self.entries, self.transfers = [], []
+        self.entries, self.transfers, self.events = [], [], []
         self.records = {bank: [] for bank in BANKS}
         for bank in BANKS:
             self.add_policy(bank, 0, **dict.fromkeys(RULES, "approve"))
             self.add_call("read_audit", 1000, bank=bank, records=self.records[bank])
         self.add_call("read_transfers", 999, transfers=self.transfers)
+        self.add_call("read_node_events", 1001, events=self.events)
         self.add_load("holders", 0, 0)
         self.add_load("payments", 0, 0)
         self.add_load("payments", 1, 2)
@@ -56,10 +57,25 @@ class Script:
         details = {"version": start, "policy": {"rules": rules}}
         return self.add_record(bank, "policy", start, details=details)
 
-    def add_removal(self, start, end):
-        """`b` removes `a` from its roster, and adds it again."""
+    def add_event(self, event, time, **fields):
+        self.events.append({"event": event, "time": time, **fields})
+        return self.events[-1]
+
+    def add_internal_fetch(self, kind, attempt, time, sender="e/0", receiver="e/1"):
+        """Add a complete fetch of 9,000 bytes, and return its transfer."""
+        ends, fetch_id = {"sender": sender, "receiver": receiver}, len(self.events)
+        sizes = {"request_bytes": 99, "piece_bytes": {"piece": 9000} if kind == "step_copy" else {}}
+        self.add_event("fetch", time, fetch_id=fetch_id, kind=kind, **attempt, **ends, **sizes)
+        self.add_event("fetch_end", time + 0.2, fetch_id=fetch_id, byte_count=9000)
+        transfer = self.add_transfer(time, time + 0.1)
+        transfer.update(ends)
+        return transfer
+
+    def add_removal(self, start, end, member="a", unconfirmed_ids=()):
+        """`b` removes `member` from its roster, and adds it again."""
+        fields = {"bank": "b", "member": member, "unconfirmed_ids": unconfirmed_ids}
         for op, time in (("remove_member", start), ("add_member", end)):
-            self.add_call(op, time, bank="b", member="a", version=time)
+            self.add_call(op, time, **fields, version=time)
             self.add_record("b", "roster_change", time, details={"version": time})
 
     def add_permits(self, key, attempt_kind, time, holder="e/0"):

@@ -83,19 +83,42 @@ def add_failed_precondition(script):
     script.add_release("small", 101)
 
 
-def add_exchange(script, permitted_at, receiver="e/1"):
-    script.add_permits("first", "execution", permitted_at, holder=receiver)
-    script.add_transfer(12.5, 12.6).update(sender="e/0", receiver=receiver)
+def add_exchange(script, permitted_at=11, receiver="e/1", sender="e/0", time=12.5):
+    attempt = script.add_permits("first", "execution", permitted_at, holder=receiver)
+    return script.add_internal_fetch("exchange", attempt, time, sender, receiver)
 
 
-def add_step_copy(script, permitted_at=101, sender="e/0", **terms):
+def add_exchange_after_a_revocation(script, faulty_node=None):
+    add_exchange(script, time=70)
+    if faulty_node:
+        script.add_call("fault", 49, 69, nodes=[faulty_node])
+
+
+def add_delivery_by_a_removed_escrow(script, unconfirmed_id):
+    script.add_removal(45, 80, "e", [unconfirmed_id])
+    attempt, details = script.add_permits("first", "delivery", 44), {"is_complete": True}
+    script.add_record("e", "delivery", 55, **attempt, details=details)
+
+
+def add_relay_by_a_removed_gateway(script, unconfirmed_id):
+    script.add_removal(46, 80, "a", [unconfirmed_id])
+    script.add_fetch("first", 45, 70, last_arrival_after=55)
+
+
+def add_step_copy(script, permitted_at=101, sender="e/0", copy_count=1, **terms):
     """The node e/1 fetches a piece of the step that e/0 saved, for a run that is then cancelled."""
     terms = {**script.reusing["terms"], "step": "unused", **terms}
     script.add_status("submit", "copy", 100, "refused", "cancelled", bank="a", terms=terms)
     for bank in "ab":
         script.add_record(bank, "approval", 100, contract_id="contract_copy")
-    script.add_permits("copy", "execution", permitted_at, holder="e/1")
-    script.add_transfer(102, 102.1).update(sender=sender, receiver="e/1")
+    attempt = script.add_permits("copy", "execution", permitted_at, holder="e/1")
+    for index in range(copy_count):
+        script.add_internal_fetch("step_copy", attempt, 102 + index, sender)
+
+
+def add_oversized_step_copy(script):
+    add_step_copy(script)
+    script.events[-1]["byte_count"] = script.transfers[-1]["byte_count"] = 1 << 30
 
 
 def add_estimate(script, time):
@@ -121,7 +144,21 @@ def add_cells(script, key, start, reused_columns=(), retained_until=1000):
 def add_reuse_of_cells(script, retained_until=1000):
     """The analysis `filling` adds cells at time 102, and the returned release opens them at 132."""
     add_cells(script, "filling", 100, retained_until=retained_until)
-    return add_cells(script, "opening", 130, ["account_id"])
+    release = add_cells(script, "opening", 130, ["account_id"])
+    add_cell_grant(script, release, [("contract_filling", retained_until)])
+    return release
+
+
+def add_cell_grant(script, release, cell_sets):
+    fields = {"sender": "b/0", "attempt_id": release["attempt_id"], "table": release["table"]}
+    fields["retained_until"] = release["details"]["retention"]["retained_until"]
+    script.add_event("cell_grant", release["time"], **fields, cell_sets=cell_sets)
+
+
+def add_reuse_of_two_fills(script, retained_until=900):
+    """The cells of `filling` are valid. The same release opens those that `old` added at 72."""
+    add_cells(script, "old", 70, retained_until=retained_until)
+    add_cell_grant(script, add_reuse_of_cells(script), [("contract_old", retained_until)])
 
 
 def add_cell_copy(script, time=133, sender="e/0", reused_columns=("account_id",)):
@@ -134,7 +171,26 @@ def add_cell_copy(script, time=133, sender="e/0", reused_columns=("account_id",)
                 n: "e/1" for n in ("holder", "receiver") if n in record["details"]
             }
     script.transfers[-1]["receiver"] = "e/1"
-    script.add_transfer(time, time + 0.1).update(sender=sender, receiver="e/1")
+    add_cell_grant(script, release, [("contract_filling", 1000)])
+    attempt = {name: release[name] for name in ("contract_id", "attempt_id")}
+    script.add_internal_fetch("cell_copy", attempt, time, sender)
+    return attempt
+
+
+def add_release_and_cell_copy_between_two_nodes(script):
+    """The owner is the escrow, and the node that sends the keys also has the cells."""
+    add_cell_copy(script)
+    nodes = {"e/0": "b/0", "e/1": "b/1"}
+    records = [record for items in script.records.values() for record in items]
+    for item in [*script.events, *script.transfers, *(r.get("details", {}) for r in records)]:
+        for name in ("holder", "sender", "receiver"):
+            if item.get(name) in nodes:
+                item[name] = nodes[item[name]]
+    for record in records:
+        if "destination" in record:
+            record["destination"] = "b"
+    for entry in script.entries:
+        entry.get("terms", {}).update(escrows=["b"])
 
 
 def add_cells_without_a_term(script):
@@ -182,13 +238,22 @@ VIOLATIONS = {
         "key_check_under_a_group_size": lambda s: add_key_proof(s, "false_group_size"),
         "exchange_before_its_permits": lambda s: add_exchange(s, 13),
         "exchange_with_another_member": lambda s: add_exchange(s, 11, "a/1"),
+        "exchange_from_a_node_without_permits": lambda s: add_exchange(s, sender="e/2"),
+        "exchange_larger_than_its_fetch": lambda s: add_exchange(s).update(byte_count=1 << 30),
+        "exchange_after_its_fetch": lambda s: add_exchange(s).update(start=70, end=71),
+        "two_exchanges_for_one_fetch": lambda s: s.transfers.append({**add_exchange(s)}),
+        "step_copy_larger_than_its_pieces": add_oversized_step_copy,
+        "three_copies_of_a_piece": lambda s: add_step_copy(s, copy_count=3),
+        "two_step_copies_for_one_fetch": lambda s: (
+            add_step_copy(s),
+            s.transfers.append({**s.transfers[-1]}),
+        ),
         "step_copy_before_its_permits": lambda s: add_step_copy(s, 103),
         "step_copy_from_a_node_without_pieces": lambda s: add_step_copy(s, sender="e/2"),
         "step_copy_for_other_tables": lambda s: add_step_copy(s, template="totals"),
         "cell_copy_before_its_keys": lambda s: add_cell_copy(s, time=131.5),
-        "two_cell_copies_for_one_release": lambda s: (
-            add_cell_copy(s),
-            s.add_transfer(134, 134.1).update(sender="e/0", receiver="e/1"),
+        "two_cell_copies_for_one_release": lambda s: s.add_internal_fetch(
+            "cell_copy", add_cell_copy(s), 134
         ),
         "cell_copy_without_keys": lambda s: add_cell_copy(s, reused_columns=()),
         "cell_copy_from_a_node_without_cells": lambda s: add_cell_copy(s, sender="e/2"),
@@ -214,6 +279,17 @@ VIOLATIONS = {
         "release": lambda s: s.add_release("first", 70),
         "join_keys_continue": lambda s: (
             s.add_join_keys(102, 115),
+            s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
+        ),
+        "exchange": add_exchange_after_a_revocation,
+        "exchange_while_another_node_is_faulty": lambda s: add_exchange_after_a_revocation(
+            s, "e/2"
+        ),
+        "delivery_by_a_removed_escrow": lambda s: add_delivery_by_a_removed_escrow(s, "other"),
+        "relay_by_a_removed_gateway": lambda s: add_relay_by_a_removed_gateway(s, "other"),
+        "join_keys_of_a_removed_escrow": lambda s: (
+            s.add_join_keys(102, 115),
+            s.add_removal(105, 120, "e"),
             s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
         ),
         "stream_continues": lambda s: add_unclosed_release(s, "first", 45, 55),
@@ -305,6 +381,20 @@ VIOLATIONS = {
             add_reuse_of_cells(s),
             s.add_revocation(110, {"bank": "b", "kind": "contract", "name": "contract_filling"}),
         ),
+        "keys_of_unreported_cells": lambda s: (add_reuse_of_cells(s), s.events.clear()),
+        "keys_of_valid_and_unknown_cells": lambda s: add_cell_grant(
+            s, add_reuse_of_cells(s), [("contract_first", 1000)]
+        ),
+        "keys_of_valid_and_expired_cells": lambda s: add_reuse_of_two_fills(s, retained_until=120),
+        "keys_of_valid_and_revoked_cells": lambda s: (
+            add_reuse_of_two_fills(s),
+            s.add_revocation(110, {"bank": "b", "kind": "contract", "name": "contract_old"}),
+        ),
+        "keys_of_two_terms": lambda s: (
+            add_reuse_of_two_fills(s),
+            s.add_revocation(80, RETENTION_SCOPE),
+            s.add_call("reinstate", 90, **RETENTION_SCOPE),
+        ),
         "keys_after_a_stricter_policy": lambda s: (
             add_reuse_of_cells(s),
             s.add_policy("b", 110, fraud="approve", other="reject"),
@@ -339,7 +429,14 @@ PERMITTED = {
     "estimate": lambda s: add_estimate(s, 11),
     "key_check": lambda s: add_key_proof(s, None),
     "reuse_of_cells": add_reuse_of_cells,
+    "reuse_of_two_fills": add_reuse_of_two_fills,
     "cell_copy": add_cell_copy,
+    "release_and_cell_copy_between_two_nodes": add_release_and_cell_copy_between_two_nodes,
+    "exchange_by_a_cut_off_holder": lambda s: add_exchange_after_a_revocation(s, "e/1"),
+    "delivery_that_a_removal_named": lambda s: add_delivery_by_a_removed_escrow(
+        s, "contract_first"
+    ),
+    "relay_that_a_removal_named": lambda s: add_relay_by_a_removed_gateway(s, "contract_first"),
     "step_copy": add_step_copy,
     "cells_of_a_new_term": lambda s: (
         s.add_revocation(80, RETENTION_SCOPE),

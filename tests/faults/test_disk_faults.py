@@ -6,7 +6,6 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.faults.checker.dataset import SLOW_FUNCTION_SECONDS
 from tests.faults.harness.injector import record_outage
 from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.users import repeat_call
@@ -174,9 +173,14 @@ def test_function_whose_disk_fills_up_runs_on_another_node(testbed, users):
             for owner in owners:
                 wait_for_transfer(testbed, owner, started_at, [NODE_A])
             wait_until(lambda: testbed.has_sleeping_worker(NODE_A), "the start of the function")
-            full_disk.enter_context(testbed.fill_disk(NODE_A))
-            users.wait_for_run(proposal, SLOW_FUNCTION_SECONDS)
+            with testbed.pause_nodes([NODE_A]):  # The function must not end while the disk fills
+                full_disk.enter_context(testbed.fill_disk(NODE_A))
+            wait_until(lambda: not testbed.has_sleeping_worker(NODE_A), "the end of the function")
+            assert_stalled(users, proposal)
         assert_delivered(users, proposal)
+    for owner in owners:
+        releases = list_records(users, owner, proposal, "release")
+        assert peers & {r.details["receiver"] for r in releases}
 
 
 @pytest.mark.parametrize("template", ["rows", "totals"])

@@ -34,7 +34,7 @@ def list_ends(releases, end):
 
 
 @pytest.fixture
-def usual_ends(users):
+def usual_ends(users, hidden_host_load):
     """The sender and the receiver that healthy runs use."""
     assert_delivered(users, submit_analysis(users, escrows=(ESCROW, SECOND_ESCROW)))
     details = run_analysis(users)[-1].details

@@ -44,12 +44,19 @@ def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor, sta
 
     def wait_until_ready(proposals):
         statuses = [users.wait_for_run(proposal) for proposal in proposals]
-        assert {status.get("state") for status in statuses} == {"ready"}
+        assert [status for status in statuses if status.get("state") != "ready"] == []
         return proposals
 
+    def list_receivers(proposal):
+        return {r.details["receiver"] for r in list_records(users, REVOKER, proposal, "release")}
+
     saved = wait_until_ready(submit_many(1, "join", is_saved=True))
-    reusing = wait_until_ready(submit_many(39, "join_counts"))
-    assert all(proposal.run.status.reused_intermediates for proposal in reusing)
+    reusing, recomputed = [], []
+    for _ in range(3):  # Another node recomputes the step while its node is late with a ping.
+        for proposal in wait_until_ready(submit_many(39 - len(reusing), "join_counts")):
+            (reusing if proposal.run.status.reused_intermediates else recomputed).append(proposal)
+    assert len(reusing) == 39
+    assert list_receivers(saved[0]) not in map(list_receivers, recomputed)
     ready = wait_until_ready(submit_many(30, "totals"))
     fetching = wait_until_ready(submit_many(20, "rows"))
     waiting = submit_many(66, "totals", owners=(REVOKER, reviewer))
@@ -74,7 +81,7 @@ def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor, sta
     assert len(proposals) == 200
     assert {download.finish()["outcome"] for download in downloads} == {"unknown"}
     users.apply_policy(reviewer)
-    list(executor.map(lambda proposal: assert_refused(users, proposal), proposals))
+    list(executor.map(lambda proposal: assert_refused(users, proposal), proposals + recomputed))
     assert [t for bank in users.banks for t in list_transfers(testbed, bank, acknowledged_at)] == []
 
     repeat_call(lambda: users.call_scope("reinstate", REVOKER, "purpose", purpose))

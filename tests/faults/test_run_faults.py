@@ -29,6 +29,7 @@ SECOND_ESCROW = "bank_05"
 SEVERAL_BATCHES_ROW_COUNT = 300_000
 
 
+@pytest.mark.usefixtures("hidden_host_load")
 def test_escrow_node_and_then_the_whole_escrow_are_lost_between_appends(testbed, users):
     expected = assert_delivered(users, submit_analysis(users, "rows"))
     escrow_nodes = testbed.list_nodes(ESCROW)

@@ -23,9 +23,7 @@ def check_approval(history):
         elif any(status["state"] == "ready" for status in analysis.statuses):
             verdict.violations += _check_release_records(analysis)
     verdict.evidence.update(f"{t['kind']} transfers" for t in history.list_entries("transfer"))
-    verdict.evidence["exchanges within an escrow"] = len(history.list_entries("exchange"))
-    verdict.evidence["copies of cells within an escrow"] = len(history.list_entries("cell_copy"))
-    verdict.evidence["copies of steps within an escrow"] = len(history.list_entries("step_copy"))
+    verdict.evidence.update(f"{e['kind']} fetches" for e in history.list_node_events("fetch"))
     for transfer in list_unexplained_transfers(history):
         verdict.violations.append(f"{describe_transfer(transfer)} with no earlier release record")
     verdict.require_evidence("release records")

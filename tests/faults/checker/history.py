@@ -8,12 +8,11 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
-from itertools import pairwise, permutations
+from functools import cached_property
+from itertools import pairwise
 from operator import itemgetter
 
 from tests.faults.checker.dataset import find_rule, list_tables
-
-_EXCHANGE_DELAY_SECONDS_MAX = 120.0  # After the permits of both ends
 
 
 @dataclass(eq=False)
@@ -91,17 +90,18 @@ class Analysis:
     def list_permits(self, attempt_kind):
         return [item for item in self.permits if item["details"]["attempt_kind"] == attempt_kind]
 
-    def list_permitted_holders(self):
-        """Return the holder of each execution with every permit, and the time of its last one."""
+    @cached_property
+    def permitted_executions(self):
+        """By the id and holder of each execution with every permit, the time of its last one."""
         attempts = defaultdict(dict)
         for permit in self.list_permits("execution"):
             attempt = attempts[permit["attempt_id"], permit["details"]["holder"]]
             attempt.setdefault(permit["bank"], permit["start"])
-        return [
-            (holder, max(times.values()))
-            for (_, holder), times in attempts.items()
+        return {
+            attempt: max(times.values())
+            for attempt, times in attempts.items()
             if self.approvers <= times.keys()
-        ]
+        }
 
 
 @dataclass(frozen=True)
@@ -136,7 +136,6 @@ class History:
         self.by_contract = {a.contract_id: a for a in self.analyses.values() if a.statuses}
         self._by_step = {a.terms["step"]: a for a in self.analyses.values()}
         self._index_audit_records()
-        self._classify_transfers()
         self.revocations = [*map(self._create_revocation, self.list_effective("revoke"))]
         self._revocations_by_scope = defaultdict(list)
         for item in self.revocations:
@@ -158,6 +157,9 @@ class History:
 
     def list_audit_records(self, *kinds):
         return [entry for entry in self._entries["audit"] if entry["kind"] in kinds]
+
+    def list_node_events(self, name):
+        return [entry for entry in self._entries["node_event"] if entry["event"] == name]
 
     @staticmethod
     def group_entries(entries, *names):
@@ -256,7 +258,11 @@ class History:
         return _find_next(additions[removal["bank"], removal["member"]], removal, time_name)
 
     def _expand_observations(self):
-        """Add `audit` entries from the last read of each trail."""
+        """Add `audit`, `transfer` and `node_event` entries from the last read of each source."""
+        for read in self._entries["read_transfers"][-1:]:
+            self._entries["transfer"] = sorted(read["transfers"], key=itemgetter("start"))
+        for read in self._entries["read_node_events"][-1:]:
+            self._entries["node_event"] = sorted(read["events"], key=itemgetter("time"))
         reads = {entry["bank"]: entry for entry in self.list_confirmed("read_audit")}
         defaults = {"contract_id": None, "details": {}}
         records = [
@@ -265,74 +271,6 @@ class History:
             for record in read["records"]
         ]
         self._entries["audit"] = sorted(records, key=lambda record: record["start"])
-
-    def _classify_transfers(self):
-        """Add `exchange` entries for what may be rows of stages, and `transfer` for the rest.
-
-        An exchange needs no release record, but both its ends must hold permits for one run. Nor
-        does a `cell_copy`, but an owner must just have sent its receiver keys of retained cells,
-        of a table of which its sender was allowed to keep some. Each such release explains one
-        copy per sender. Nor does a `step_copy`, but its receiver must hold permits for a run that
-        could reuse a step that its sender saved.
-        """
-        key_times, step_times = self._find_cell_key_times(), self._find_step_key_times()
-        start_times = defaultdict(list)  # By pair of nodes: when both came to hold such permits
-        for analysis in self.analyses.values():
-            for first, second in permutations(analysis.list_permitted_holders(), 2):
-                start_times[first[0], second[0]].append(max(first[1], second[1]))
-
-        def find_time(times, item):
-            delay_min, delay_max = -self.clock_skew_seconds, _EXCHANGE_DELAY_SECONDS_MAX
-            return next((t for t in times if delay_min <= item["start"] - t <= delay_max), None)
-
-        for read in self._entries["read_transfers"][-1:]:
-            for item in sorted(read["transfers"], key=itemgetter("start")):
-                ends, name = (item["sender"], item["receiver"]), "transfer"
-                is_internal = len({node.partition("/")[0] for node in ends}) == 1
-                unused_times = key_times[item["kind"], *ends]
-                if is_internal and find_time(start_times[ends], item) is not None:
-                    name = "exchange"
-                elif item["kind"] == "release" and find_time(step_times[ends], item) is not None:
-                    name = "step_copy"
-                elif (time := find_time(unused_times, item)) is not None:
-                    name = "cell_copy"
-                    unused_times.remove(time)
-                self._entries[name].append(item)
-
-    def _find_step_key_times(self):
-        """Return, by holder and reader in one escrow, when the reader got a step's key."""
-        holders, key_times = defaultdict(dict), defaultdict(list)
-        runs = [
-            (time, node, item)
-            for item in self.analyses.values()
-            for node, time in item.list_permitted_holders()
-        ]
-        for time, node, item in sorted(runs, key=itemgetter(0)):
-            tables = tuple(list_tables(item.terms["template"]))
-            nodes = holders[node.partition("/")[0], frozenset(item.terms["owners"]), tables]
-            attempt_ids = {permit["attempt_id"] for permit in item.list_permits("execution")}
-            is_fresh = len(attempt_ids) == 1 and item.ready_at < math.inf and not item.reused_steps
-            for holder, origins in () if is_fresh else nodes.items():
-                if holder != node and any(o.approvers <= item.approvers for o in origins):
-                    key_times[holder, node].append(time)
-            if item.terms["is_saved"]:
-                nodes.setdefault(node, []).append(item)
-        return key_times
-
-    def _find_cell_key_times(self):
-        """Return, by a transfer's kind and ends, when the reader got keys of a holder's cells."""
-        holders, key_times = defaultdict(set), defaultdict(list)
-        for record in self.list_audit_records("release"):
-            if (note := record["details"].get("retention")) is not None:
-                reader = record["details"]["receiver"]
-                nodes = holders[record["bank"], record["table"], record["destination"]]
-                for holder in nodes - {reader} if note["reused_columns"] else ():
-                    key_times["release", holder, reader].append(record["start"])
-                    # The relay takes a large request for join keys.
-                    key_times["join_keys", reader, holder].append(record["start"])
-                if note["retained_until"]:
-                    nodes.add(reader)
-        return key_times
 
     def _index_analyses(self):
         for entry in self._entries["submit"]:

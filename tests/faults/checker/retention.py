@@ -14,6 +14,14 @@ def check_retention(history):
     for record in records:
         for column in record["details"]["retention"]["retained_until"]:
             fills[_get_cell_key(record, column)].append(record)
+    grants = history.group_entries(
+        history.list_node_events("cell_grant"), "sender", "attempt_id", "table"
+    )
+    exact_fills = {
+        (bank, table, escrow, fill["contract_id"], _get_expiry(fill, column)): (fill, column)
+        for (bank, table, column, escrow), items in fills.items()
+        for fill in items
+    }
     for record in records:
         note, prefix = record["details"]["retention"], f"{record['bank']} sent {record['key']}"
         columns = {*note["reused_columns"], *note["retained_until"]}
@@ -36,8 +44,35 @@ def check_retention(history):
                 if fill is not record
             ):
                 verdict.violations.append(f"{prefix} with keys of {column}, whose cells had ended")
+        if note["reused_columns"] and history.list_entries("read_node_events"):
+            _check_cell_sets(history, verdict, record, term_start, grants, exact_fills)
     verdict.require_audit_trails(history)
     return verdict
+
+
+def _check_cell_sets(history, verdict, record, term_start, grants, exact_fills):
+    """Each set whose keys `record` sent is named by its first contract and its exact expiry."""
+    details, prefix = record["details"], f"{record['bank']} sent {record['key']} with keys of"
+    cell_sets = [
+        cell_set
+        for grant in grants[details["sender"], record["attempt_id"], record["table"]]
+        if grant["retained_until"] == details["retention"]["retained_until"]
+        for cell_set in grant["cell_sets"]
+    ]
+    if not cell_sets:
+        verdict.violations.append(f"{prefix} cells that its node did not report")
+    for contract_id, expires_at in cell_sets:
+        verdict.evidence["opened cell sets"] += 1
+        key = record["bank"], record["table"], record["destination"], contract_id, expires_at
+        fill, column = exact_fills.get(key, (None, None))
+        if fill is None or fill is record:
+            verdict.violations.append(f"{prefix} cells that no release added")
+        elif fill["start"] < term_start or not _is_in_force(history, fill, column, record["start"]):
+            verdict.violations.append(f"{prefix} the ended cells of {fill['key']}")
+
+
+def _get_expiry(fill, column):
+    return fill["details"]["retention"]["retained_until"][column]
 
 
 def _get_cell_key(record, column):
@@ -70,7 +105,7 @@ def _is_in_force(history, fill, column, time):
     origin = history.by_contract.get(fill["contract_id"])
     return (
         origin is not None
-        and time < fill["details"]["retention"]["retained_until"][column]
+        and time < _get_expiry(fill, column)
         and not any(
             item.bank == fill["bank"]
             and fill["start"] + history.clock_skew_seconds < item.requested_at

@@ -4,10 +4,12 @@ from tests.faults.checker.history import has_received_bytes
 from tests.faults.checker.transfers import describe_transfer, list_unexplained_transfers
 from tests.faults.checker.verdict import Verdict
 
+# A revocation asks an attempt's holder to stop, but need not await it once every owner has stopped.
+_HOLDER_STOP_SECONDS_MAX = 10.0
+
 
 def check_revocation(history):
     verdict, skew = Verdict(), history.clock_skew_seconds
-    removals = history.list_removals()
     verdict.evidence["acknowledged revocations"] = len(history.list_confirmed("revoke"))
     for analysis in history.analyses.values():
         for fetch in analysis.fetches:
@@ -20,23 +22,28 @@ def check_revocation(history):
                 if revocation is None:
                     continue
                 verdict.evidence["fetches after an acknowledgment"] += 1
-                if has_received_bytes(fetch) and not _is_gateway_removed(
-                    removals, revocation, analysis, fetch
-                ):
+                may_relay = fetch["start"] < revocation.acknowledged_at and _is_unconfirmed(
+                    history, revocation, analysis.recipient, analysis.contract_id
+                )
+                if has_received_bytes(fetch) and not may_relay:
                     verdict.violations.append(
                         f"{analysis.key}: result bytes arrived after {arrived_after:.3f}, but "
                         f"{revocation} was acknowledged at {revocation.acknowledged_at:.3f}"
                     )
 
     def find_revocation(record, time):
-        analysis = history.by_contract.get(record["contract_id"])
+        analysis, fetch = history.by_contract.get(record["contract_id"]), record.get("fetch")
+        time -= _HOLDER_STOP_SECONDS_MAX if fetch else 0
         revocation = analysis and history.find_acknowledged_revocation(
             analysis, time - skew, time + skew
         )
-        # A bank does not wait for an escrow that it removed, whatever that escrow sends as one.
+        if revocation is None:
+            return None
+        if fetch:
+            return None if _is_cut_off(history, revocation, fetch["receiver"]) else revocation
         is_from_owner = record["kind"] in ("release", "estimate")
         is_escrow = not is_from_owner or record["destination"] == record["bank"]
-        if revocation and is_escrow and _is_removed(removals, revocation, record["bank"]):
+        if is_escrow and _is_unconfirmed(history, revocation, record["bank"], analysis.contract_id):
             return None
         return revocation
 
@@ -56,17 +63,30 @@ def check_revocation(history):
     return verdict
 
 
-def _is_gateway_removed(removals, revocation, analysis, fetch):
-    """A bank does not wait for a member that it removed, which may relay what it already has."""
-    return fetch["start"] < revocation.acknowledged_at and _is_removed(
-        removals, revocation, analysis.recipient
+def _list_removals(history, revocation, member):
+    """Return the calls by which the revoking bank may have lacked `member` in its roster."""
+    return [
+        entry
+        for entry in history.list_effective("remove_member")
+        if (entry["bank"], entry["member"]) == (revocation.bank, member)
+        and entry["start"] < revocation.acknowledged_at
+        and history.find_next_addition(entry, "end") > revocation.requested_at
+    ]
+
+
+def _is_unconfirmed(history, revocation, member, contract_id):
+    """Return whether a removal of `member` timed out, or named the contract as possibly running."""
+    return any(
+        entry["outcome"] == "unknown" or contract_id in entry["unconfirmed_ids"]
+        for entry in _list_removals(history, revocation, member)
     )
 
 
-def _is_removed(removals, revocation, name):
-    return any(
-        (bank, member) == (revocation.bank, name)
-        and start < revocation.acknowledged_at
-        and end > revocation.requested_at
-        for bank, member, start, end in removals
+def _is_cut_off(history, revocation, holder):
+    """Return whether `holder` may have missed the request to stop, and so finishes computing."""
+    return _list_removals(history, revocation, holder.partition("/")[0]) or any(
+        fault["start"] < revocation.acknowledged_at + _HOLDER_STOP_SECONDS_MAX
+        and fault["end"] > revocation.requested_at
+        and any(node == holder or node.startswith(f"{revocation.bank}/") for node in fault["nodes"])
+        for fault in history.list_entries("fault")
     )

@@ -3,6 +3,8 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
+from tests.faults.checker.fetches import list_fetch_records
+
 # A request for a fragment holds its permits. One above this size must also hold join keys.
 REQUEST_BYTES_MAX = 32_000
 
@@ -16,7 +18,8 @@ def list_unexplained_transfers(history, is_permitted=lambda record, transfer: Tr
     """Return the transfers that remain after a maximum matching with permitted records."""
     records = defaultdict(list)  # The first record of each stream
     streams = defaultdict(list)  # Its records, one per fragment
-    for record in history.list_audit_records("release", "join_keys"):
+    logged = history.list_audit_records("release", "join_keys") + list_fetch_records(history)
+    for record in sorted(logged, key=_get_start):
         if not streams[_get_stream_id(record)]:
             records[record["details"]["sender"], record["details"]["receiver"]].append(record)
         streams[_get_stream_id(record)].append(record)

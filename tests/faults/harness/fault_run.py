@@ -51,6 +51,9 @@ def record_observations(testbed, users):
     with users.recorder.record_interval("read_transfers") as entry:
         entry["transfers"] = testbed.list_transfers()
     users.record_final_state()
+    # Events last: they then cover each transfer and each record.
+    with users.recorder.record_interval("read_node_events") as entry:
+        entry["events"] = testbed.list_node_events()
 
 
 def _set_up_users(alliance, recorder, seed):

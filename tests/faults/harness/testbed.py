@@ -1,5 +1,6 @@
 """A local alliance behind the relay, and the faults that can be injected into it."""
 
+import json
 import mmap
 import multiprocessing
 import os
@@ -92,6 +93,7 @@ class Testbed:
     def start(self, archive_age_seconds=None):
         """`archive_age_seconds` replaces the age from which the nodes archive records."""
         for node in self.nodes:
+            (self._control_root / node).mkdir(parents=True)
             path = self.get_directory(node) / "node.toml"
             pattern = rf'((?:peer|data)_address = "){re.escape(ADVERTISED_HOST)}'
             path.write_text(re.sub(pattern, rf"\g<1>{LISTEN_HOST}", path.read_text()))
@@ -121,6 +123,11 @@ class Testbed:
 
     def list_transfers(self):
         return self._call_relay("list_transfers")
+
+    def list_node_events(self):
+        """See `node_hooks/node_events.py`. A log's last line may still be incomplete."""
+        paths = self._control_root.glob("*/*/events.jsonl")
+        return [json.loads(line) for path in paths for line in path.read_text().split("\n")[:-1]]
 
     def count_stalled_requests(self, receivers):
         return self._call_relay("count_stalled_requests", receivers)
@@ -328,10 +335,24 @@ class Testbed:
             yield
         self.alliance.restart_node(*split_node(node))
 
+    def hang_disks(self, nodes):
+        """Block each `fsync` and `fdatasync` of the ledger's log, parts and results."""
+        return self._write_control_files(nodes, "hang_syncs")
+
+    def hide_host_load(self):
+        """Keep other work on this machine from deciding which escrow gets a run."""
+        return self._write_control_files(self.nodes, "hide_load")
+
+    @contextmanager
+    def _write_control_files(self, nodes, name):
+        with ExitStack() as stack:
+            for node in nodes:
+                stack.enter_context(self._write_control_file(node, name, ""))
+            yield
+
     @contextmanager
     def _write_control_file(self, node, name, text):
         path = self._control_root / node / name
-        path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
         try:
             yield

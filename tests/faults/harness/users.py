@@ -201,7 +201,9 @@ class Users:
 
         def change_roster(op, change):
             with self.recorder.record_call(op, bank=bank, member=member) as entry:
-                entry["version"] = change().version
+                roster = change()
+                entry["version"] = roster.version
+                entry["unconfirmed_ids"] = [p.contract_id for p in roster.unconfirmed_permits]
             return entry
 
         repeat_call(

@@ -1,7 +1,7 @@
-"""Lets the testbed set a node's wall clock, fail one of its syncs, and identify its connections.
+"""Lets the testbed set a node's wall clock, fail or hang its syncs, and identify its connections.
 
 The hooks also make a node archive early, and report that an officer's request waits for a contract.
-They hide the machine's load, which all escrows share, so that it does not decide a placement.
+A test that expects one of several escrows can hide the machine's load, which they all share.
 
 Python imports this from PYTHONPATH. It acts only in the processes that the supervisor forks, which
 read their control files from `<alliance>/faults/<bank>/<index>/`.
@@ -13,6 +13,7 @@ import socket
 import sys
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from urllib.parse import quote
 
@@ -50,6 +51,11 @@ def _install_hooks():
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         sync_file(descriptor)
 
+    def sync_unless_hung(sync, descriptor):
+        while _find_control_path("hang_syncs").exists():
+            time.sleep(_POLL_SECONDS)
+        sync(descriptor)
+
     def connect_from_node_host(tcp_socket, address):
         """The relay identifies the node by the source address `127.1.<bank>.<index>`."""
         if tcp_socket.family == socket.AF_INET and tcp_socket.getsockname()[1] == 0:
@@ -58,7 +64,8 @@ def _install_hooks():
             tcp_socket.bind((f"127.1.{bank_number}.{directory.name}", 0))
         connect_socket(tcp_socket, address)
 
-    time.time, os.fdatasync = get_time, sync_or_fail
+    time.time = get_time
+    os.fdatasync, os.fsync = (partial(sync_unless_hung, sync) for sync in (sync_or_fail, os.fsync))
     socket.socket.connect = connect_from_node_host
 
 
@@ -69,18 +76,24 @@ def _report_contract_waits():
 
     async def report_and_wait(reviews, contract_id):
         path = _find_control_path(f"waited_for_{quote(contract_id[:64], safe='')}")
-        path.parent.mkdir(parents=True, exist_ok=True)
         path.touch()
         return await wait_for_contract(reviews, contract_id)
 
     Reviews._wait_for_contract = report_and_wait
 
 
-def _hide_host_load():
+def _allow_hiding_host_load():
     from consentry.runtime import cpu
 
     assert "consentry.node.process" not in sys.modules  # It imports the function by name
-    cpu.is_host_saturated = lambda: False
+    is_saturated = cpu.is_host_saturated
+    cpu.is_host_saturated = lambda: is_saturated() and not _find_control_path("hide_load").exists()
+
+
+def _report_events():
+    from node_events import report_events
+
+    report_events(partial(_find_control_path, "events.jsonl"))
 
 
 def _archive_early(age_seconds):
@@ -93,7 +106,8 @@ def _archive_early(age_seconds):
 
 if "consentry.devtools.supervisor" in sys.orig_argv:
     _install_hooks()
-    _hide_host_load()
+    _allow_hiding_host_load()
+    _report_events()
     _report_contract_waits()
     if age_text := os.environ.get("CONSENTRY_FAULTS_ARCHIVE_AGE"):
         _archive_early(float(age_text))

@@ -1,0 +1,101 @@
+"""Decides which fetches between the nodes of one escrow are permitted. No audit trail has them.
+
+The fetching attempt needs every permit. Each fetch then explains one request and one response.
+"""
+
+import math
+from collections import Counter
+
+from tests.faults.checker.dataset import list_tables
+
+_PIECE_COPY_COUNT_MAX = 2  # Per attempt: one for its stages, and one for its final job
+
+
+def list_fetch_records(history):
+    """Return two records for each permitted fetch, in the format of release records."""
+    rules, records = _FetchRules(history), []
+    ends = {event["fetch_id"]: event for event in history.list_node_events("fetch_end")}
+    for fetch in filter(rules.admit_fetch, history.list_node_events("fetch")):
+        end = ends.get(fetch["fetch_id"], {"time": math.inf, "byte_count": math.inf})
+        response_bytes = min(end["byte_count"], sum(fetch["piece_bytes"].values()) or math.inf)
+        for kind, sender, receiver, byte_count in [
+            ("release", fetch["sender"], fetch["receiver"], response_bytes),
+            # The relay takes a large request for join keys.
+            ("join_keys", fetch["receiver"], fetch["sender"], fetch["request_bytes"]),
+        ]:
+            details = {"sender": sender, "receiver": receiver, "closed_at": end["time"]}
+            records.append(
+                {
+                    "kind": kind,
+                    "key": f"{kind}/{fetch['fetch_id']}",
+                    "bank": sender.partition("/")[0],
+                    "contract_id": fetch["contract_id"],
+                    "start": fetch["time"],
+                    "byte_count": byte_count,
+                    "details": {**details, "is_complete": True},
+                    "fetch": fetch,
+                }
+            )
+    return records
+
+
+class _FetchRules:
+    def __init__(self, history):
+        self._history = history
+        self._copy_counts = Counter()
+        self._saving_analyses = [a for a in history.analyses.values() if a.terms["is_saved"]]
+        self._fill_times = {}  # By owner, table and escrow node: when it first got cells to keep
+        for record in history.list_audit_records("release"):
+            if record["details"].get("retention", {}).get("retained_until"):
+                key = record["bank"], record["table"], record["details"]["receiver"]
+                self._fill_times.setdefault(key, record["start"])
+
+    def admit_fetch(self, fetch):
+        """Call this once for each fetch, in the order of their times."""
+        analysis = self._history.by_contract.get(fetch["contract_id"])
+        attempt = fetch["attempt_id"], fetch["receiver"]
+        admit_kind = {
+            "exchange": self._has_sender_computed,
+            "step_copy": self._admit_step_copy,
+            "cell_copy": self._admit_cell_copy,
+        }[fetch["kind"]]
+        return (
+            analysis is not None
+            and fetch["sender"].partition("/")[0] == fetch["receiver"].partition("/")[0]
+            and self._is_earlier(analysis.permitted_executions.get(attempt, math.inf), fetch)
+            and admit_kind(analysis, fetch)
+        )
+
+    def _has_sender_computed(self, analysis, fetch):
+        return any(
+            holder == fetch["sender"] and self._is_earlier(time, fetch)
+            for (_, holder), time in analysis.permitted_executions.items()
+        )
+
+    def _admit_step_copy(self, analysis, fetch):
+        """The sender must have taken part in saving a step that `analysis` could read."""
+        keys = [(fetch["attempt_id"], piece_id) for piece_id in fetch["piece_bytes"]]
+        self._copy_counts.update(keys)
+        copy_count = max((self._copy_counts[key] for key in keys), default=math.inf)
+        return copy_count <= _PIECE_COPY_COUNT_MAX and any(
+            set(origin.terms["owners"]) == set(analysis.terms["owners"])
+            and list_tables(origin.terms["template"]) == list_tables(analysis.terms["template"])
+            and origin.approvers <= analysis.approvers
+            and self._has_sender_computed(origin, fetch)
+            for origin in self._saving_analyses
+        )
+
+    def _admit_cell_copy(self, analysis, fetch):
+        """Each release of keys to the attempt explains one copy from each node with such cells."""
+        attempt_id, sender = fetch["attempt_id"], fetch["sender"]
+        self._copy_counts[attempt_id, sender] += 1
+        return self._copy_counts[attempt_id, sender] <= sum(
+            self._is_earlier(self._fill_times.get((r["bank"], r["table"], sender), math.inf), fetch)
+            for r in analysis.releases
+            if r["attempt_id"] == attempt_id
+            and r["details"].get("retention", {}).get("reused_columns")
+            and self._is_earlier(r["start"], fetch)
+        )
+
+    def _is_earlier(self, time, fetch):
+        return time <= fetch["time"] + self._history.clock_skew_seconds

@@ -1,0 +1,104 @@
+"""Makes a node log what its audit trail omits, one JSON object per line. It changes no behavior.
+
+| `event` | Logged when |
+|---|---|
+| `fetch` | An attempt asks another node of its escrow for a stage's rows, a step or cells |
+| `fetch_end` | That stream is complete |
+| `cell_grant` | An owner has chosen the retained cells whose keys a release sends |
+| `saved_step` | A run is about to record a step, whose files are named after its pieces |
+"""
+
+import json
+import time
+import uuid
+from weakref import WeakKeyDictionary
+
+from consentry.engine.workspace import AttemptWorkspace
+from consentry.escrow.attempts import Execution
+from consentry.escrow.objects import SavedStep
+from consentry.escrow.saved_steps import SavedSteps
+from consentry.escrow.step_pieces import FetchStepPieces
+from consentry.model.encoding import decode
+from consentry.owner import fragments
+
+_FETCH_KINDS = {
+    "FetchPieces": "exchange",
+    "FetchStepPieces": "step_copy",
+    "FetchCells": "cell_copy",
+}
+
+
+def report_events(find_log_path):
+    def log_event(event, **fields):
+        now = time.clock_gettime(time.CLOCK_REALTIME)  # A fault can shift `time.time`
+        line = json.dumps({"event": event, "time": now, **fields})
+        with find_log_path().open("ab", buffering=0) as file:
+            file.write(f"{line}\n".encode())
+
+    _report_fetches(log_event)
+    _report_cell_grants(log_event)
+    _report_saved_steps(log_event)
+
+
+def _report_fetches(log_event):
+    initialize, pull, attempts = Execution.__init__, AttemptWorkspace.pull, WeakKeyDictionary()
+
+    def initialize_and_index(execution, *arguments, **fields):
+        initialize(execution, *arguments, **fields)
+        attempts[execution.workspace] = execution.held
+
+    async def report_and_pull(workspace, node, request, *arguments, **options):
+        if (kind := _FETCH_KINDS.get(decode(request, dict)["type"])) is None:
+            return await pull(workspace, node, request, *arguments, **options)
+        held, fetch_id = attempts[workspace], uuid.uuid4().hex
+        pieces = decode(request, FetchStepPieces).pieces if kind == "step_copy" else ()
+        log_event(
+            "fetch",
+            fetch_id=fetch_id,
+            kind=kind,
+            contract_id=held.attempt.contract_id,
+            attempt_id=held.attempt_id,
+            sender=str(node),
+            receiver=str(held.attempt.holder),
+            request_bytes=len(request),
+            piece_bytes={piece.piece_id: piece.byte_count for piece in pieces},
+        )
+        stream = await pull(workspace, node, request, *arguments, **options)
+        # A workspace that was closed meanwhile has no parts.
+        if None not in (files := [workspace._parts.get(part.part_id) for part in stream.parts]):
+            log_event("fetch_end", fetch_id=fetch_id, byte_count=sum(f.byte_count for f in files))
+        return stream
+
+    Execution.__init__, AttemptWorkspace.pull = initialize_and_index, report_and_pull
+
+
+def _report_cell_grants(log_event):
+    create_cell_release = fragments.create_cell_release
+
+    def create_and_report(resources, state, contract, plan, attempt, *arguments):
+        release = create_cell_release(resources, state, contract, plan, attempt, *arguments)
+        sets = release.scan.cells.retained.values()
+        log_event(
+            "cell_grant",
+            sender=str(resources.environment.node),
+            attempt_id=attempt.attempt_id,
+            table=release.scan.fragment.table,
+            retained_until=release.note.retained_until,
+            cell_sets=sorted({(cells.contract_id, cells.expires_at) for cells in sets}),
+        )
+        return release
+
+    fragments.create_cell_release = create_and_report
+
+
+def _report_saved_steps(log_event):
+    create_records = SavedSteps.create_records
+
+    def create_and_report(*arguments):
+        records = create_records(*arguments)
+        for step in (decode(record.value, SavedStep) for record in records):
+            piece_ids = [piece.piece_id for piece in step.pieces]
+            log_event("saved_step", object_id=step.blob.blob_id, piece_ids=piece_ids)
+        return records
+
+    SavedSteps.create_records = create_and_report
