@@ -67,7 +67,9 @@ def record_history(arguments):
         run_without_faults(alliance, recorder, load)
         alliance.close_clients()
     else:
-        with Testbed(directory / "alliance", arguments.banks, PARTITION_BYTES) as testbed:
+        with Testbed(
+            directory / "alliance", arguments.banks, PARTITION_BYTES, new_bank_count=1
+        ) as testbed:
             run_with_faults(testbed, recorder, load, arguments.fault_seconds)
     return recorder.path
 

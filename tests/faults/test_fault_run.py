@@ -9,7 +9,7 @@ from tests.faults.harness.testbed import Testbed
 
 def test_promises_hold_under_random_faults(tmp_path):
     recorder = Recorder(tmp_path / "history.jsonl")
-    with Testbed(tmp_path / "alliance", bank_count=5, partition_bytes=PARTITION_BYTES) as testbed:
+    with Testbed(tmp_path / "alliance", 5, PARTITION_BYTES, new_bank_count=1) as testbed:
         load = Load(seed=1, duration_seconds=30, analyses_per_second=2, wave_size=20)
         run_with_faults(testbed, recorder, load, fault_seconds_max=2)
     report, has_passed = create_report(History(read_history(recorder.path)))

@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass, field
 
+from tests.faults.checker.table_changes import may_lack_input
+
 DELIVERY_TIMEOUT_SECONDS = 60.0
 TARGET_SHARE = 0.999
 
@@ -25,20 +27,26 @@ def measure_availability(history):
     availability, removals = Availability(), history.list_removals()
     statuses = history.list_entries("status")
     cancelled_at = {e["key"]: e["start"] for e in statuses if e.get("is_cancellation")}
-    for analysis in history.analyses.values():
-        deadline = analysis.submitted_at + DELIVERY_TIMEOUT_SECONDS
-        deliveries = [e for e in analysis.fetches if e["outcome"] == "ok" and e["end"] <= deadline]
+    for analysis, start, is_rerun in _iter_runs(history):
+        deadline = start + DELIVERY_TIMEOUT_SECONDS
+        deliveries = [e for e in analysis.list_complete_fetches(is_rerun) if e["end"] <= deadline]
         refusals = [e for e in analysis.statuses + analysis.fetches if e.get("reason")]
         end = min([deadline, *(entry["end"] for entry in deliveries + refusals)])
         if not _is_approvable(history, removals, cancelled_at, analysis, end):
             continue
         if deliveries:
-            latency = min(entry["end"] for entry in deliveries) - analysis.submitted_at
-            availability.latencies.append(latency)
+            availability.latencies.append(min(entry["end"] for entry in deliveries) - start)
         else:
             cause = refusals[0]["message"] if refusals else "no result in time"
-            availability.failures.append(f"{analysis.key} at {analysis.submitted_at:.3f}: {cause}")
+            availability.failures.append(f"{analysis.key} at {start:.3f}: {cause}")
     return availability
+
+
+def _iter_runs(history):
+    for analysis in history.analyses.values():
+        yield analysis, analysis.submitted_at, False
+        for entry in analysis.reruns[:1]:
+            yield analysis, entry["start"], True
 
 
 def _is_approvable(history, removals, cancelled_at, analysis, end):
@@ -46,6 +54,7 @@ def _is_approvable(history, removals, cancelled_at, analysis, end):
     start, parties = analysis.submitted_at, analysis.parties
     return not (
         analysis.must_fail
+        or may_lack_input(history, analysis, end)
         or start + analysis.terms["valid_seconds"] < end
         or cancelled_at.get(analysis.key, math.inf) < end
         or any(

@@ -4,11 +4,13 @@ from collections import Counter
 from itertools import accumulate
 
 from tests.faults.checker.dataset import ACCOUNT_COUNT, is_key_proof
+from tests.faults.checker.table_changes import reads_cases
 
 
 def count_features(history):
     """Count the delivered analyses by feature, and the downloads by client."""
     counts = Counter()
+    new_members = {entry["member"] for entry in history.list_entries("admit_member")}
     for analysis in history.analyses.values():
         deliveries = [fetch for fetch in analysis.fetches if fetch["outcome"] == "ok"]
         counts.update(f"{fetch['client']} downloads" for fetch in deliveries if "client" in fetch)
@@ -35,6 +37,8 @@ def count_features(history):
                 for item in analysis.releases
             ),
             "with prunable parts": terms["template"] == "archive",
+            "with a changing table": reads_cases(analysis),
+            "with a new member": new_members & analysis.parties,
             "functions": terms["function"],
             "with conditions": terms["condition"],
             "with a further approver": terms["approvers"],

@@ -1,9 +1,10 @@
 """The tables and analyses of a fault run, and their answers from pooled DuckDB.
 
 Each bank's `payments` grows by numbered batches, and every analysis reports by owner and batch.
-A result therefore names the snapshots that it was computed from.
+A result therefore names the snapshots that it was computed from. `cases` also loses batches.
 """
 
+import hashlib
 from typing import NamedTuple
 
 import duckdb
@@ -16,6 +17,8 @@ FOREIGN_AMOUNT_MAX = 40  # A payment up to this amount may have the `holder_id` 
 # which size an owner prunes parts.
 ARCHIVE_BATCH_COUNT = 4
 ARCHIVE_BATCH_ROW_COUNT = 40_000
+CASE_BATCH_ROW_COUNT = 100
+MARKER_PATTERN = "marker-[0-9a-f]{32}"
 FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
 FUNCTION_PURPOSE = "fraud_2"
 SLOW_FUNCTION_SECONDS = 3
@@ -55,6 +58,13 @@ _WIRES_STEP_SQL = """
       ON s.account_id = p.account_id AND s.bucket = p.amount % 50
     WHERE p.amount >= $min_amount GROUP BY ALL"""
 _WIRES_STEP_COLUMNS = {**_WIRES_COLUMNS, "holders": ("account_id", "region")}
+# An escrow can retain cells of these columns of `cases`, and of none of the others.
+_RETAINABLE_CASE_COLUMNS = (
+    *("batch", "amount", "marker", "balance", "score", "is_open"),
+    *("case_id", "opened_on", "opened_at", "closed_at"),
+)
+_CASE_COLUMNS = (*_RETAINABLE_CASE_COLUMNS, "call_time", "duration", "attachment")
+_CASES_SQL = "SELECT _owner AS owner, {} FROM alliance.cases WHERE amount >= $min_amount"
 
 TEMPLATES = {
     "totals": Template(
@@ -145,6 +155,10 @@ TEMPLATES = {
             "archive": ("account_id", "note", "archive_day"),
         },
     ),
+    **{
+        name: Template(_CASES_SQL.format(", ".join(columns)), {"cases": columns})
+        for name, columns in [("cases", _RETAINABLE_CASE_COLUMNS), ("wide_cases", _CASE_COLUMNS)]
+    },
     "endless": Template(
         """SELECT _owner AS owner, batch, count(*) AS match_count
         FROM alliance.payments, range(100000000000) AS numbers(n)
@@ -216,6 +230,11 @@ def find_rule(terms):
     return rule
 
 
+def create_marker(bank, batch, seed):
+    """Return the text that each row of one batch of `cases` has, and no other row."""
+    return f"marker-{hashlib.md5(f'{seed}/{bank}/{batch}'.encode()).hexdigest()}"
+
+
 def create_rows(table, bank, batch, row_count, seed):
     """Return one batch as an Arrow table. It depends only on the arguments."""
     key = "$seed, $bank, $batch, n"
@@ -236,6 +255,16 @@ def create_rows(table, bank, batch, row_count, seed):
         "archive": f"""(hash({key}, 'archive') % {ACCOUNT_COUNT})::BIGINT AS account_id,
             ($batch * 250 + nullif(n % 251, 250))::INTEGER AS archive_day,
             if(n % 7 = 0, NULL, md5(concat({key}))) AS note""",
+        "cases": f"""$batch::INTEGER AS batch, (n * 10)::SMALLINT AS amount,
+            '{create_marker(bank, batch, seed)}' AS marker,
+            (((hash({key}) >> 1)::BIGINT - (1::BIGINT << 62)) * 0.0001)::DECIMAL(30, 4) AS balance,
+            (['nan', '-inf', '-0.0', NULL, hash({key}) / 7]::DOUBLE[])[n % 5 + 1] AS score,
+            nullif(n % 3, 2)::BOOLEAN AS is_open, md5(concat({key}))::UUID AS case_id,
+            DATE '1960-01-01' + (hash({key}) % 30000)::INTEGER AS opened_on,
+            make_timestamp((hash({key}) >> 13)::BIGINT) AS opened_at,
+            if(n % 4 = 0, NULL, to_timestamp(hash({key}) >> 33)) AS closed_at,
+            opened_at::TIME AS call_time, to_milliseconds(n * 1001) AS duration,
+            unhex(md5(concat({key}, 'attachment'))) AS attachment""",
         # Each payment has the note of one wire of every bank.
         "wires": f"""(hash({key}, 'wire') % {ACCOUNT_COUNT})::BIGINT AS account_id,
             (hash({key}, 'bucket') % 50)::BIGINT AS bucket, md5(concat($seed, n)) AS note,

@@ -17,13 +17,14 @@ from tests.faults.checker.dataset import find_rule, list_tables
 
 @dataclass(eq=False)
 class Analysis:
-    """One idempotency key: a contract and its one run."""
+    """One idempotency key: a contract and its first run. `reruns` may start a second one."""
 
     key: str
     requester: str
     terms: dict
     submitted_at: float  # The start of the first `submit`
     statuses: list = field(default_factory=list)  # Entries that returned a status
+    reruns: list = field(default_factory=list)  # Calls that share one idempotency key
     fetches: list = field(default_factory=list)
     releases: list = field(default_factory=list)  # Audit records, as are the next four
     estimates: list = field(default_factory=list)
@@ -71,6 +72,10 @@ class Analysis:
         times = [status["end"] for status in self.statuses if status["state"] == "ready"]
         times += [fetch["end"] for fetch in self.fetches if has_received_bytes(fetch)]
         return min(times, default=math.inf)
+
+    def list_complete_fetches(self, is_rerun=False):
+        fetches = (fetch for fetch in self.fetches if fetch["outcome"] == "ok")
+        return [fetch for fetch in fetches if fetch.get("is_rerun", False) == is_rerun]
 
     def list_scopes(self):
         """Return each (bank, kind, name) whose revocation covers this analysis."""
@@ -278,6 +283,8 @@ class History:
             self.analyses.setdefault(entry["key"], analysis)
         for entry in self.list_confirmed("submit", "status"):
             self.analyses[entry["key"]].statuses.append(entry)
+        for entry in self._entries["rerun"]:
+            self.analyses[entry["key"]].reruns.append(entry)
         for entry in self._entries["fetch"]:
             self.analyses[entry["key"]].fetches.append(entry)
 

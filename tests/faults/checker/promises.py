@@ -1,10 +1,11 @@
-"""One check per promise of docs/guarantees.md, and three for what other pages promise.
+"""One check per promise of docs/guarantees.md, and four for what other pages promise.
 
 Nothing in this package imports the product.
 """
 
 from tests.faults.checker.approval import check_approval
 from tests.faults.checker.durability import check_durability
+from tests.faults.checker.erasure import check_erasure
 from tests.faults.checker.operations import check_operations
 from tests.faults.checker.permits import check_permits
 from tests.faults.checker.results import check_results
@@ -20,6 +21,7 @@ CHECKS = {
     "P5": check_permits,
     "terms": check_terms,
     "retention": check_retention,
+    "erasure": check_erasure,
     "operations": check_operations,
 }
 

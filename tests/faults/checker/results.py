@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from tests.faults.checker.dataset import PooledTables
+from tests.faults.checker.table_changes import check_case_result, check_table_changes, reads_cases
 from tests.faults.checker.verdict import Verdict
 
 _THREAD_COUNT = 8
@@ -16,14 +17,15 @@ def check_results(history):
     pooled = PooledTables(loads)
     loads_by_table = history.group_entries(loads, "bank", "table")
     _check_failed_submissions(history, verdict)
-    first_results = {}
+    check_table_changes(history, verdict)
+    runs = []  # The analysis, the result, and the interval in which the snapshots were pinned
     for analysis in history.analyses.values():
         key, statuses = analysis.key, analysis.statuses
         if len({(status["run_id"], status["contract_id"]) for status in statuses}) > 1:
             verdict.violations.append(f"{key}: one idempotency key named several runs")
         finished = [status for status in statuses if status["state"] in ("ready", "refused")]
         outcomes = {(status["state"], status["reason"]) for status in finished}
-        results = [fetch["result"] for fetch in analysis.fetches if fetch["outcome"] == "ok"]
+        results = [fetch["result"] for fetch in analysis.list_complete_fetches()]
         if results:
             outcomes.add(("ready", None))
         if len(outcomes) > 1:
@@ -35,8 +37,8 @@ def check_results(history):
             verdict.violations.append(f"{key}: refused without a reason")
         if statuses and not outcomes:
             verdict.gaps.append(f"{key}: unfinished after the faults had ended")
-        for (bank, table), records in history.group_entries(
-            analysis.releases, "bank", "table"
+        for (bank, table, _), records in history.group_entries(
+            analysis.releases, "bank", "table", "run_id"
         ).items():
             if len({record["details"]["snapshot_id"] for record in records}) > 1:
                 verdict.violations.append(f"{key}: {bank} released several snapshots of {table}")
@@ -45,12 +47,17 @@ def check_results(history):
         if results:
             verdict.evidence["results compared with pooled DuckDB"] += 1
             verdict.evidence["repeated fetches"] += len(results) - 1
-            first_results[analysis] = results[0]
+            runs.append((analysis, results[0], analysis.submitted_at, analysis.ready_at))
+        for fetch in analysis.list_complete_fetches(is_rerun=True):
+            verdict.evidence["results of second runs"] += 1
+            runs.append((analysis, fetch["result"], analysis.reruns[0]["start"], fetch["end"]))
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        check_result = partial(_check_result, pooled, loads_by_table)
-        for violations in executor.map(check_result, first_results, first_results.values()):
+        check_result = partial(_check_result, history, pooled, loads_by_table)
+        for violations in executor.map(lambda run: check_result(*run), runs):
             verdict.violations += violations
     verdict.require_evidence("results compared with pooled DuckDB")
+    if history.list_entries("change_table"):
+        verdict.require_evidence("results of second runs")
     return verdict
 
 
@@ -64,15 +71,17 @@ def _check_failed_submissions(history, verdict):
                 verdict.violations.append(f"{key}: every submission failed, but a run exists")
 
 
-def _check_result(pooled, loads_by_table, analysis, result):
+def _check_result(history, pooled, loads_by_table, analysis, result, start, end):
     if "error" in result:
         return [f"{analysis.key}: a complete response was unreadable: {result['error']}"]
+    if reads_cases(analysis):
+        return check_case_result(history, analysis, result, start, end)
     last_batches = {}
     for owner in analysis.terms["owners"]:
         loads = loads_by_table[owner, "payments"]
-        confirmed = [e for e in loads if e["outcome"] == "ok" and e["end"] < analysis.submitted_at]
+        confirmed = [e for e in loads if e["outcome"] == "ok" and e["end"] < start]
         lowest = max((entry["batch"] for entry in confirmed), default=0)
-        highest = max(entry["batch"] for entry in loads if entry["start"] < analysis.ready_at)
+        highest = max(entry["batch"] for entry in loads if entry["start"] < end)
         last_batches[owner] = max(result["batches"].get(owner, [-1]))
         if not lowest <= last_batches[owner] <= highest:
             return [

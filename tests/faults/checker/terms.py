@@ -16,8 +16,9 @@ def check_terms(history):
                 verdict.evidence["fetches after expiry"] += 1
                 if has_received_bytes(fetch):
                     verdict.violations.append(f"{analysis.key}: delivered after its expiry")
-        if len({record["run_id"] for record in analysis.releases}) > 1:
-            verdict.violations.append(f"{analysis.key}: released for more than one run")
+        run_count = min(1 + bool(analysis.reruns), analysis.terms["max_runs"])
+        if len({record["run_id"] for record in analysis.releases}) > run_count:
+            verdict.violations.append(f"{analysis.key}: released for over {run_count} runs")
     for entry in history.list_entries("start_run"):
         _check_second_run(history, verdict, entry)
     for entry in history.list_entries("foreign_fetch"):
@@ -29,7 +30,7 @@ def check_terms(history):
 
 
 def _check_second_run(history, verdict, entry):
-    """The load starts a second run only past the run limit, or after a revocation."""
+    """Unlike `rerun`, the load calls `start_run` only past the run limit, or after a revocation."""
     is_limited = history.analyses[entry["key"]].terms["max_runs"] == 1
     cause = "past the limit" if is_limited else "after a revocation"
     verdict.evidence[f"runs {cause}"] += entry["outcome"] != "unknown"

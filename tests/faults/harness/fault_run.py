@@ -3,6 +3,7 @@
 import time
 from typing import NamedTuple
 
+from tests.faults.harness.disk_scan import record_disk_scan
 from tests.faults.harness.injector import Injector
 from tests.faults.harness.restores import record_restores
 from tests.faults.harness.users import Users, map_in_threads
@@ -24,7 +25,7 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     for bank in testbed.banks:
         testbed.mount_tmpfs(f"{bank}/0")
     testbed.start(archive_age_seconds=min(max(load.duration_seconds / 20, 4), 60))
-    users = _set_up_users(testbed.alliance, recorder, load.seed)
+    users = _set_up_users(testbed.alliance, recorder, load.seed, testbed.new_banks)
     with Workload(users, load), Injector(testbed, recorder, load.seed, fault_seconds_max):
         recorder.has_error.wait(load.duration_seconds)
     for bank in testbed.banks:
@@ -33,6 +34,7 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     record_observations(testbed, users)
     _record_operations(users)
     with recorder.record_errors():
+        record_disk_scan(testbed, recorder)
         record_restores(testbed, recorder)
 
 
@@ -56,8 +58,9 @@ def record_observations(testbed, users):
         entry["events"] = testbed.list_node_events()
 
 
-def _set_up_users(alliance, recorder, seed):
-    users = Users(alliance, recorder, seed, retaining_banks=alliance.banks[1::2])
+def _set_up_users(alliance, recorder, seed, new_banks=()):
+    retaining_banks = [bank for bank in alliance.banks[1::2] if bank not in new_banks]
+    users = Users(alliance, recorder, seed, retaining_banks, new_banks)
     users.set_up_banks(ROW_COUNT)
     users.load_wires()
     users.load_archives()
@@ -65,5 +68,5 @@ def _set_up_users(alliance, recorder, seed):
 
 
 def _record_operations(users):
-    map_in_threads(users.record_holdings, users.banks)
-    map_in_threads(users.verify_audit_export, users.banks)
+    for record in (users.record_holdings, users.verify_audit_export):
+        map_in_threads(record, [*users.banks, *users.new_banks])

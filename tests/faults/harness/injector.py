@@ -11,6 +11,7 @@ from functools import partial
 from tests.faults.harness.testbed import split_node
 
 _MINORITY_COUNT = 2
+_SCHEDULE_COUNT_MAX = 6
 _CORRUPT_RESULT_COUNT = 20
 _FIRST_HASH_SECONDS = 1  # A part that is still being loaded or merged has no checksum yet
 
@@ -37,7 +38,7 @@ class Injector:
         self._fault_seconds_max = fault_seconds_max
         self._stopped = threading.Event()
         self._bank_locks = {bank: threading.Lock() for bank in testbed.banks}
-        self._executor = ThreadPoolExecutor(len(testbed.banks))
+        self._executor = ThreadPoolExecutor(_SCHEDULE_COUNT_MAX)
 
     def __enter__(self):
         testbed = self._testbed
@@ -75,6 +76,7 @@ class Injector:
         if testbed.tmpfs_nodes:
             silent_faults = {"corrupt_silently": testbed.corrupt_silently}
             schedules.append((silent_faults, self._inject_silent_corruption, 0.5))
+        schedules.append(({"hung_disk": testbed.hang_disks}, self._inject_minority_fault, 3))
         for index, schedule in enumerate(schedules):
             generator = random.Random(f"{self._seed}/faults/{index}")
             self._executor.submit(self._run_schedule, generator, *schedule)

@@ -21,6 +21,7 @@ from consentry.devtools.alliance import LocalAlliance, signal_node
 from consentry.devtools.health import wait_for_nodes
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance
 from consentry.devtools.processes import send_signal, wait_until
+from consentry.node.roster_store import read_bootstrap_roster, write_bootstrap_roster
 from tests.faults.harness.relay import ADVERTISED_HOST, LISTEN_HOST, Rule, run_relay
 
 NODES_PER_BANK = 5
@@ -49,12 +50,13 @@ class Testbed:
 
     __test__ = False
 
-    def __init__(self, directory, bank_count, partition_bytes=None):
+    def __init__(self, directory, bank_count, partition_bytes=None, new_bank_count=0):
+        """`new_banks` run from the start, but the rosters of `banks` lack them."""
         self.directory = Path(directory).resolve()
         prepare_alliance(
             self.directory,
             AllianceOptions(
-                bank_count=bank_count,
+                bank_count=bank_count + new_bank_count,
                 nodes_per_bank=NODES_PER_BANK,
                 synthetic_row_count=0,
                 node_thread_count=2,
@@ -63,8 +65,11 @@ class Testbed:
             ),
         )
         self.alliance = LocalAlliance(self.directory)
-        self.banks = self.alliance.banks
-        self.nodes = self.list_nodes(*self.banks)
+        self.banks = self.alliance.banks[:bank_count]
+        self.new_banks = self.alliance.banks[bank_count:]
+        self.nodes = self.list_nodes(*self.alliance.banks)
+        for path in map(self.get_directory, self.list_nodes(*self.banks)):
+            write_bootstrap_roster(path, read_bootstrap_roster(path)[:bank_count])
         self.tmpfs_nodes = []
         self._control_root = self.directory / "faults"
         self._relay_lock = threading.Lock()

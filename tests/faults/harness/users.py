@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from functools import partial
 
 import msgspec
 import pyarrow
@@ -47,26 +48,30 @@ def map_in_threads(function, items):
 
 
 class Users:
-    def __init__(self, alliance, recorder, seed, retaining_banks=()):
-        """The policies of `retaining_banks` let escrows retain inputs, so they resend few rows."""
+    def __init__(self, alliance, recorder, seed, retaining_banks=(), new_banks=()):
+        """The policies of `retaining_banks` let escrows retain inputs, so they resend few rows.
+
+        `new_banks` are in no other bank's roster until `admit_member`.
+        """
         self.recorder = recorder
-        self.banks = alliance.banks
+        self.banks = [bank for bank in alliance.banks if bank not in new_banks]
+        self.new_banks = new_banks
         self.retaining_banks = retaining_banks
         self.proposals = {}
         self._alliance = alliance
-        self._connect = alliance.connect
+        self.connect = alliance.connect
         self._seed = seed
-        self._prefix = secrets.token_hex(3)  # The alliance may hold the runs of an earlier history
+        self.key_prefix = secrets.token_hex(3)  # The alliance may hold runs of an earlier history
         self._started_at = time.time()
         self._numbers = itertools.count()
         self._batch_counts = Counter()
-        self._roster = self._connect(self.banks[0], "admin").get_roster()
+        self._roster = self.connect(alliance.banks[-1], "admin").get_roster()
         function = {"name": "add_nonce", "source": dataset.FUNCTION_SOURCE}
         contract = {"purpose": "hashing", "owners": self.banks[:1], "function": function}
-        self._function_hash = self._connect(self.banks[0]).explain(contract).function_hash
+        self._function_hash = self.connect(self.banks[0]).explain(contract).function_hash
 
     def get_node_count(self, bank):
-        return len(self._connect(bank).profile.urls)
+        return len(self.connect(bank).profile.urls)
 
     def set_up_banks(self, row_count):
         def set_up_bank(bank):
@@ -74,7 +79,7 @@ class Users:
             self._load_batch(bank, "holders", dataset.ACCOUNT_COUNT)
             self._load_batch(bank, "payments", row_count)
 
-        map_in_threads(set_up_bank, self.banks)
+        map_in_threads(set_up_bank, self._alliance.banks)
 
     def load_wires(self):
         map_in_threads(lambda bank: self._load_batch(bank, "wires", dataset.WIRE_COUNT), self.banks)
@@ -87,7 +92,7 @@ class Users:
         map_in_threads(load_archive, self.banks)
 
     def create_proposal(self, bank, owners, escrows, template="medians", **terms):
-        key = f"{self._prefix}_{next(self._numbers)}"
+        key = f"{self.key_prefix}_{next(self._numbers)}"
         parties = {"owners": list(owners), "escrows": list(escrows)}
         terms = {**DEFAULT_TERMS, **parties, "template": template, "step": f"step_{key}", **terms}
         proposal = self.proposals[key] = Proposal(key, bank, terms)
@@ -95,7 +100,7 @@ class Users:
 
     def submit(self, proposal):
         with self._record_analyst_call("submit", proposal, terms=proposal.terms) as entry:
-            analyst = self._connect(proposal.bank)
+            analyst = self.connect(proposal.bank)
             run = analyst.submit(proposal.create_contract(), proposal.key)
             proposal.run = proposal.run or run  # The first one has the latest status
             entry.update(_describe_status(run.status))
@@ -114,15 +119,30 @@ class Users:
     def start_second_run(self, proposal):
         proposal.has_second_run = True
         with self._record_analyst_call("start_run", proposal) as entry:
-            run = self._connect(proposal.bank).start_run(proposal.run.contract_id)
+            run = self.connect(proposal.bank).start_run(proposal.run.contract_id)
             entry.update(_describe_status(run.wait(TIMEOUT_SECONDS)))
+        return entry
+
+    def fetch_second_result(self, proposal):
+        """Run a contract again within its `max_runs`. Return the entry of the last call."""
+        proposal.has_second_run, runs = True, []
+
+        def start_run():
+            with self._record_analyst_call("rerun", proposal) as entry:
+                analyst = self.connect(proposal.bank)
+                runs.append(analyst.start_run(proposal.run.contract_id, f"{proposal.key}_second"))
+            return entry
+
+        if (entry := repeat_call(start_run, is_determinate))["outcome"] == "ok":
+            with self._record_fetch(proposal, is_rerun=True) as entry:
+                entry["result"] = dataset.summarize_result(runs[-1].fetch_result(TIMEOUT_SECONDS))
         return entry
 
     def fetch(self, proposal, timeout_seconds=TIMEOUT_SECONDS):
         with self._record_fetch(proposal) as entry:
             run = proposal.run
             if proposal.recipient != proposal.bank:
-                run = self._connect(proposal.recipient).get_run(run.run_id)
+                run = self.connect(proposal.recipient).get_run(run.run_id)
             entry["result"] = dataset.summarize_result(run.fetch_result(timeout_seconds))
         return entry
 
@@ -158,7 +178,7 @@ class Users:
         arguments = [dataset.CONDITIONS[condition]] if condition else []
         fields = {"bank": bank, "key": proposal.key, "condition": condition}
         with self.recorder.record_call(op, **fields) as entry:
-            getattr(self._connect(bank, "officer"), op)(proposal.run.contract_id, *arguments)
+            getattr(self.connect(bank, "officer"), op)(proposal.run.contract_id, *arguments)
         return entry
 
     def call_scope(self, op, bank, kind, name, **options):
@@ -166,7 +186,7 @@ class Users:
         if op == "revoke":
             options["in_advance"] = True  # A fault can delay the proposal that the scope names
         with self.recorder.record_call(op, bank=bank, kind=kind, name=name) as entry:
-            method = getattr(self._connect(bank, "officer"), op)
+            method = getattr(self.connect(bank, "officer"), op)
             status = method(**{_SCOPE_ARGUMENTS.get(kind, kind): name}, **options)
             entry.update(state=status.state, generation=status.generation)
         return entry
@@ -184,7 +204,7 @@ class Users:
         def apply():
             fields = {"bank": bank, "actions": actions, "retains_inputs": retains_inputs}
             with self.recorder.record_call("apply_policy", **fields) as entry:
-                entry["version"] = self._connect(bank, "officer").apply_policy(policy)
+                entry["version"] = self.connect(bank, "officer").apply_policy(policy)
             return entry
 
         repeat_call(apply)
@@ -196,41 +216,37 @@ class Users:
     @contextmanager
     def remove_member(self, bank, member):
         """Remove `member` from the roster of `bank`, and add it again on exit."""
-        admin = self._connect(bank, "admin")
-        entries = [entry for entry in self._roster.entries if entry.member.name == member]
-
-        def change_roster(op, change):
-            with self.recorder.record_call(op, bank=bank, member=member) as entry:
-                roster = change()
-                entry["version"] = roster.version
-                entry["unconfirmed_ids"] = [p.contract_id for p in roster.unconfirmed_permits]
-            return entry
-
+        remove = partial(self.connect(bank, "admin").remove_member, member)
         repeat_call(
-            lambda: change_roster("remove_member", lambda: admin.remove_member(member)),
-            is_determinate,
+            lambda: self._change_roster("remove_member", bank, member, remove), is_determinate
         )
         try:
             yield
         finally:
-            repeat_call(lambda: change_roster("add_member", lambda: admin.add_members(entries)))
+            self._add_member(bank, member)
+
+    def admit_member(self, member):
+        """Add one of `new_banks` to the roster of every other bank."""
+        with self.recorder.record_interval("admit_member", member=member):
+            map_in_threads(lambda bank: self._add_member(bank, member), self.banks)
 
     def list_audit_records(self, bank, **filters):
-        auditor = self._connect(bank, "auditor")
+        auditor = self.connect(bank, "auditor")
         return list(auditor.iter_audit_records(since=self._started_at, **filters))
 
     def record_final_state(self):
         """Record the audit trails, and each run's outcome, also if its submit timed out."""
-        map_in_threads(self._record_runs, self.banks)
-        map_in_threads(self._record_audit_trail, self.banks)
+        map_in_threads(self._record_runs, self._alliance.banks)
+        map_in_threads(self._record_audit_trail, self._alliance.banks)
 
     def record_holdings(self, bank):
         """Record the contracts of which escrows still store data of `bank`."""
 
         def list_holdings():
             with self.recorder.record_call("list_holdings", bank=bank) as entry:
-                holdings = self._connect(bank, "officer").list_holdings()
+                holdings = self.connect(bank, "officer").list_holdings()
                 entry["contract_ids"] = sorted({holding.contract_id for holding in holdings})
+                entry["object_ids"] = [holding.object_id for holding in holdings]
             return entry
 
         repeat_call(list_holdings)
@@ -250,6 +266,18 @@ class Users:
                     return
         path.unlink()
 
+    def _add_member(self, bank, member):
+        entries = [entry for entry in self._roster.entries if entry.member.name == member]
+        add = partial(self.connect(bank, "admin").add_members, entries)
+        repeat_call(lambda: self._change_roster("add_member", bank, member, add))
+
+    def _change_roster(self, op, bank, member, send_request):
+        with self.recorder.record_call(op, bank=bank, member=member) as entry:
+            roster = send_request()
+            entry["version"] = roster.version
+            entry["unconfirmed_ids"] = [item.contract_id for item in roster.unconfirmed_permits]
+        return entry
+
     def _create_rule(self, name, action):
         purpose, options = name, {}
         if name == dataset.FUNCTION_RULE:
@@ -260,12 +288,12 @@ class Users:
         return {"name": name, "when": when, "action": action, **options}
 
     def _create_downloader(self, bank, node_index, wait_between_reads):
-        return closing(Downloader(self._connect(bank).profile, node_index, wait_between_reads))
+        return closing(Downloader(self.connect(bank).profile, node_index, wait_between_reads))
 
     def _record_runs(self, bank):
         deadline = time.monotonic() + TIMEOUT_SECONDS
         with self.recorder.record_interval("list_runs", bank=bank) as listing:
-            runs = self._connect(bank).list_runs()
+            runs = self.connect(bank).list_runs()
         for run in runs:
             proposal = self.proposals.get(run.status.title)
             if proposal and (not proposal.has_second_run or run.run_id == proposal.run.run_id):
@@ -291,11 +319,11 @@ class Users:
         self._batch_counts[bank, table] += 1
         fields = {"bank": bank, "batch": batch, "row_count": row_count, "seed": self._seed}
         rows = dataset.create_rows(table, **fields)
-        mode, key = "append" if batch else "replace", f"{self._prefix}_{table}_{batch}"
+        mode, key = "append" if batch else "replace", f"{self.key_prefix}_{table}_{batch}"
 
         def load():
             with self.recorder.record_call("load", table=table, **fields) as entry:
-                admin = self._connect(bank, "admin")
+                admin = self.connect(bank, "admin")
                 info = admin.load_table(table, rows, mode, idempotency_key=key)
                 entry["snapshot_id"] = info.snapshot_id
             return entry

@@ -10,8 +10,9 @@ from functools import partial
 
 from tests.faults.checker.dataset import FUNCTION_RULE
 from tests.faults.harness.analyses import SHORT_VALIDITY_SECONDS, draw_proposal, draw_weighted
+from tests.faults.harness.case_table import CaseTable
 from tests.faults.harness.proposal import RULE_PURPOSES
-from tests.faults.harness.users import TIMEOUT_SECONDS, is_determinate, repeat_call
+from tests.faults.harness.users import TIMEOUT_SECONDS, is_determinate, map_in_threads, repeat_call
 
 _THREAD_COUNT_MAX = 2000
 _RECENT_RUN_COUNT = 60
@@ -25,6 +26,9 @@ _IDLE_PERIOD_SECONDS = 4 * _WAVE_INTERVAL_SECONDS
 _PREVIEW_BYTES = 100_000
 _DECISION_WEIGHTS = {("approve", None): 90, ("reject", None): 8, ("approve", "false_row_limit"): 2}
 _SCOPE_KINDS = ("table", "purpose", "counterparty", "escrow", "rule")
+_CASE_TEMPLATES = ("cases", "wide_cases")
+_CASE_OWNER_COUNT = 2  # The second one lets escrows retain inputs
+_ADMISSION_SECONDS = 8
 
 
 class Workload:
@@ -44,6 +48,13 @@ class Workload:
     def __enter__(self):
         users = self._users
         scope_kinds = deque(_SCOPE_KINDS)
+        for bank in users.banks[:_CASE_OWNER_COUNT]:
+            table = CaseTable(users, bank, self._seed)
+            table.create_table()
+            self._start_task(self._change_table, table, random.Random(f"{self._seed}/cases/{bank}"))
+        for bank in users.new_banks:
+            self._start_task(self._admit_member, bank)
+        self._start_actor("cases", 2, partial(self._start_task, self._read_cases))
         self._start_actor("analyses", 1 / self._rate, self._start_analysis)
         self._start_actor("refetches", 4 / self._rate, self._start_refetch)
         self._start_actor("contracts", 12 / self._rate, self._start_contract_revocation)
@@ -61,6 +72,8 @@ class Workload:
         while self._tasks:  # A task may start others
             self._tasks.popleft().result()
         self._executor.shutdown()
+        with self._users.recorder.record_errors():
+            map_in_threads(self._deliver_twice, self._list_final_proposals())
 
     def _start_task(self, function, *arguments):
         def run_task():
@@ -129,6 +142,58 @@ class Workload:
         if (valid_seconds := proposal.terms["valid_seconds"]) == SHORT_VALIDITY_SECONDS:
             self._start_task(_call_later, valid_seconds, users.fetch, proposal, 5)
         users.fetch(proposal)
+
+    def _change_table(self, table, generator):
+        """A cycle always ends, so that even a short run has every kind of change."""
+        while not self._stopped.wait(0.1):
+            if not self._is_idle():
+                table.run_change_cycle(
+                    generator, lambda: self._stopped.wait(generator.uniform(0, 2))
+                )
+
+    def _read_cases(self, generator):
+        requester, template = map(generator.choice, (self._users.banks, _CASE_TEMPLATES))
+        self._run_twice(self._create_case_proposal(requester, template), generator.uniform(0, 2))
+
+    def _create_case_proposal(self, requester, template):
+        banks = self._users.banks
+        parties = requester, banks[:_CASE_OWNER_COUNT], banks[-2:]
+        return self._users.create_proposal(*parties, template, max_runs=2)
+
+    def _run_twice(self, proposal, delay_seconds):
+        """Return the entry of the last call, which is the first one that did not succeed."""
+        users = self._users
+        if (entry := repeat_call(partial(users.submit, proposal), is_determinate))[
+            "outcome"
+        ] != "ok":
+            return entry
+        users.wait_for_run(proposal)
+        if (entry := users.fetch(proposal))["outcome"] != "ok":
+            return entry
+        self._stopped.wait(delay_seconds)
+        return users.fetch_second_result(proposal)
+
+    def _admit_member(self, member):
+        def start_analysis(generator):
+            parties = generator.choice(_list_roles(member, generator.sample(self._users.banks, 3)))
+            self._start_task(self._run_twice, self._users.create_proposal(*parties, max_runs=2), 0)
+
+        self._stopped.wait(_ADMISSION_SECONDS)
+        self._users.admit_member(member)
+        self._start_actor(member, 4, start_analysis)
+
+    def _list_final_proposals(self):
+        """They follow all faults and revocations, so each must deliver."""
+        users = self._users
+        roles = [parties for bank in users.new_banks for parties in _list_roles(bank, users.banks)]
+        return [
+            *(self._create_case_proposal(users.banks[0], name) for name in _CASE_TEMPLATES),
+            *(users.create_proposal(*parties, max_runs=2) for parties in roles),
+        ]
+
+    def _deliver_twice(self, proposal):
+        entry = self._run_twice(proposal, 0)
+        assert entry["outcome"] == "ok", entry
 
     def _review_contract(self, decide, proposal, delay_seconds):
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -235,6 +300,16 @@ class Workload:
             ]
             self._probe_runs(runs[::-1])
             self._stopped.wait(generator.uniform(0, 3))
+
+
+def _list_roles(member, banks):
+    """Return a requester, owners and escrows three times, with `member` as each in turn."""
+    first, second, third = banks[:3]
+    return [
+        (member, [first, second], [third]),
+        (first, [member, second], [third]),
+        (first, [second, third], [member]),
+    ]
 
 
 def _call_later(delay_seconds, function, *arguments):
