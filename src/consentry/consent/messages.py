@@ -252,6 +252,7 @@ class StopRelease(Request[None], frozen=True):
     lane: ClassVar[Lane] = Lane.URGENT
     is_internal: ClassVar[bool] = True
     release_keys: tuple[str, ...]
+    receiver: NodeId | None = None  # It has every byte that was sent to it, or has reset its end
 
 
 class CheckReceipts(Request[list[bool]], frozen=True):

@@ -15,6 +15,7 @@ from consentry.model.plan import ColumnUsage, ContainedPlan, Plan
 from consentry.model.version import VERSION
 from consentry.protocol.containment import add_shared_uses, find_excess, find_new_uses
 from consentry.runtime.cache import LruCache
+from consentry.runtime.priority import attribute_work
 
 _CACHE_SIZE = 512
 _PLANS_PER_REQUESTER_MAX = 4  # At once, so that one member cannot fill the planners' queue
@@ -87,7 +88,8 @@ class Plans:
         if (record := resources.ledger.get_local(key)) is not None:
             return decode(record.value, Plan)
         async with self._planning_slots[contract.requester]:
-            plan = await resources.engine.create_plan(contract.computation)
+            with attribute_work(contract.requester):
+                plan = await resources.engine.create_plan(contract.computation)
         record = resources.create_record(key, plan)
         if len(record.value) <= _RECORD_BYTES_MAX:
             with suppress(OverloadedError):  # Without the record, a node only plans again.

@@ -12,7 +12,7 @@ from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record, get_next_void_key
 from consentry.model.consent import Attempt, FenceReceipt, Permit
 from consentry.model.encoding import decode
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.records import (
     AUDIT_TOPIC,
@@ -32,6 +32,7 @@ from consentry.protocol.releasing import Release, ReleaseContent, get_fence_key,
 from consentry.transport.interface import Peer
 
 _STOP_TIMEOUT_SECONDS = 0.5
+_OPEN_DELIVERY_COUNT_MAX = 4096  # Per gateway node: twice the open requests of one user
 
 
 def _get_release_group(attempt_id: str) -> str:
@@ -115,6 +116,8 @@ class ReleaseLog:
             resources.hold.check_release, permit_set, [releases[0].record.destination.member]
         )
         await check_hold()
+        if releases[0].record.kind == "delivery":
+            self._admit_delivery(releases[0].record.destination, records)
         # Registered first, so that a fence that sees a record always finds the stream.
         self._open_releases |= keyed
         self._permit_sets |= dict.fromkeys(keyed, permit_set)
@@ -129,6 +132,15 @@ class ReleaseLog:
             await self.close_releases(keyed)
             raise UnavailableError(f"{resources.member} stopped the release")
         return list(keyed)
+
+    def _admit_delivery(self, gateway: NodeId, records: Sequence[Record]) -> None:
+        """One permit set opens any number of deliveries, so the limits on permits bound none."""
+        if len(self._open_releases) >= _OPEN_DELIVERY_COUNT_MAX:
+            releases = (item.record for item in self._open_releases.values())
+            count = sum((item.kind, item.destination) == ("delivery", gateway) for item in releases)
+            if count >= _OPEN_DELIVERY_COUNT_MAX:
+                raise OverloadedError(f"{gateway} already has {count} open deliveries at this node")
+        self._resources.charge_records([gateway.member], records, "deliveries")
 
     async def log_releases(
         self,
@@ -210,7 +222,13 @@ class ReleaseLog:
         await gather_or_cancel(map(self.close_release, keys))
 
     async def _handle_stop(self, peer: Peer, request: StopRelease) -> None:
-        await gather_or_cancel(map(self.close_release, request.release_keys))
+        await gather_or_cancel(
+            self._stop_release(key, request.receiver) for key in request.release_keys
+        )
+
+    async def _stop_release(self, key: str, receiver: NodeId | None) -> None:
+        if (record := self.get_open_record(key)) is not None:
+            await self.close_release(key, is_received=receiver == record.destination)
 
     async def _handle_fence(self, peer: Peer, request: FenceAttempts) -> list[FenceReceipt]:
         with self._resources.ledger.expedite_operations():
@@ -273,7 +291,7 @@ class ReleaseLog:
 
         async def stop_sender(sender: NodeId, keys: list[str]) -> None:
             try:
-                request = StopRelease(tuple(keys))
+                request = StopRelease(tuple(keys), receiver)
                 await resources.transport.call(sender, request, _STOP_TIMEOUT_SECONDS)
             except UnavailableError:
                 unstopped_keys.update(keys)
@@ -282,7 +300,7 @@ class ReleaseLog:
         keys_by_sender: dict[NodeId, list[str]] = {}
         for key, release in releases.items():
             if release.sender == resources.environment.node:
-                stops.append(self.close_release(key, is_received=receiver == release.destination))
+                stops.append(self._stop_release(key, receiver))
             elif resources.ledger.get_local(CLOSED_PREFIX + key) is None:
                 keys_by_sender.setdefault(release.sender, []).append(key)
         await gather_or_cancel([*starmap(stop_sender, keys_by_sender.items()), *stops])

@@ -69,15 +69,23 @@ class Resources:
         return Record(key, encode(value), self.environment.get_time(), group, topic, subject)
 
     def charge_records(
-        self, members: Iterable[str], records: Iterable[Record], quota_name: str = "records"
+        self,
+        members: Iterable[str],
+        records: Iterable[Record],
+        quota_name: str = "records",
+        *,
+        is_forced: bool = False,
     ) -> None:
         """Count `records` against the joint quota of `members`, or raise `OverloadedError`.
 
         An escrow has one quota with each requester, so neither can use up the other's.
+        `is_forced` is for work that an earlier call has admitted, and never raises.
         """
         if others := sorted(set(members) - {self.member}):
             byte_count = sum(len(record.value) + _RECORD_OVERHEAD_BYTES for record in records)
-            self._ledger_quota.acquire(f"{quota_name} of {' with '.join(others)}", byte_count)
+            self._ledger_quota.acquire(
+                f"{quota_name} of {' with '.join(others)}", byte_count, is_forced=is_forced
+            )
 
     def create_closure(self, key: str, value: object = None) -> Record:
         """Return the record that closes the open record `key`."""

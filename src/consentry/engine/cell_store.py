@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import cast
 
 from consentry.engine.cell_messages import CopyRequest, LoadOutput, LoadRequest, read_index
-from consentry.engine.config import DISK_RESERVE_BYTES, EngineConfig
+from consentry.engine.config import EngineConfig
 from consentry.engine.interface import CellLoad, OutgoingStream, SetRead
 from consentry.engine.messages import LimitError, SegmentFile
 from consentry.engine.outgoing import Stream
@@ -21,6 +21,7 @@ from consentry.engine.workers import Worker
 from consentry.model.errors import UnavailableError
 from consentry.model.plan import Column
 from consentry.model.retention import StoredCellSet
+from consentry.model.storage import DISK_RESERVE_BYTES
 from consentry.model.tasks import wait_for_first
 from consentry.runtime.priority import Priority
 

@@ -3,7 +3,6 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
-DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs leave to the ledger
 JOB_TIMEOUT_SECONDS = 3600
 JOB_DISK_BYTES = 512 << 30
 RESULT_BYTES = 4 << 30

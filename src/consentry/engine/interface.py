@@ -240,6 +240,9 @@ class OutgoingStream(Protocol):
     def get_byte_count(self, input_index: int) -> int:
         """Return the bytes written for one scan. Final once `send` or `abort` has ended."""
 
+    async def run_until_reset(self, preparation: Awaitable[ResultT]) -> ResultT:
+        """Cancel `preparation`, and raise `UnavailableError`, if the stream is reset meanwhile."""
+
     async def send(self, scans: Sequence[Scan]) -> None:
         """Stream one scan per requested input, and return once the receiver has confirmed them.
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from consentry.engine.config import EngineConfig, get_small_input_bytes
 from consentry.engine.interface import Job, JobOutput, JoinKeys, StageTask, count_input_bytes
 from consentry.engine.linux import create_memory_file
+from consentry.engine.memory_retries import MemoryRetries
 from consentry.engine.messages import (
     BucketSegment,
     ComputeRequest,
@@ -47,6 +48,7 @@ from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.plan import Plan
 from consentry.model.storage import Blob
+from consentry.runtime.preemption import retry_if_preempted
 from consentry.runtime.priority import Priority
 from consentry.runtime.timings import enter_phase
 
@@ -77,7 +79,11 @@ class JobRunner:
         self._supervisor = supervisor
         size_max, timeout_seconds = config.job_count, config.idle_timeout_seconds
         self.pool = ExclusivePool(
-            self._create_compute_worker, size_max, timeout_seconds, config.memory_bytes // 4
+            self._create_compute_worker,
+            size_max,
+            timeout_seconds,
+            config.memory_bytes // 4,
+            is_preemptible=True,
         )
         self.medium_pool = ExclusivePool(
             self._create_compute_worker, size_max, _MEDIUM_IDLE_TIMEOUT_SECONDS
@@ -93,7 +99,7 @@ class JobRunner:
             idle_bytes_max=config.memory_bytes // config.thread_count + _WORKER_BASE_BYTES,
         )
         self._small_input_bytes = get_small_input_bytes(config.memory_bytes, config.job_count)
-        self._oversized_job_lock = asyncio.Lock()
+        self._memory_retries = MemoryRetries(config.memory_bytes)
 
     async def run(self, job: Job, inputs: list[InputPart]) -> JobOutput:
         compute = partial(self._compute, inputs)
@@ -157,15 +163,14 @@ class JobRunner:
             # Each thread has hash tables and buffers of its own.
             retries.append(replace(retries[0], thread_count_max=1))
         retries = [item for previous, item in pairwise([job, *retries]) if item != previous]
-        lock: contextlib.AbstractAsyncContextManager[None] = contextlib.nullcontext()
-        while True:
-            try:
-                async with lock:
-                    return await run_job(job)
-            except MemoryLimitError:
-                if not retries:
-                    raise
-                job, lock = retries.pop(0), self._oversized_job_lock
+        try:
+            return await retry_if_preempted(partial(run_job, job))
+        except MemoryLimitError:
+            if not retries:
+                raise
+        return await retry_if_preempted(
+            partial(self._memory_retries.retry_job, job, retries, run_job)
+        )
 
     @contextlib.asynccontextmanager
     async def _acquire_worker(

@@ -9,7 +9,7 @@ import socket
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 from consentry.engine.bucket_spools import BucketSpools
 from consentry.engine.channel import Message
@@ -34,10 +34,12 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError
+from consentry.model.tasks import wait_for_first
 from consentry.runtime.priority import Priority, PrioritySemaphore
 from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS
 from consentry.transport.resolution import create_listeners
 
+ResultT = TypeVar("ResultT")
 StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
 
 _CONNECTION_COUNT_MAX = 4096
@@ -75,6 +77,13 @@ class Stream:
     def get_byte_count(self, input_index: int) -> int:
         counts = self._byte_counts
         return counts.total() if self._has_one_release else counts[input_index]
+
+    async def run_until_reset(self, preparation: Awaitable[ResultT]) -> ResultT:
+        async def wait_for_reset() -> ResultT:
+            await asyncio.shield(self.finished)
+            raise UnavailableError("the stream was aborted")
+
+        return await wait_for_first([preparation, wait_for_reset()])
 
     async def send(self, scans: Sequence[Scan]) -> None:
         writer = self._create_writer(Priority(scans[0].requester))

@@ -1,16 +1,18 @@
 """Calls planner workers in two lanes, so that slow plans never occupy the workers of quick ones."""
 
 import asyncio
+from collections import Counter
 from functools import partial
 from typing import Any
 
 from consentry.engine.pools import ExclusivePool, WorkerFactory
 from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerFailedError, retry_if_hung
 from consentry.model.errors import InvalidContractError, OverloadedError
-from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.runtime.priority import Priority, PrioritySemaphore, get_current_requester
 
 _WORKERS_PER_LANE = 2
 _CALL_COUNT_MAX = 1024
+_CALL_COUNT_PER_REQUESTER_MIN = 8  # Admitted past that count, up to twice the count
 # CPU time, so that a pause or an overload does not make a contract invalid.
 _CPU_SECONDS_MAX = 20
 _QUICK_CPU_SECONDS_MAX = 0.2
@@ -26,17 +28,21 @@ class Planners:
         self._pool = ExclusivePool(create_worker, 2 * _WORKERS_PER_LANE, idle_timeout_seconds)
         self.quick_lane = PrioritySemaphore(_WORKERS_PER_LANE)
         self.slow_lane = PrioritySemaphore(_WORKERS_PER_LANE)
-        self._call_count = 0
+        self._call_counts: Counter[str] = Counter()  # By requester
 
     async def call(self, function: str, arguments: tuple[object, ...], result_type: Any) -> Any:
         """A call that turns out to be slow changes lanes, or restarts once that lane has room."""
-        if self._call_count >= _CALL_COUNT_MAX:
+        requester = get_current_requester()
+        own_count = self._call_counts[requester]
+        is_light = own_count < _CALL_COUNT_PER_REQUESTER_MIN
+        if self._call_counts.total() >= _CALL_COUNT_MAX * (2 if is_light else 1):
             raise OverloadedError(f"{_CALL_COUNT_MAX} calls are waiting for a planner")
-        self._call_count += 1
+        priority = Priority(requester, own_count)  # So every requester's first call goes first
+        self._call_counts[requester] += 1
         lane, failure_count = self.quick_lane, 0
         try:
             while failure_count < WORKER_FAILURE_COUNT_MAX:
-                call = partial(self._call_in_lane, lane, function, arguments, result_type)
+                call = partial(self._call_in_lane, lane, priority, function, arguments, result_type)
                 try:
                     return await retry_if_hung(call)
                 except _SlowLaneFullError:
@@ -44,17 +50,17 @@ class Planners:
                 except WorkerFailedError:
                     failure_count += 1
         finally:
-            self._call_count -= 1
+            self._call_counts -= Counter([requester])
         raise InvalidContractError(f"the planner failed {failure_count} times on the SQL")
 
     async def _call_in_lane(
         self,
         lane: PrioritySemaphore,
+        priority: Priority,
         function: str,
         arguments: tuple[object, ...],
         result_type: Any,
     ) -> Any:
-        priority = Priority()
         await lane.acquire(priority)
         try:
             async with self._pool.acquire() as worker:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError
+from consentry.runtime.preemption import PreemptibleSlots
 from consentry.runtime.priority import Priority, PrioritySemaphore
 
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
@@ -32,14 +33,18 @@ class ExclusivePool:
         memory_bytes: int = 0,
         *,
         idle_bytes_max: int = _IDLE_RESIDENT_BYTES_MAX,
+        is_preemptible: bool = False,
     ) -> None:
-        """A worker with more than `idle_bytes_max` of resident memory is large."""
+        """A worker with more than `idle_bytes_max` of resident memory is large.
+
+        With `is_preemptible`, a long call may end with `PreemptedError`.
+        """
         self._create_worker = create_worker
         self._idle_bytes_max = idle_bytes_max
         self._size_max = size_max
         self._idle_timeout_seconds = idle_timeout_seconds
         self.slots = PrioritySemaphore(size_max, exempt_count=2)
-        self._user_count = 0
+        self._hold_slot = PreemptibleSlots(self.slots).hold if is_preemptible else self.slots.hold
         self._available_bytes = memory_bytes
         self._idle: dict[Worker, asyncio.TimerHandle] = {}
         self._large_idle: dict[int, tuple[Worker, asyncio.TimerHandle]] = {}  # By memory limit
@@ -47,7 +52,7 @@ class ExclusivePool:
 
     def prestart(self) -> None:
         """Start a worker in the background if the next `acquire` would have to."""
-        if self._prestart is None and not self._idle and self._user_count < self._size_max:
+        if self._prestart is None and not self._idle and self.slots.used_weight < self._size_max:
             self._prestart = asyncio.create_task(self._add_idle_worker())
 
     @contextlib.asynccontextmanager
@@ -58,10 +63,7 @@ class ExclusivePool:
 
         If the body fails or is cancelled, this returns only after the worker has exited.
         """
-        priority = priority or Priority()
-        await self.slots.acquire(priority)
-        self._user_count += 1
-        try:
+        async with self._hold_slot(priority or Priority()):
             with self._reserve_memory(memory_bytes):
                 worker = self._take_large_worker(memory_bytes) or await self._take_worker()
                 try:
@@ -70,9 +72,6 @@ class ExclusivePool:
                     await worker.stop()
                     raise
             self._release(worker, memory_bytes)
-        finally:
-            self._user_count -= 1
-            self.slots.release(priority)
 
     @contextlib.contextmanager
     def _reserve_memory(self, memory_bytes: int) -> Iterator[None]:

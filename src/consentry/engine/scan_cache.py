@@ -14,12 +14,13 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.engine.checksums import verify_segments
-from consentry.engine.config import DISK_RESERVE_BYTES, EngineConfig
+from consentry.engine.config import EngineConfig
 from consentry.engine.linux import duplicate_file
 from consentry.engine.messages import SegmentFile
 from consentry.engine.scan_tasks import ScanTask
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import CorruptFileError
+from consentry.model.storage import DISK_RESERVE_BYTES
 from consentry.runtime.cache import LruCache
 
 _ENTRY_BYTES_MIN = 1 << 20  # Each entry holds a descriptor

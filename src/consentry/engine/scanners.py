@@ -26,6 +26,7 @@ from consentry.model.errors import (
     SpoolWriteError,
     UnavailableError,
 )
+from consentry.runtime.preemption import PreemptedError
 from consentry.runtime.priority import Priority
 
 # Below this stored size, an estimate costs about as much as the scan.
@@ -49,9 +50,11 @@ class Scanners:
         create_pool = partial(
             ExclusivePool, idle_timeout_seconds=timeout_seconds, idle_bytes_max=_IDLE_BYTES_MAX
         )
-        self.pool = create_pool(self._create_worker, count)
+        self.pool = create_pool(self._create_worker, count, is_preemptible=True)
         # Each process loads the parts' bounds for itself, so few of them should estimate.
-        self.estimators = create_pool(partial(self._create_worker, "estimator"), max(count // 2, 2))
+        self.estimators = create_pool(
+            partial(self._create_worker, "estimator"), max(count // 2, 2), is_preemptible=True
+        )
         self.cache = ScanCache(config)
         # The kernel prefers small scans to these, including those of other nodes on the host.
         self._bulk_pool = create_pool(self._create_bulk_worker, count)
@@ -67,7 +70,7 @@ class Scanners:
         try:
             async with self._acquire_worker(Priority(scan.requester), self.estimators) as worker:
                 estimate = await worker.call("scanner:estimate_scan", (scan,), ScanEstimate)
-        except (LimitError, RefusedError, ScannerFailedError):
+        except (LimitError, PreemptedError, RefusedError, ScannerFailedError):
             return scan  # Such a failure depends on the rows, so it must follow a logged release.
         return replace(scan, estimate=estimate)
 

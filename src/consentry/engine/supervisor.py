@@ -13,11 +13,12 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import cache
 
-from consentry.engine.config import DISK_RESERVE_BYTES, EngineConfig
+from consentry.engine.config import EngineConfig
 from consentry.engine.messages import LimitError, MemoryLimitError
 from consentry.engine.workers import Worker
 from consentry.model.errors import ConsentryError, DiskWriteError
 from consentry.model.interruption import allow_interruption
+from consentry.model.storage import DISK_RESERVE_BYTES
 
 _CHECK_INTERVAL_SECONDS = 0.05
 _SHORT_ACTIVITY_SECONDS = 0.5  # Too short to fill the memory and then spill much

@@ -14,6 +14,7 @@ from consentry.engine.scan_tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_
 from consentry.engine.scanners import ScannerFailedError, Scanners
 from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerHungError
 from consentry.model.errors import UnavailableError
+from consentry.runtime.preemption import PreemptedError
 from consentry.runtime.priority import Priority, PrioritySemaphore
 
 # The link is shared by this many small streams at a time, or by a third as many bulk streams.
@@ -96,7 +97,12 @@ class Transfer:
                     try:
                         await future
                         self._running.popleft()
-                    except (MemoryLimitError, ScannerFailedError, WorkerHungError) as error:
+                    except (
+                        MemoryLimitError,
+                        PreemptedError,
+                        ScannerFailedError,
+                        WorkerHungError,
+                    ) as error:
                         self._repeat_first_task(error)
         finally:
             self._cancel_tasks()
@@ -127,7 +133,7 @@ class Transfer:
             self._pending.appendleft(running.task)
 
     def _repeat_first_task(
-        self, error: MemoryLimitError | ScannerFailedError | WorkerHungError
+        self, error: MemoryLimitError | PreemptedError | ScannerFailedError | WorkerHungError
     ) -> None:
         """Or raise `error`, if that cannot help."""
         first = self._running[0][0]
@@ -135,6 +141,10 @@ class Transfer:
             if first.has_written or len(first.task.scan.parts) <= 1:
                 raise error
             tasks = first.task.split_by_part()
+        elif isinstance(error, PreemptedError):
+            if first.has_written:
+                raise error
+            tasks = [first.task]
         elif isinstance(error, WorkerHungError):
             if first.has_written or self._has_hung:  # Another replica has other workers and disks.
                 raise error

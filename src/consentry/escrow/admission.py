@@ -51,7 +51,12 @@ class Reservation:
 
     async def admit_attempt(self) -> None:
         """Call this before the permits are requested."""
-        await self._acquire(self._admission.attempts, 1, "admission_queue")
+        queues = self._admission.attempts, self._admission.spare_attempts
+        try:
+            async with asyncio.timeout(_LONG_JOB_SECONDS):
+                await self._acquire(queues[0], 1, "admission_queue")
+        except TimeoutError:
+            await wait_for_first(self._acquire(queue, 1, "admission_queue") for queue in queues)
         enter_phase("permits")
 
     async def reserve_disk(self, input_bytes: int) -> None:
@@ -60,6 +65,7 @@ class Reservation:
         if input_bytes > admission.small_input_bytes:
             self.is_large, self._priority.size = True, input_bytes
             self._release(admission.attempts)
+            self._release(admission.spare_attempts)
             # No single job fills the queue's capacity, so a smaller one can always overtake it.
             weight = min(input_bytes, admission.disk.capacity // 2)
             await self._acquire(admission.disk, weight, "disk_queue")
@@ -137,6 +143,8 @@ class Admission:
         self.slot_count = max(min(limits.thread_count, self.large_bytes // _SLOT_BYTES_MIN), 1)
         self.slot_bytes = self.large_bytes // self.slot_count
         self.attempts = PrioritySemaphore(_SMALL_ATTEMPT_COUNT, exempt_count=2)
+        # One per requester, so that the queued jobs of a few cannot keep out all others.
+        self.spare_attempts = PrioritySemaphore(1, exempt_count=_SMALL_ATTEMPT_COUNT - 1)
         self.disk = PrioritySemaphore(
             _STAGED_BYTES_PER_MEMORY_BYTE * limits.memory_bytes, exempt_count=1
         )

@@ -166,7 +166,7 @@ class Executions:
     ) -> ExecutionReply:
         """Compute the run on this node, unless some node has done so or is doing so."""
         resources, key = self._resources, (entry.contract_id, request.run_id)
-        history = RunHistory(resources, *key)
+        history = RunHistory(resources, entry.contract.requester, *key)
         node = history.get_placement()
         if node is not None and node != resources.environment.node:
             with suppress(UnavailableError):

@@ -3,6 +3,8 @@
 The lookups read only the local replica. A missed record costs one repetition on that node.
 """
 
+from collections.abc import Sequence
+
 from consentry.consent.resources import Resources
 from consentry.escrow.objects import get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX, Record
@@ -14,11 +16,19 @@ from consentry.model.runs import ResultReference
 
 
 class RunHistory:
-    def __init__(self, resources: Resources, contract_id: str, run_id: str) -> None:
+    def __init__(self, resources: Resources, requester: str, contract_id: str, run_id: str) -> None:
         self._resources = resources
+        self._requester = requester
         self._failure_key = f"failure/{contract_id}/{run_id}"
         self._result_prefix = f"computed/{contract_id}/{run_id}/"
         self._placement_prefix = f"placement/{contract_id}/{run_id}/"
+
+    async def append_records(self, records: Sequence[Record]) -> None:
+        """Store records of an admitted attempt, and charge the new ones to its requester."""
+        resources = self._resources
+        new_records = (item for item in records if resources.ledger.get_local(item.key) is None)
+        resources.charge_records([self._requester], new_records, is_forced=True)
+        await resources.ledger.append(records)
 
     def get_failure(self) -> ConsentryError | None:
         record = self._resources.ledger.get_local(self._failure_key)
@@ -26,7 +36,7 @@ class RunHistory:
 
     async def record_failure(self, error: RefusedError) -> None:
         record = self._resources.create_record(self._failure_key, error.to_info())
-        await self._resources.ledger.append([record])
+        await self.append_records([record])
 
     def get_result(self) -> ResultReference | None:
         """Return the run's latest result, unless it was deleted."""
@@ -50,7 +60,7 @@ class RunHistory:
         node = self._resources.environment.node
         if self.get_placement() != node:
             record = self._create_next_record(self._placement_prefix, node)
-            await self._resources.ledger.append([record])
+            await self.append_records([record])
 
     def _create_next_record(self, prefix: str, value: object) -> Record:
         last = self._resources.ledger.get_last_local(prefix)

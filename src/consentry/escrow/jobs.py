@@ -139,6 +139,8 @@ class Jobs:
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
         with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
             await reservation.admit_attempt()
+            # A requester past its quota waits here, before any owner has released a row.
+            self._resources.charge_records([entry.contract.requester], ())
             self._preconnect(entry, request, candidate.plan if candidate else entry.contract.plan)
             return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
 
@@ -178,7 +180,7 @@ class Jobs:
 
         if list_key_flows(execution, plan):
             # The audit trail needs the contract behind a release, even if no result follows.
-            await resources.ledger.append([self._contracts.create_record(execution.entry)])
+            await history.append_records([self._contracts.create_record(execution.entry)])
         memory_bytes = self._admission.job_bytes_min
         get_observer = partial(partial, admit_inputs)
         inputs = await self._stager.run_staging(
@@ -273,6 +275,7 @@ class Jobs:
             reuse.labels if reuse else (),
             result.conditions,
         )
+        history = RunHistory(resources, contract.requester, entry.contract_id, attempt.run_id)
         notify_driver(resources, held, AnnounceResult(attempt.run_id, reference))
         # Each node looks for saved steps in its own replica, which could otherwise lag by a second.
         with resources.ledger.expedite_operations() if pieces else nullcontext():
@@ -280,7 +283,7 @@ class Jobs:
                 await gather_or_cancel(
                     [
                         resources.blobs.commit(output.result, contract.expires_at),
-                        resources.ledger.append(records),
+                        history.append_records(records),
                     ]
                 )
             except UnavailableError:

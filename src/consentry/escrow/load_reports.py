@@ -81,7 +81,7 @@ class LoadReports:
         local_node, worker_count = self._resources.environment.node, self._admission.worker_count
         loads: dict[NodeId, NodeLoad] = {}
         if probe.may_have_started:
-            history = RunHistory(self._resources, probe.contract_id, run_id)
+            history = RunHistory(self._resources, requester, probe.contract_id, run_id)
             if history.get_result() or history.get_failure():
                 return Offer(Level.HAS_RUN, local_node.index)
             loads = await self._collect_loads(run_id)

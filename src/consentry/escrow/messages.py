@@ -123,6 +123,12 @@ class PreviewReuse(Request[tuple[str, ...]], frozen=True):
     snapshots: Snapshots
 
 
+class DeliveryClosedError(UnavailableError):
+    """The sender's reply to a chunk request whose stream has ended, or has another connection."""
+
+    code = "delivery_closed"
+
+
 class ResultChunk(Struct, frozen=True):
     stream_key: str
     data: bytes

@@ -7,7 +7,7 @@ from consentry.consent.attempts import Attempts
 from consentry.consent.messages import EndDelivery
 from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
-from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
+from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
 from consentry.escrow.objects import StoredResult, get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX
 from consentry.model.consent import DeliveryEnd
@@ -84,7 +84,7 @@ class ResultSender:
     async def _handle_read(self, peer: Peer, request: ReadDelivery) -> ResultChunk:
         stream = self._streams.get(request.stream_key)
         if stream is None or stream.peer != peer:
-            raise UnavailableError("the delivery is not open on this connection")
+            raise DeliveryClosedError("the delivery is not open on this connection")
         # A fence may not have reached this node, and a gateway's claim of a reset is not trusted.
         # Nor may the removal of the gateway's member, which the read writes back.
         environment, fence_key = self._resources.environment, get_fence_key(stream.attempt_id)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
 from consentry.consent.contracts import SignedContract
@@ -27,9 +27,13 @@ from consentry.model.saved_steps import StepPiece
 from consentry.model.stages import StepSize
 from consentry.model.storage import Blob
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
+from consentry.runtime.priority import attribute_work
 
 _CANDIDATE_BATCH_SIZE = 128  # Keeps each request to the planner short
 _SEARCH_SECONDS_MAX = 20.0  # No further batch starts after this time
+# A step is saved only with its run's result, which can take much longer than the step.
+_SHARED_STEP_TIMEOUT_SECONDS = 5.0
+_DUPLICATE_STEP_TIMEOUT_SECONDS = 30.0  # For a run that would probably save the step again
 
 _logger = logging.getLogger(__name__)
 
@@ -193,7 +197,7 @@ class SavedSteps:
                 for item in items
             )
             request = ReuseRequest(contract.computation, contract.parameters, candidates)
-            if (plan := await self._create_reuse_plan(request)) is not None:
+            if (plan := await self._create_reuse_plan(contract, request)) is not None:
                 reuse = Reuse(plan, request, items)
                 if len(reuse.origins) < ORIGIN_COUNT_MAX:
                     best = reuse
@@ -220,7 +224,10 @@ class SavedSteps:
     async def wait_for_shared_step(
         self, contract: Contract, snapshots: Snapshots, earlier: Sequence[_Computation]
     ) -> None:
-        """Wait for the first earlier run that is computing a step that `contract` could reuse."""
+        """Wait briefly for the first earlier run that computes a step that `contract` can reuse."""
+        timeout_seconds = _SHARED_STEP_TIMEOUT_SECONDS
+        if contract.computation.saved_steps:
+            timeout_seconds = _DUPLICATE_STEP_TIMEOUT_SECONDS
         for computation in earlier:
             other, origins = computation.entry.contract, (create_origin(computation.entry),)
             try:
@@ -235,7 +242,9 @@ class SavedSteps:
                 )
             ]
             if await self._match(contract, candidates) is not None:
-                await computation.finished.wait()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(timeout_seconds):
+                        await computation.finished.wait()
                 return
 
     def create_records(
@@ -284,13 +293,14 @@ class SavedSteps:
         if not candidates:
             return None
         return await self._create_reuse_plan(
-            ReuseRequest(contract.computation, contract.parameters, tuple(candidates))
+            contract, ReuseRequest(contract.computation, contract.parameters, tuple(candidates))
         )
 
-    async def _create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
+    async def _create_reuse_plan(self, contract: Contract, request: ReuseRequest) -> Plan | None:
         """Return None after a failure too, whose cause may be another contract's step."""
         try:
-            return await self._resources.engine.create_reuse_plan(request)
+            with attribute_work(contract.requester):
+                return await self._resources.engine.create_reuse_plan(request)
         except ConsentryError as error:
             _logger.warning("cannot match saved steps: code=%s", error.code)
             return None

@@ -22,11 +22,11 @@ class RateLimiter:
         self._unit = unit
         self._full_at: dict[str, float] = {}  # When each caller's bucket will be full again
 
-    def acquire(self, caller: str, amount: int = 1) -> None:
-        """Charge `amount` to `caller`, or raise `OverloadedError`."""
+    def acquire(self, caller: str, amount: int = 1, *, is_forced: bool = False) -> None:
+        """Charge `amount` to `caller`. Raises `OverloadedError`, unless `is_forced`."""
         now = self._get_time()
         full_at = max(self._full_at.get(caller, now), now)
-        if full_at - now >= self._burst_seconds:
+        if full_at - now >= self._burst_seconds and not is_forced:
             raise OverloadedError(
                 f"{caller}: more than {self._rate} {self._unit} per second at this node"
             )

@@ -5,6 +5,8 @@ from msgspec import Struct
 from consentry.model.holds import HoldId
 from consentry.model.plan import Column
 
+DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs and their results leave to the ledger
+
 
 class Blob(Struct, frozen=True):
     """An immutable file: a table part, an encrypted result or an encrypted saved step."""

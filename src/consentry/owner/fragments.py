@@ -58,7 +58,7 @@ class FragmentSender:
         conditions = [contract.conditions, *(permit.conditions for permit in permits.values())]
         is_unmeasured = all(item.allows_single_values for item in conditions)
         released = plan.plan.apply_unmeasured_sql() if is_unmeasured else plan.plan
-        scans = await gather_or_cancel(
+        preparation = gather_or_cancel(
             create_release_scan(
                 resources,
                 contract,
@@ -69,9 +69,11 @@ class FragmentSender:
             )
             for item in request.inputs
         )
+        scans = await stream.run_until_reset(preparation)
         with resources.tables.repair_on_corruption([part for item in scans for part in item.parts]):
             if (buckets := request.buckets) is None:
-                scans = await gather_or_cancel(map(resources.engine.estimate_scan, scans))
+                estimation = gather_or_cancel(map(resources.engine.estimate_scan, scans))
+                scans = await stream.run_until_reset(estimation)
             else:
                 scans = [await add_bucket_hash(resources, contract, scans[0], buckets)]
             estimates, own = None, permits[resources.member]

@@ -54,6 +54,7 @@ from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
 
 RUNNING_COUNT_MAX = 512
+_RUNNING_COUNT_PER_USER_MIN = 16  # Admitted past that count, up to twice the count
 OPEN_COUNT_MAX = 10_000  # Including the runs that wait for approval
 # Past that count, analysts with fewer open runs than this are admitted, up to twice the count.
 OPEN_COUNT_PER_USER_MIN = 100
@@ -159,11 +160,18 @@ class Coordinator:
                 f"this node is already driving {len(self._active)} unfinished runs, "
                 f"{user_run_count} of them yours; cancel those that no longer need approval"
             )
-        if len(self._active) >= RUNNING_COUNT_MAX and (
-            sum(active.driver.is_executing for active in self._active.values()) >= RUNNING_COUNT_MAX
-        ):
-            raise OverloadedError(f"this node is already driving {RUNNING_COUNT_MAX} running runs")
+        if len(self._active) >= RUNNING_COUNT_MAX:
+            self._check_running_count(user)
         return self._window.admit_submission()
+
+    def _check_running_count(self, user: str) -> None:
+        users = [item.driver.run.user for item in self._active.values() if item.driver.is_executing]
+        is_light_user = users.count(user) < min(_RUNNING_COUNT_PER_USER_MIN, RUNNING_COUNT_MAX)
+        if len(users) >= RUNNING_COUNT_MAX * (2 if is_light_user else 1):
+            raise OverloadedError(
+                f"this node is already driving {len(users)} running runs, "
+                f"{users.count(user)} of them yours"
+            )
 
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from consentry.consent.attempts import Attempts, HeldAttempt, MemberUnavailableError
 from consentry.consent.messages import CheckMajority, CheckReceipts, EndDelivery
 from consentry.consent.resources import Resources
-from consentry.escrow.messages import OpenDelivery, ReadDelivery, ResultChunk
+from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
 from consentry.ledger.interface import Record
 from consentry.model.consent import DeliveryEnd
 from consentry.model.contract import is_recipient
@@ -19,6 +19,7 @@ from consentry.model.errors import (
     ConflictError,
     ConsentryError,
     InvalidRequestError,
+    OverloadedError,
     RefusalReason,
     RefusedError,
     UnavailableError,
@@ -57,7 +58,8 @@ class _Delivery:
     held: HeldAttempt
     sender: NodeId | None = None
     stream_key: str = ""
-    unanswered: Counter[NodeId] = field(default_factory=Counter)  # Chunk requests in flight
+    # Chunk requests without a reply, by node and by the node's reset count at the request
+    unanswered: Counter[tuple[NodeId, int]] = field(default_factory=Counter)
 
 
 class Fetch:
@@ -75,7 +77,9 @@ class Fetch:
         on_close: Callable[[], object],
         wait_for_commit: Callable[[], Awaitable[None]],
         unavailable_members: set[str],
+        reset_counts: Counter[NodeId],
     ) -> None:
+        self._reset_counts = reset_counts
         self._unavailable_members = unavailable_members
         self._wait_for_commit = wait_for_commit
         self._resources = resources
@@ -272,15 +276,23 @@ class Fetch:
         self, delivery: _Delivery, node: NodeId, request: Request[ResultChunk]
     ) -> ResultChunk:
         self._check_open()
-        delivery.unanswered[node] += 1
-        chunk = await self._resources.transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
-        delivery.unanswered[node] -= 1
+        connection = node, self._reset_counts[node]
+        delivery.unanswered[connection] += 1
+        try:
+            chunk = await self._resources.transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
+        except (DeliveryClosedError, OverloadedError):  # Unlike after a timeout, no chunk follows.
+            delivery.unanswered[connection] -= 1
+            raise
+        delivery.unanswered[connection] -= 1
         return chunk
 
     def _end_delivery(self, delivery: _Delivery) -> None:
         # A sender that answers later then has nothing to write to.
-        for node in +delivery.unanswered:
-            self._resources.transport.reset_deliveries(node)
+        for node, reset_count in +delivery.unanswered:
+            # After another reset, this one would only break the requests of other fetches.
+            if reset_count == self._reset_counts[node]:
+                self._reset_counts[node] += 1
+                self._resources.transport.reset_deliveries(node)
         self._attempts.remove_attempt(delivery.held)
         if delivery.held.grants:
             self._resources.tasks.start(self._return_permits(delivery))
@@ -301,6 +313,7 @@ class Deliveries:
         self._fetches: dict[str, Fetch] = {}  # By receipt key
         # The approvers that failed a permit request, and have not shown a majority since
         self._unavailable_members: set[str] = set()
+        self._reset_counts: Counter[NodeId] = Counter()  # Of the connection that fetches share
 
     def start(self) -> None:
         self._resources.transport.register(CheckReceipts, self._handle_receipt_check)
@@ -345,6 +358,7 @@ class Deliveries:
             lambda: self._fetches.pop(key),
             wait_for_commit,
             self._unavailable_members,
+            self._reset_counts,
         )
         try:
             await fetch.prefetch_chunk()

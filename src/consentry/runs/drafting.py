@@ -31,6 +31,7 @@ from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.type_conflicts import check_draft
+from consentry.runtime.priority import attribute_work
 from consentry.transport.interface import Lane, Peer
 
 _DEFAULT_ESCROW_COUNT = 4
@@ -54,6 +55,10 @@ class Drafter:
         self._resources.engine.prestart_template()
 
     async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
+        with attribute_work(f"{self._resources.member}/{user.name}"):
+            return await self._create_contract(user, draft)
+
+    async def _create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
         resources, member = self._resources, self._resources.member
         started_at = asyncio.get_running_loop().time()
         self._check_members(draft)

@@ -4,8 +4,9 @@ import asyncio
 import heapq
 import itertools
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 
 from consentry.model.errors import OverloadedError
@@ -14,6 +15,22 @@ _QUEUE_SIZE_PER_REQUESTER = 1024
 _QUEUE_SIZE_PER_MEMBER = 4096  # A member can name any number of analysts
 _TURN_COUNT = 8
 _OLDEST_TURN, _REQUESTER_TURN = 7, 3
+
+_current_requester = ContextVar("requester", default="")
+
+
+@contextmanager
+def attribute_work(requester: str) -> Iterator[None]:
+    """Make `get_current_requester` return `requester` in this task, and in those that it starts."""
+    token = _current_requester.set(requester)
+    try:
+        yield
+    finally:
+        _current_requester.reset(token)
+
+
+def get_current_requester() -> str:
+    return _current_requester.get()
 
 
 @dataclass(slots=True, eq=False)

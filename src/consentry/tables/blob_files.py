@@ -50,6 +50,9 @@ class BlobDirectory:
         except FileNotFoundError:
             return None
 
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.path).free
+
     def list_missing(self, blobs: list[Blob]) -> list[Blob]:
         """Return those `blobs` that have no file of their size."""
         return [

@@ -14,7 +14,7 @@ from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
-from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.errors import DiskWriteError, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError, PartFile
 from consentry.model.storage import Blob
@@ -56,7 +56,9 @@ class ReplicatedBlobStore:
         self._transport = transport
         self._ledger = ledger
         self.confirmed_time = ConfirmedTime(environment, transport)
-        self._replica = BlobReplica(environment, transport, directory, self._is_deleted)
+        self._replica = BlobReplica(
+            environment, transport, directory, self._is_deleted, self._is_committed_result
+        )
         self._leftover_names = self._replica.files.list_unsynced()  # Of earlier boots
         self._tasks = TaskSet()
         self._unchecked_blobs: dict[str, Blob] = {}
@@ -115,7 +117,7 @@ class ReplicatedBlobStore:
         value = encode(LiveBlob(blob, expires_at))
         record = Record(BLOB_PREFIX + blob.blob_id, value, self._environment.get_time(), BLOB_GROUP)
         # In this order, so that no node waits for the file of a commit that a crash interrupted.
-        await self._replicate(StoreBlob(blob, data))
+        await self._replicate(StoreBlob(blob, data, is_result=expires_at is not None))
         await self._ledger.append([record])
 
     async def ensure_local(self, blob: Blob) -> Path:
@@ -267,7 +269,8 @@ class ReplicatedBlobStore:
         errors: list[BaseException] = []
         while len(nodes) - len(pending) - len(errors) < majority:
             if len(nodes) - len(errors) < majority:
-                raise UnavailableError(
+                is_full = any(isinstance(error, DiskWriteError) for error in errors)
+                raise (DiskWriteError if is_full else UnavailableError)(
                     f"blob {blob.blob_id} did not reach a majority of nodes: {errors[0]}"
                 )
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
@@ -275,6 +278,11 @@ class ReplicatedBlobStore:
 
     def _is_deleted(self, blob_id: str) -> bool:
         return self._ledger.get_local(_DELETION_PREFIX + blob_id) is not None
+
+    async def _is_committed_result(self, blob_id: str) -> bool:
+        key = BLOB_PREFIX + blob_id
+        record = self._ledger.get_local(key) or (await self._ledger.read([key])).get(key)
+        return record is not None and decode_value(record, LiveBlob).expires_at is not None
 
     def _handle_commit_record(self, record: Record) -> None:
         self._queue_check(decode_value(record, LiveBlob).blob)

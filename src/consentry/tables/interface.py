@@ -15,7 +15,8 @@ class BlobStore(Protocol):
     async def commit(self, blob: Blob, expires_at: float | None = None) -> None:
         """Sync the local file, and return once a majority of nodes has synced it.
 
-        The blob is deleted within an hour after `expires_at`.
+        The blob is deleted within an hour after `expires_at`, which only a result has. Raises
+        `DiskWriteError` if too few nodes have the disk space for a result.
         """
 
     async def ensure_local(self, blob: Blob) -> Path:

@@ -4,16 +4,16 @@ import asyncio
 import contextlib
 import logging
 from collections import deque
-from collections.abc import AsyncIterable, Callable
+from collections.abc import AsyncIterable, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Any, ClassVar, TypeVar
 
 from consentry.model.environment import Environment
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
-from consentry.model.storage import Blob
+from consentry.model.storage import DISK_RESERVE_BYTES, Blob
 from consentry.model.tasks import TaskSet
 from consentry.runtime.task_index import TaskIndex
 from consentry.tables.blob_files import BlobDirectory, VerifiedCopy, append_bytes
@@ -56,6 +56,7 @@ class StoreBlob(Request[None], frozen=True):
 
     blob: Blob
     data: bytes | None
+    is_result: bool = False
 
 
 class ReadBlobChunk(Request[bytes], frozen=True):
@@ -73,11 +74,13 @@ class BlobReplica:
         transport: Transport,
         directory: Path,
         is_deleted: Callable[[str], bool],
+        is_committed_result: Callable[[str], Awaitable[bool]],
     ) -> None:
         self.files = BlobDirectory(directory)
         self._environment = environment
         self._transport = transport
         self._is_deleted = is_deleted
+        self._is_committed_result = is_committed_result
         self._verified: dict[str, tuple[Blob, VerifiedCopy, float]] = {}
         self._tasks = TaskSet()
         # Both by blob id
@@ -120,13 +123,15 @@ class BlobReplica:
             hash_file = partial(self._hash_file, blob)
             await asyncio.shield(self._verifications.ensure_task(blob.blob_id, hash_file))
 
-    async def acquire(self, blob: Blob, source: NodeId | None = None) -> None:
+    async def acquire(
+        self, blob: Blob, source: NodeId | None = None, *, is_new_result: bool = False
+    ) -> None:
         """Verify the local copy, or replace it with a peer's. `source` is tried first.
 
         Raises `LostBlobError` if no node has a good copy.
         """
         if not self.is_verified(blob, VERIFICATION_LIFETIME_SECONDS):
-            repair = partial(self._repair, blob, source)
+            repair = partial(self._repair, blob, source, is_new_result)
             await asyncio.shield(self._repairs.ensure_task(blob.blob_id, repair))
 
     async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
@@ -152,7 +157,7 @@ class BlobReplica:
     async def _handle_store(self, peer: Peer, request: StoreBlob) -> None:
         blob = request.blob
         if request.data is None:
-            await self.acquire(blob, peer.node)
+            await self.acquire(blob, peer.node, is_new_result=request.is_result)
         else:
             await self._install(blob, self.files.write, request.data)
 
@@ -192,7 +197,7 @@ class BlobReplica:
             )
         self._verified[blob.blob_id] = (blob, copy, asyncio.get_running_loop().time())
 
-    async def _repair(self, blob: Blob, source: NodeId | None) -> None:
+    async def _repair(self, blob: Blob, source: NodeId | None, is_new_result: bool) -> None:
         local_node = self._environment.node
         peers = [
             node for node in self._transport.rank_nodes(local_node.member) if node != local_node
@@ -203,7 +208,10 @@ class BlobReplica:
 
         async def obtain_copy(node: NodeId) -> None:
             try:
-                await (self.verify(blob) if node == local_node else self._download(blob, node))
+                if node == local_node:
+                    await self.verify(blob)
+                else:
+                    await self._download(blob, node, is_new_result)
             except MissingBlobError:
                 unchecked_nodes.discard(node)
                 if unchecked_nodes:
@@ -222,12 +230,23 @@ class BlobReplica:
         async with _limit_if_large(blob, self._download_slots):
             await hedge(self._transport, peers, obtain_copy)
 
-    async def _download(self, blob: Blob, node: NodeId) -> None:
+    async def _check_reserve(self, blob: Blob, remaining_bytes: int, is_new_result: bool) -> None:
+        """A part may use the reserve, and so may a small result, like the job that wrote it."""
+        if (
+            blob.byte_count > CHUNK_BYTES
+            and await self.run_io(self.files.get_free_bytes) < DISK_RESERVE_BYTES + remaining_bytes
+            and (is_new_result or await self._is_committed_result(blob.blob_id))
+        ):
+            raise DiskWriteError(f"{self._environment.node} has no free disk space for the result")
+
+    async def _download(self, blob: Blob, node: NodeId, is_new_result: bool) -> None:
         temporary_path = self.files.create_temporary_path()
         offsets = deque(range(0, blob.byte_count or 1, CHUNK_BYTES))
         replies: deque[asyncio.Future[bytes]] = deque()
         try:
             while offsets or replies:
+                remaining_bytes = (len(offsets) + len(replies)) * CHUNK_BYTES
+                await self._check_reserve(blob, remaining_bytes, is_new_result)
                 while offsets and len(replies) < _CHUNKS_IN_FLIGHT_MAX:
                     request = ReadBlobChunk(blob, offsets.popleft())
                     reply = self._transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)

@@ -66,6 +66,9 @@ class Stream:
     def get_byte_count(self, input_index):
         return self.byte_count
 
+    async def run_until_reset(self, preparation):
+        return await preparation  # A simulated one always ends soon.
+
     async def send(self, scans):
         self.inputs = [(scan.fragment, list_slices(scan)) for scan in scans]
         self._cell_answers = {

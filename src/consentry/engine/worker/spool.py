@@ -5,10 +5,10 @@ import os
 import shutil
 import tempfile
 
-from consentry.engine.config import DISK_RESERVE_BYTES
 from consentry.engine.encryption import write_fully
 from consentry.engine.linux import create_memory_file
 from consentry.engine.messages import Segment, SegmentFile
+from consentry.model.storage import DISK_RESERVE_BYTES
 
 # Above this, the page cache of a file costs less CPU time than shared memory (journal/streams.md).
 _MEMORY_BYTES_MAX = 256 << 10

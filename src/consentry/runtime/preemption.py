@@ -1,0 +1,108 @@
+"""Keeps the long calls of any number of requesters from blocking all other requesters."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from consentry.model.errors import OverloadedError
+from consentry.model.interruption import allow_interruption
+from consentry.runtime.priority import Priority, PrioritySemaphore
+
+ResultT = TypeVar("ResultT")
+
+_LONG_CALL_SECONDS = 15.0
+_CHECK_INTERVAL_SECONDS = 1.0
+
+_Interrupt = Callable[[Exception], None]
+
+
+class PreemptedError(OverloadedError):
+    """The call has lost its slot to another requester, and may queue again."""
+
+
+async def retry_if_preempted(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    while True:
+        with suppress(PreemptedError):
+            return await operation()
+
+
+class _SlotTransferredError(Exception):
+    """Ends the wait for the semaphore."""
+
+
+@dataclass(slots=True, eq=False)
+class _Call:
+    requester: str
+    # What it has to release. A transferred slot still counts against the preempted requester.
+    shares: list[Priority] = field(default_factory=list)
+    started_at: float = 0.0
+    transfers_slot: bool = False
+
+
+class PreemptibleSlots:
+    """Once every holder has run for long, the newest yields to the requesters without a slot.
+
+    The older holders continue, so they finish or reach their time limit.
+    """
+
+    def __init__(self, slots: PrioritySemaphore) -> None:
+        self._slots = slots
+        # Both oldest first
+        self._waiters: dict[_Call, _Interrupt] = {}
+        self._holders: dict[_Call, _Interrupt] = {}
+        self._timer: asyncio.TimerHandle | None = None
+
+    @asynccontextmanager
+    async def hold(self, priority: Priority) -> AsyncIterator[None]:
+        """May cancel the body, and then raises `PreemptedError`."""
+        call = _Call(priority.requester)
+        try:
+            await self._acquire_slot(call, priority)
+            call.started_at = asyncio.get_running_loop().time()
+            async with allow_interruption() as self._holders[call]:
+                yield
+        finally:
+            self._holders.pop(call, None)
+            self._release_slot(call)
+
+    async def _acquire_slot(self, call: _Call, priority: Priority) -> None:
+        self._schedule_check()
+        with suppress(_SlotTransferredError):
+            try:
+                async with allow_interruption() as self._waiters[call]:
+                    await self._slots.acquire(priority)
+                    call.shares.append(priority)
+            finally:
+                self._waiters.pop(call, None)
+
+    def _release_slot(self, call: _Call) -> None:
+        if call.transfers_slot and (successor := self._find_successor(call.shares[0].requester)):
+            successor.shares += call.shares
+            successor.transfers_slot = True
+            self._waiters.pop(successor)(_SlotTransferredError())
+        else:
+            for priority in call.shares:
+                self._slots.release(priority)
+
+    def _find_successor(self, preempted_requester: str) -> _Call | None:
+        served = {preempted_requester, *(call.requester for call in self._holders)}
+        return next((call for call in self._waiters if call.requester not in served), None)
+
+    def _schedule_check(self) -> None:
+        if self._timer is None:
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._preempt_newest_holder)
+
+    def _preempt_newest_holder(self) -> None:
+        self._timer = None
+        if self._waiters:
+            self._schedule_check()
+        if (
+            (newest := next(reversed(self._holders), None)) is not None
+            and asyncio.get_running_loop().time() - newest.started_at >= _LONG_CALL_SECONDS
+            and self._find_successor(newest.shares[0].requester) is not None
+        ):
+            newest.transfers_slot = True
+            self._holders[newest](PreemptedError("long jobs occupy all of the node's workers"))

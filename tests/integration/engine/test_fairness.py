@@ -1,0 +1,127 @@
+"""The endless or abandoned work of some analysts does not block the work of another."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.engine.jobs import JobRunner
+from consentry.engine.messages import MemoryLimitError
+from consentry.model.encoding import encode
+from consentry.model.plan import PlanRequest
+from consentry.runtime.priority import attribute_work
+from tests.integration.engine.harness import (
+    create_scan,
+    open_workspace,
+    run_analysis,
+    stage_job,
+    wait_until,
+)
+from tests.integration.engine.test_limits import ENDLESS_SQL, MIB, write_numbers
+
+TIMEOUT_SECONDS = 40
+REQUESTERS = [f"bank_01/{name}" for name in "abc"]
+
+
+@pytest.fixture(autouse=True)
+def shorten_waits(monkeypatch):
+    monkeypatch.setattr("consentry.runtime.preemption._LONG_CALL_SECONDS", 1.0)
+    monkeypatch.setattr("consentry.engine.memory_retries._LOCK_TIMEOUT_SECONDS", 0.1)
+
+
+def test_endless_jobs_of_three_analysts_yield_to_a_fourth(run_scenario):
+    @run_scenario(job_count=1)
+    async def _(escrow, owner):
+        write_numbers(owner)
+        slots = escrow.engine.get_queues()["workers"]
+        async with open_workspace(escrow) as workspace, asyncio.timeout(TIMEOUT_SECONDS):
+            job = await stage_job(escrow, [owner], workspace, ENDLESS_SQL)
+            jobs = [replace(job, requester=requester) for requester in REQUESTERS]
+            endless_jobs = [asyncio.create_task(workspace.compute(item)) for item in jobs]
+            await wait_until(lambda: slots.used_weight == 3)
+            table = await run_analysis(escrow, [owner], "FROM alliance.t", requester="bank_01/d")
+            assert table.num_rows == 2000
+            await wait_until(lambda: (slots.used_weight, slots.waiter_count) == (3, 0))
+            assert not any(task.done() for task in endless_jobs)
+        await asyncio.gather(*endless_jobs, return_exceptions=True)
+
+
+def test_endless_scans_of_three_analysts_yield_to_a_fourth(run_scenario):
+    scan = create_scan("SELECT range AS n FROM range(1000000000000000) WHERE hash(range) = 1")
+
+    @run_scenario(thread_count=2)
+    async def _(escrow, owner):
+        write_numbers(owner)
+        slots = owner.engine.get_queues()["scanners"]
+        async with open_workspace(escrow) as workspace, asyncio.timeout(TIMEOUT_SECONDS):
+            requests = [encode(replace(scan, requester=name)) for name in sorted(REQUESTERS * 2)]
+            pulls = [asyncio.create_task(workspace.pull(owner.node, item)) for item in requests]
+            await wait_until(lambda: slots.used_weight == 6)
+            table = await run_analysis(escrow, [owner], "FROM alliance.t", requester="bank_01/d")
+            assert table.num_rows == 2000
+            assert not any(task.done() for task in pulls)
+        await asyncio.gather(*pulls, return_exceptions=True)
+
+
+def test_endless_memory_retries_of_two_analysts_do_not_block_a_third(run_scenario):
+    compute, retried_jobs = JobRunner._compute, []
+
+    async def require_memory(runner, inputs, job):
+        if job.memory_bytes < 256 * MIB:
+            raise MemoryLimitError("the memory limit")
+        retried_jobs.append(job)
+        return await compute(runner, inputs, job)
+
+    with mock.patch.object(JobRunner, "_compute", require_memory):
+
+        @run_scenario(memory_bytes=1024 * MIB)
+        async def _(escrow, owner):
+            write_numbers(owner)
+            async with open_workspace(escrow) as workspace, asyncio.timeout(TIMEOUT_SECONDS):
+                job = await stage_job(escrow, [owner], workspace, ENDLESS_SQL)
+                job = replace(job, memory_bytes=128 * MIB)
+                jobs = [replace(job, requester=requester) for requester in REQUESTERS[:2] * 2]
+                endless_jobs = asyncio.gather(*map(workspace.compute, jobs), return_exceptions=True)
+                await wait_until(lambda: retried_jobs)
+                table = await run_analysis(
+                    escrow, [owner], "FROM alliance.t", memory_bytes=128 * MIB
+                )
+                assert table.num_rows == 2000
+                assert [item.memory_bytes // MIB for item in retried_jobs] == [1024, 256, 256]
+            await endless_jobs
+
+
+def test_plan_overtakes_the_queued_plans_of_another_requester(run_scenario, monkeypatch):
+    monkeypatch.setattr("consentry.engine.planners._CALL_COUNT_MAX", 60)
+    monkeypatch.setattr("consentry.engine.planners._WORKERS_PER_LANE", 1)
+    monkeypatch.setattr("consentry.engine.planners._QUICK_CPU_SECONDS_MAX", 20)
+
+    @run_scenario(owner_count=0)
+    async def _(escrow):
+        finished_requesters = []
+
+        async def create_plan(number, requester):
+            with attribute_work(requester):
+                await escrow.engine.create_plan(PlanRequest((("sql", f"SELECT {number}"),), ()))
+            finished_requesters.append(requester)
+
+        await asyncio.gather(*map(create_plan, range(61), ["bank_01/a"] * 60 + ["bank_02"]))
+        assert finished_requesters.index("bank_02") == 1
+
+
+def test_reset_of_a_stream_cancels_its_preparation(run_scenario):
+    @run_scenario()
+    async def _(escrow, owner):
+        preparations = []
+
+        async def prepare_forever(stream, request):
+            preparations.append(asyncio.get_running_loop().create_future())
+            await stream.run_until_reset(preparations[0])
+
+        owner.engine.serve_streams(prepare_forever)
+        async with open_workspace(escrow) as workspace:
+            pull = asyncio.create_task(workspace.pull(owner.node, b"request"))
+            await wait_until(lambda: preparations)
+        await wait_until(preparations[0].cancelled)
+        await asyncio.gather(pull, return_exceptions=True)
