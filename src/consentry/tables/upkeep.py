@@ -1,5 +1,6 @@
 """Changes a table without reloading it. Each change is one audited version of the catalog."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -33,6 +34,7 @@ from consentry.model.tables import (
 )
 from consentry.runtime.cache import LruCache
 from consentry.tables.catalog import VersionedCatalog
+from consentry.tables.change_lock import RESERVATION_SECONDS
 from consentry.tables.parts import PartStore
 from consentry.tables.purging import PurgedHistory, delete_history, record_purge
 from consentry.tables.records import CatalogVersion, Part, Snapshot
@@ -55,8 +57,9 @@ class TableUpkeep:
         self._catalog = catalog
         self._parts = parts
         self._engine = engine
-        # By table and condition. A client's next try reuses the parts of its stale deletion.
-        self._stale_removers: LruCache[tuple[str, str], RowRemover] = LruCache(
+        # By table, condition and the snapshot id of a refusal. Only the immediate retry of a stale
+        # deletion reuses its parts, since a condition may depend on the time.
+        self._stale_removers: LruCache[tuple[str, str, str | None], RowRemover] = LruCache(
             _STALE_REMOVER_COUNT_MAX
         )
 
@@ -154,7 +157,7 @@ class TableUpkeep:
     ) -> tuple[TableChange, int]:
         """Return the change and its catalog version. A purge continues in `delete_purged_parts`."""
         user.require_role("admin")
-        remover_key = name, request.where
+        remover_key = name, request.where, request.expected_snapshot_id
         remover = self._stale_removers.get(remover_key) or RowRemover(self._parts)
         self._stale_removers.discard(remover_key)
         checked_columns = None
@@ -208,8 +211,11 @@ class TableUpkeep:
                 where=request.where,
                 purge=request.purge,
             )
-        except StaleRequestError:
-            self._stale_removers.put(remover_key, remover)
+        except StaleRequestError as error:
+            retry_key = name, request.where, error.snapshot_id
+            self._stale_removers.put(retry_key, remover)
+            loop = asyncio.get_running_loop()
+            loop.call_later(RESERVATION_SECONDS, self._stale_removers.discard, retry_key)
             raise
         return TableChange(snapshot.table, base.table.row_count - snapshot.table.row_count), number
 

@@ -17,7 +17,7 @@ from consentry.model.records import AUDIT_TOPIC, EventRecord, RosterVersion
 from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
 from consentry.node.authentication import TokenStore
 from consentry.node.roster_store import RosterStore
-from consentry.tables import parquet_tasks, store
+from consentry.tables import parquet_tasks, store, upkeep_tasks
 from consentry.tables.records import Snapshot
 from tests.simulation.alliance.clients import create_outcome
 from tests.simulation.tables.cluster import ADMIN
@@ -294,6 +294,27 @@ def test_next_request_of_a_stale_deletion_precedes_the_waiting_appends(simulate)
             machine, "id = 1", expected_snapshot_id=error_info.value.snapshot_id
         )
         assert (change.removed_row_count, (await append).row_count) == (2, 1)
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_later_deletion_evaluates_the_condition_of_a_stale_one_again(simulate, is_retry):
+    async def run_scenario(machines):
+        [machine] = machines
+        base_id = (await machine.load({"id": [1, 2]})).snapshot_id
+        current_id = (await machine.load({"id": [1]})).snapshot_id
+        # Like a condition with `now()`, it matches fewer rows at first.
+        with (
+            mock.patch.object(upkeep_tasks, "format_expression", return_value="(id = 1)"),
+            pytest.raises(StaleRequestError) as error_info,
+        ):
+            await delete_rows(machine, "id < 3", expected_snapshot_id=base_id)
+        if is_retry:
+            current_id = error_info.value.snapshot_id
+            await asyncio.sleep(60)
+        change = await delete_rows(machine, "id < 3", expected_snapshot_id=current_id)
+        assert change.removed_row_count == 3
 
     simulate(run_scenario, node_count=1)
 
