@@ -6,7 +6,7 @@
 - **Cause:** The failed replication was a plain retryable error, and nothing deleted the result's file and record.
 - **Fix:** It counts as a full disk, which refuses the run once every node has failed. The result is deleted. Attempts that
   fail in any other way after requesting their inputs are spaced out, and the 50th refuses the run.
-- **Cost:** A failure that lasts for over three hours, and releases rows in each attempt, refuses the run before it expires.
+- **Cost:** A lasting failure that releases rows in each attempt refuses the run before it expires.
   A run may resume up to 10 minutes after such a failure has ended.
 - **Test:**
   `tests/simulation/tables/test_disk_reserve.py::test_result_that_would_take_the_reserve_of_a_majority_is_not_stored`,

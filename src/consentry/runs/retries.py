@@ -21,13 +21,13 @@ from consentry.model.errors import (
 from consentry.model.identity import NodeId
 from consentry.model.views import WaitReason
 
-FAILURE_COUNT_MAX = 50  # With the delays below, at least three hours
+FAILURE_COUNT_MAX = 50
 _IMMEDIATE_RETRY_COUNT = 5
 _DELAY_FACTOR = 1.25
 _DELAY_SECONDS_MAX = 600.0
 _CORRUPTION_COUNT_MAX = 5
-# The delay after each failure for lack of disk space. One more failure refuses the run.
-_ESCROW_DISK_DELAYS_SECONDS = (60.0, 120.0)  # Per node
+_ESCROW_DISK_DELAY_SECONDS = 60.0
+# After each failure for lack of disk space. One more failure refuses the run.
 _OWNER_DISK_DELAYS_SECONDS = (5.0, 15.0, 45.0, 135.0)
 
 
@@ -35,7 +35,7 @@ class RetryPolicy:
     def __init__(self) -> None:
         self._failure_count = 0
         self._corruption_count = 0
-        self._disk_failure_counts: Counter[NodeId | str] = Counter()  # By escrow node or owner
+        self._disk_failure_counts: Counter[str] = Counter()  # By owner
         # Each with the time before which no attempt may follow
         self._node_errors: dict[NodeId, tuple[UnavailableError, float]] = {}
         self._stall = ExecutionReply(), 0.0
@@ -71,7 +71,7 @@ class RetryPolicy:
         member = reply.waiting_for[0] if reply.waiting_for else node.member
         delay_seconds = self._count_failure(member, f"it stalled at {member}")
         if reply.wait_reason == "disk":
-            delay_seconds += self._count_disk_failure(member, member, _OWNER_DISK_DELAYS_SECONDS)
+            delay_seconds += self._count_disk_failure(member)
         self._stall = reply, _get_time() + delay_seconds
 
     def record_error(self, node: NodeId, error: ConsentryError) -> None:
@@ -83,7 +83,7 @@ class RetryPolicy:
             return
         delay_seconds = self._count_failure(escrow, str(error))
         if isinstance(error, DiskWriteError):
-            delay_seconds += self._count_disk_failure(node, escrow, _ESCROW_DISK_DELAYS_SECONDS)
+            delay_seconds += _ESCROW_DISK_DELAY_SECONDS
         elif isinstance(error, CorruptFileError):
             self._corruption_count += 1
             if self._corruption_count >= _CORRUPTION_COUNT_MAX:
@@ -103,18 +103,16 @@ class RetryPolicy:
         exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT
         return min(_DELAY_FACTOR**exponent, _DELAY_SECONDS_MAX) if exponent > 0 else 0.0
 
-    def _count_disk_failure(
-        self, key: NodeId | str, member: str, delays_seconds: Sequence[float]
-    ) -> float:
-        index = self._disk_failure_counts[key]
-        if index == len(delays_seconds):
+    def _count_disk_failure(self, owner: str) -> float:
+        index = self._disk_failure_counts[owner]
+        if index == len(_OWNER_DISK_DELAYS_SECONDS):
             raise _create_refusal(
-                member,
-                f"{member} had too little free disk space in {index + 1} attempts. "
+                owner,
+                f"{owner} had too little free disk space in {index + 1} attempts. "
                 "Read fewer rows, or ask its operator to free some space.",
             )
-        self._disk_failure_counts[key] += 1
-        return delays_seconds[index]
+        self._disk_failure_counts[owner] += 1
+        return _OWNER_DISK_DELAYS_SECONDS[index]
 
     def _is_full(self, node: NodeId) -> bool:
         return node in self._node_errors and isinstance(self._node_errors[node][0], DiskWriteError)

@@ -269,7 +269,8 @@ class ReplicatedBlobStore:
         errors: list[BaseException] = []
         while len(nodes) - len(pending) - len(errors) < majority:
             if len(nodes) - len(errors) < majority:
-                is_full = any(isinstance(error, DiskWriteError) for error in errors)
+                full_count = sum(isinstance(error, DiskWriteError) for error in errors)
+                is_full = len(nodes) - full_count < majority  # Otherwise a node may return.
                 raise (DiskWriteError if is_full else UnavailableError)(
                     f"blob {blob.blob_id} did not reach a majority of nodes: {errors[0]}"
                 )

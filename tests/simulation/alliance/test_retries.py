@@ -115,14 +115,17 @@ def test_run_returns_to_full_escrow_nodes_while_another_is_down(is_lasting, monk
             if not is_lasting:
                 monkeypatch.undo()
             *_, status = await poll_statuses(workload, run_id, 240)
-            assert status.state == ("refused" if is_lasting else "ready")
-            assert not is_lasting or "disk space" in status.message
+            if is_lasting:  # The node that is down may have the space.
+                assert not status.is_finished
+                monkeypatch.undo()
+                *_, status = await poll_statuses(workload, run_id, 120)
+            assert status.state == "ready"
             assert {ESCROW: "disk"} in list_wait_reasons(statuses)
 
     compute = mock.AsyncMock(side_effect=DiskWriteError("no space left"))
     monkeypatch.setattr(FakeWorkspace, "compute", compute)
     run_simulation(run_scenario())
-    assert compute.await_count == (5 if is_lasting else 2)
+    assert compute.await_count <= (10 if is_lasting else 2)
 
 
 @pytest.mark.parametrize("method", ["create_reuse_plan", "create_stage_plan"])

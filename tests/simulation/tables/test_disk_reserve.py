@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from consentry.model.errors import DiskWriteError
+from consentry.model.errors import DiskWriteError, UnavailableError
 
 DATA = bytes(3 << 20)
 
@@ -43,5 +43,16 @@ def test_node_without_space_copies_parts_but_no_result(simulate, full_directorie
         full_directories.clear()
         await asyncio.sleep(60)
         assert result.blob_id in machines[2].list_files()
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_one_full_node_and_one_that_is_down_are_no_lack_of_space(simulate, full_directories):
+    async def run_scenario(machines):
+        full_directories.add(machines[2].directory)
+        machines[1].crash()
+        with pytest.raises(UnavailableError) as caught:
+            await machines[0].commit_blob(DATA, machines[0].get_time() + 3600)
+        assert not isinstance(caught.value, DiskWriteError)
 
     simulate(run_scenario, node_count=3)
