@@ -22,6 +22,8 @@ CATALOG_LIFETIME_SECONDS = 30.0
 ATTEMPT_COUNT_MAX = 256  # Per request
 BUCKET_COUNT_MAX = 160  # A stage's output has up to the square of this many pieces
 CELL_SET_COUNT_MAX = 4096  # Per input
+REQUEST_KEY_BYTES = 32
+REQUEST_NONCE = bytes(12)  # A `RequestKey` encrypts only one message
 _INPUT_COUNT_MAX = 1024
 
 _AttemptId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -207,6 +209,24 @@ class ReleaseRequest(StreamRequest, frozen=True):
     def __post_init__(self) -> None:
         if self.buckets and (len(self.inputs) > 1 or self.unannounced_bytes_max is not None):
             raise ValueError("a request for buckets has one input, and gets no estimate")
+
+
+class RequestKey(Struct, frozen=True):
+    key_id: str
+    secret: Annotated[bytes, Meta(min_length=REQUEST_KEY_BYTES, max_length=REQUEST_KEY_BYTES)]
+
+
+class CreateRequestKey(Request[RequestKey], frozen=True):
+    """Holder to the owner's node to which it will send one `EncryptedRequest`."""
+
+    permit_set: bytes  # An encoded `PermitSet`
+
+
+class EncryptedRequest(StreamRequest, frozen=True):
+    """A padded `ReleaseRequest` that has a bucket count, or follows a key check."""
+
+    key_id: Annotated[str, Meta(max_length=64)]
+    ciphertext: bytes  # AES-GCM
 
 
 class ReturnPermits(Request[None], frozen=True):

@@ -175,6 +175,9 @@ class ReleaseLog:
     ) -> list[Record]:
         """Return the record of each of `releases`, followed by their evidence and indexes."""
         resources, attempt_id = self._resources, releases[0].attempt_id
+        if releases[0].kind == "request_key":  # No data leaves, so it is not audited.
+            key = f"request_key/{attempt_id}/{resources.environment.create_id()}"
+            return [resources.create_record(key, releases[0], group=group)]
         records = [
             resources.create_record(
                 f"{_get_release_group(attempt_id)}/{resources.environment.create_id()}",

@@ -11,6 +11,7 @@ from consentry.consent.resources import Resources
 from consentry.engine.interface import InputEstimate, StagedInput, StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
 from consentry.escrow.cell_pulls import CellPuller
+from consentry.escrow.encrypted_requests import encrypt_request
 from consentry.escrow.join_keys import KeySender, KeySet
 from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.stream_hedging import pull_from_replicas, pull_stripes
@@ -120,6 +121,7 @@ class Staging:
         self._large_bytes = large_bytes
         self._permit_set = encode(execution.held.permit_set)
         self._key_sets: Mapping[str, KeySet] = {}
+        self._follows_key_check = False
         self._round_index = 0
         self._estimated_bytes = 0
         self._pending: list[OwnerEstimate] = []  # Estimated, and not pulled yet
@@ -144,19 +146,20 @@ class Staging:
         self,
         fragments: Sequence[Fragment],
         key_sets: Mapping[str, KeySet] = {},
-        matched_names: Collection[str] = (),
+        matched_names: Collection[str] | None = None,
     ) -> None:
         """Stage `fragments` from each owner that has few rows. The others become pending.
 
         `key_sets` narrow the fragments by whose names they are indexed, and each owner's own keys
-        narrow those of `matched_names`.
+        narrow those of `matched_names`, which is None unless it is the outcome of key checks.
         """
         self._key_sets, self._round_index = key_sets, self._round_index + 1
+        self._follows_key_check = matched_names is not None
 
         def create_request(name: str) -> InputRequest:
             if (key_set := key_sets.get(name)) is not None:
                 return InputRequest(name, keys=key_set.keys, is_first_hop=key_set.is_first_hop)
-            return InputRequest(name, is_matched=name in matched_names)
+            return InputRequest(name, is_matched=name in (matched_names or ()))
 
         await gather_or_cancel(
             self._ask_owner(
@@ -263,10 +266,14 @@ class Staging:
         unannounced_bytes_max: int | None,
     ) -> StagedStream:
         execution, transport = self.execution, self._resources.transport
-        payload = encode(ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max))
+        request = ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max)
         key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
 
         async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
+            if self._follows_key_check:
+                payload = await encrypt_request(transport, node, request, stalled)
+            else:
+                payload = encode(request)
             pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large, stalled)
             if key_sets:
                 stream = await self._key_sender.send_keys(execution, key_sets, node, pull)

@@ -21,6 +21,7 @@ id, if any, as their subject.
 | `permit_set/<attempt>`                   | `PermitSet` that the releases were given     |
 | `release/<attempt>/<stream>` *           | `ReleaseRecord`                              |
 | `closed/release/<attempt>/<stream>`      | `ReleaseClosure`                             |
+| `request_key/<attempt>/<id>`             | `ReleaseRecord`, which only fences read      |
 | `target_size/<attempt>/<id>` *           | `ReleaseRecord`; only release 0.4.0 wrote it |
 | `purged/<snapshot>`                      | Empty: bars executions that pinned it        |
 | `fence/<attempt>`                        | Empty                                        |
@@ -218,7 +219,14 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """From an owner: rows, or a fact about their size. From an escrow: keys, a bit or a result."""
 
     kind: Literal[
-        "release", "estimate", "precondition", "target_size", "join_keys", "key_check", "delivery"
+        "release",
+        "estimate",
+        "precondition",
+        "target_size",
+        "join_keys",
+        "key_check",
+        "delivery",
+        "request_key",
     ]
     contract_id: str
     run_id: str

@@ -38,6 +38,7 @@ from consentry.ledger.interface import Ledger
 from consentry.model.environment import Environment
 from consentry.model.signing import Signer
 from consentry.owner.fragments import FragmentSender
+from consentry.owner.request_keys import RequestKeys
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.coordination import Coordinator
 from consentry.runs.delivery import Deliveries
@@ -69,6 +70,7 @@ class Services:
         permits = Permits(resources, contracts, self.policies, decisions, open_permits)
         attempts = Attempts(resources)
         releases = ReleaseLog(resources)
+        self.request_keys = RequestKeys(resources, releases)
         issued_permits = IssuedPermits(resources, contracts, open_permits)
         router = Router(resources)
         catalogs = Catalogs(resources, router)
@@ -115,7 +117,7 @@ class Services:
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
             Preconditions(resources, contracts, releases).start,
-            FragmentSender(resources, contracts, releases, terms).start,
+            FragmentSender(resources, contracts, releases, terms, self.request_keys).start,
             partial(
                 start_escrow,
                 resources,

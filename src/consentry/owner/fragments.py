@@ -1,28 +1,36 @@
 """Releases fragments, or estimates of their size, to the holder of a complete permit set."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import ReleaseRequest
+from consentry.consent.messages import (
+    CreateRequestKey,
+    EncryptedRequest,
+    ReleaseRequest,
+    RequestKey,
+)
 from consentry.consent.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.consent.retained_inputs import RetentionTerms
 from consentry.engine.interface import OutgoingStream
-from consentry.model.consent import get_permitted_snapshots
+from consentry.model.consent import Permit, get_permitted_snapshots
 from consentry.model.contract import Contract
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError
+from consentry.model.identity import NodeId
 from consentry.model.plan import Plan
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord, RetentionNote
 from consentry.model.tasks import gather_or_cancel
 from consentry.owner.cells import create_cell_release, select_cell_terms
+from consentry.owner.request_keys import RequestKeys
 from consentry.owner.scans import add_bucket_hash, create_release_scan
 from consentry.owner.stripes import estimate_inputs
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
 from consentry.transport.dispatch import DECODE_ERRORS
+from consentry.transport.interface import Peer
 
 
 class FragmentSender:
@@ -32,7 +40,9 @@ class FragmentSender:
         contracts: Contracts,
         releases: ReleaseLog,
         terms: RetentionTerms,
+        request_keys: RequestKeys,
     ) -> None:
+        self._request_keys = request_keys
         self._terms = terms
         self._resources = resources
         self._contracts = contracts
@@ -40,11 +50,25 @@ class FragmentSender:
 
     def start(self) -> None:
         self._resources.streams.register(ReleaseRequest, self._handle_stream)
+        self._resources.streams.register(EncryptedRequest, self._handle_encrypted_stream)
+        self._resources.transport.register(CreateRequestKey, self._handle_key_request)
 
-    async def _handle_stream(self, stream: OutgoingStream, request: ReleaseRequest) -> None:
+    async def _handle_key_request(self, peer: Peer, request: CreateRequestKey) -> RequestKey:
+        permit_set, _, _, guard = await self._check_permits(peer.node, request.permit_set)
+        return await self._request_keys.create_key(permit_set, guard)
+
+    async def _handle_encrypted_stream(
+        self, stream: OutgoingStream, request: EncryptedRequest
+    ) -> None:
+        await self._handle_stream(stream, self._request_keys.decrypt_request(request))
+
+    async def _check_permits(
+        self, receiver: NodeId, encoded_permits: bytes
+    ) -> tuple[PermitSet, Mapping[str, Permit], FragmentContent, list[str]]:
+        """Verify that `receiver` may get fragments. The last item is the guard of a release."""
         resources = self._resources
         try:
-            permit_set = decode(request.permit_set, PermitSet)
+            permit_set = decode(encoded_permits, PermitSet)
             attempt = permit_set.attempt
             contract = (await self._contracts.get_contract(attempt.contract_id)).contract
             permits = authenticate_permits(resources.signer, permit_set, contract.approvers)
@@ -52,7 +76,15 @@ class FragmentSender:
             raise InvalidRequestError(f"malformed release request: {error}") from None
         plan = await self._contracts.plans.get_plan(attempt.contract_id, contract)
         content = FragmentContent(attempt.contract_id, contract, plan)
-        guard = await self._releases.check_release(content, stream.peer, attempt, permits)
+        guard = await self._releases.check_release(content, receiver, attempt, permits)
+        return permit_set, permits, content, guard
+
+    async def _handle_stream(self, stream: OutgoingStream, request: ReleaseRequest) -> None:
+        permit_set, permits, content, guard = await self._check_permits(
+            stream.peer, request.permit_set
+        )
+        resources, attempt = self._resources, permit_set.attempt
+        contract, plan = content.contract, content.plan
         # This member compared the attempt's snapshots with its pin before it signed.
         snapshots = get_permitted_snapshots(attempt, resources.member, permits[resources.member])
         conditions = [contract.conditions, *(permit.conditions for permit in permits.values())]

@@ -6,6 +6,7 @@ from consentry.consent.messages import (
     PreconditionOutcome,
     ReleaseRequest,
     RequestApproval,
+    RequestKey,
     RequestPermit,
 )
 from consentry.escrow.messages import ExecuteRun, ResultChunk
@@ -30,6 +31,7 @@ class Checker:
         self.consents = {member.name: MemberConsents(member.name) for member in world.members}
         self.dishonest_member = None  # It can expect nothing, and its consent is not checked.
         self.contracts = {}
+        self.request_secrets = {}  # By key id, also after the owner has deleted the key
         self.purge_steps = {}  # (owner, snapshot id) -> the step at which its purge was confirmed
         self._signing_times = {}  # By contract id
         self._pins = {}  # (contract id, run id, approver) -> snapshots
@@ -47,6 +49,7 @@ class Checker:
         world.network.request_observers.append(self._observe_request)
         world.network.response_observers.append(self._observe_chunk_response)
         world.network.response_observers.append(self._observe_outcome)
+        world.network.response_observers.append(self._observe_request_key)
         world.network.departure_observers.append(self._observe_outcome_departure)
         world.network.departure_observers.append(self._observe_chunk_departure)
 
@@ -155,6 +158,15 @@ class Checker:
             prefix, flow = f"release/{stream.attempt.attempt_id}/", f"a key check of {stream.peer}"
             logged_count = self._count_logged(stream.peer.member, prefix)
             self._require(logged_count > 0, "P1", f"{flow} is not durably logged")
+
+    def observe_disclosure(self, stream):
+        """An owner can read a request that has a bucket count or the outcome of a key check."""
+        flow = f"a bucket count or key check from {stream.peer} to {stream.sender.node}"
+        self._check_unrevoked(stream.attempt.contract_id, stream.peer.member, flow, {})
+
+    def _observe_request_key(self, caller, callee, request, response):
+        if isinstance(response, RequestKey):
+            self.request_secrets[response.key_id] = response.secret
 
     def _observe_outcome(self, caller, callee, request, response):
         if isinstance(response, PreconditionOutcome):

@@ -238,6 +238,30 @@ MUTATIONS = {
         keys_not_guarded_by_revocation=[_UNGUARDED_RELEASE],
     ),
     **group_mutations(
+        flow_scenarios.revoke_before_request_arrives,
+        key_check_not_encrypted=[
+            Edit("escrow.staging:Staging._pull_from_owner", "self._follows_key_check", "False")
+        ],
+        bucket_count_not_encrypted=[
+            Edit(
+                "escrow.stages.loading:BucketLoader._pull_from_node",
+                "node, payload",
+                "node, encode(request)",
+            )
+        ],
+        request_key_survives_fence=[
+            Edit("owner.request_keys:RequestKeys.create_key", "_keys.pop(", "_keys.get(")
+        ],
+    ),
+    **group_mutations(
+        flow_scenarios.revoke_before_request_key,
+        request_key_not_guarded=[
+            Edit(
+                "owner.request_keys:RequestKeys.create_key", "permit_set, guard)", "permit_set, [])"
+            )
+        ],
+    ),
+    **group_mutations(
         flow_scenarios.join_within_owners,
         failed_key_check_ignored=[Edit(_CHECKS, "found.count == 0", "True")],
         key_check_on_incomplete_inputs=[

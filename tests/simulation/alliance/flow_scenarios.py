@@ -1,8 +1,10 @@
 """Scenarios for runs with stripes or stages, and for flows of join keys."""
 
+import asyncio
 from contextlib import suppress
 
-from consentry.consent.messages import StopAttempts
+from consentry.consent.messages import CreateRequestKey, StopAttempts
+from consentry.escrow.messages import CancelRun
 from consentry.model.errors import ConsentryError
 from consentry.policy.document import parse_policy
 from tests.simulation.alliance.consents import RULE_NAME
@@ -15,7 +17,7 @@ from tests.simulation.alliance.scenarios import (
     revoke_at,
     start_workload,
 )
-from tests.simulation.alliance.users import OFFICER
+from tests.simulation.alliance.users import OFFICER, Analyst
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.simulation.loop import NO_PROCESS
 
@@ -183,7 +185,57 @@ async def join_within_owners(seed):
         assert case != 0 or world.counts["computations on matching rows"] > 0
 
 
+async def revoke_before_request_arrives(seed):
+    """The holder is paused, and its request with a key check or a bucket count is delayed."""
+    is_staged = seed % 2 == 1
+    async with start_workload(
+        seed, OWNERS if seed % 4 > 1 else [], has_stages=is_staged
+    ) as workload:
+        world, workload.may_reject = workload.world, False
+        paused = world.loop.create_future()
+
+        def hold_request(machines):
+            world.network.dropped_data_ports.add(machines[1].node)
+            machines[0].pause()
+            paused.set_result(machines[0])
+
+        workload.add_trigger("disclosure", 1, hold_request)
+        await _submit_join(workload, is_staged)
+        holder = await asyncio.wait_for(paused, 10)
+        await asyncio.wait_for(workload.officers[REQUESTER].revoke(SCOPE), 3)
+        world.network.dropped_data_ports.clear()
+        holder.resume()
+        await asyncio.sleep(5)
+
+
+async def revoke_before_request_key(seed):
+    """The holder does not learn of the revocation, and its call for a request's key is delayed."""
+    is_staged = seed % 2 == 1
+    async with start_workload(seed, has_stages=is_staged) as workload:
+        workload.may_reject, has_called = False, asyncio.Event()
+
+        def get_extra_delay(source, destination, request, is_reply):
+            if isinstance(request, CreateRequestKey) and not is_reply:
+                has_called.set()
+                return 2.0
+            return 20.0 * isinstance(request, (StopAttempts, CancelRun))
+
+        await _submit_join(workload, is_staged)
+        workload.world.network.get_extra_delay = get_extra_delay
+        await asyncio.wait_for(has_called.wait(), 10)
+        await workload.officers[REQUESTER].revoke(SCOPE)
+        await asyncio.sleep(5)
+
+
+async def _submit_join(workload, is_staged):
+    delay_requests(workload, StopAttempts, CancelRun)
+    draft = workload.create_draft(TABLES, 3 if is_staged else LOCAL_JOIN_ROW_COUNT)
+    await Analyst(workload.world, REQUESTER).submit(draft)
+
+
 FLOW_SCENARIOS = (
+    revoke_before_request_arrives,
+    revoke_before_request_key,
     join_within_owners,
     revoke_keys_without_holder,
     share_keys,

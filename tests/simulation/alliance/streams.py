@@ -3,8 +3,10 @@
 import asyncio
 from dataclasses import replace
 
-from consentry.consent.messages import ReleaseRequest
-from consentry.model.encoding import decode
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from consentry.consent.messages import REQUEST_NONCE, EncryptedRequest, ReleaseRequest
+from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
 from consentry.model.records import PermitSet
 from tests.simulation.alliance.cells import select_cells
@@ -31,6 +33,13 @@ class Stream:
     def __init__(self, receiver, sender, request, stalled=None):
         self.world = world = receiver.world
         self.receiver, self.sender = receiver, sender
+        self._payload, self._key_id = request, None
+        if decode(request, dict)["type"] == "EncryptedRequest":
+            encrypted = decode(request, EncryptedRequest)
+            self._key_id = encrypted.key_id
+            cipher = AESGCM(world.checker.request_secrets[encrypted.key_id])
+            plaintext = cipher.decrypt(REQUEST_NONCE, encrypted.ciphertext, None)
+            request = encode(decode(plaintext, tuple[ReleaseRequest, bytes])[0])
         self.request = request
         self.is_exchange = decode(request, dict)["type"] in (
             "FetchPieces",
@@ -47,7 +56,17 @@ class Stream:
         self._receiver_process, self._sender_process = receiver.process, sender.process
         self._is_reset = False
         self._stalled = stalled or asyncio.Event()
+        if self.is_disclosure:
+            world.report_event("disclosure", receiver, sender)
         self._transmit(receiver, sender, self._accept, sender.engine)
+
+    @property
+    def is_disclosure(self):
+        """Whether the request shows a bucket count, or that a key check has passed."""
+        if self.is_exchange:
+            return False
+        request = decode(self.request, ReleaseRequest)
+        return request.buckets is not None or any(item.is_matched for item in request.inputs)
 
     @property
     def attempt(self):
@@ -144,14 +163,20 @@ class Stream:
                     self.world.checker.observe_key_check(self)
                 if item.keys is not None:
                     self.world.checker.observe_key_release(self, item.keys)
+            if self.is_disclosure and self._is_readable():
+                self.world.checker.observe_disclosure(self)
             engine.streams[self] = None
             self._sender_process.create_task(self._serve(engine))
+
+    def _is_readable(self):
+        services = self.sender.services
+        return self._key_id is None or (services and self._key_id in services.request_keys)
 
     async def _serve(self, engine):
         try:
             if engine.handler is None:
                 raise UnavailableError("the node does not serve streams yet")
-            await engine.handler(self, self.request)
+            await engine.handler(self, self._payload)
         except ConsentryError as error:
             copy = ConsentryError.from_info(error.to_info())
             self._receiver_process.call_later(self.world.network.draw_latency(), self._finish, copy)

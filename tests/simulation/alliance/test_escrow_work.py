@@ -114,7 +114,7 @@ def test_run_is_refused_when_staging_fills_every_disk(seed, has_stages, monkeypa
 
     async def fill_disk(workspace, *arguments):
         part = await pull(workspace, *arguments)
-        if not has_stages or b"bucket_count" in arguments[1]:
+        if not has_stages or b"EncryptedRequest" in arguments[1]:  # A request for buckets
             raise DiskWriteError("no space left")
         return part
 

@@ -7,6 +7,7 @@ from consentry.consent.messages import BucketRequest, InputRequest, ReleaseReque
 from consentry.consent.resources import Resources
 from consentry.engine.interface import StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
+from consentry.escrow.encrypted_requests import encrypt_request
 from consentry.escrow.stages.messages import Task
 from consentry.escrow.stages.scheme import Scheme, Source
 from consentry.escrow.staging import pull_from_owner
@@ -71,7 +72,7 @@ class BucketLoader:
         # In the same order on every node, so that one other replica scans for a failed one.
         nodes = transport.rank_nodes(source.owner)
         nodes = sorted(nodes, key=lambda n: (n.index - self._node_indexes[source]) % len(nodes))
-        pull = partial(self._pull_from_node, source, encode(request), len(buckets))
+        pull = partial(self._pull_from_node, source, request, len(buckets))
         async with self._stream_slots:
             stream = await pull_from_owner(self._resources, nodes, pull, is_spooled=True)
         return dict(zip(buckets, stream.parts, strict=True))
@@ -79,11 +80,12 @@ class BucketLoader:
     async def _pull_from_node(
         self,
         source: Source,
-        payload: bytes,
+        request: ReleaseRequest,
         bucket_count: int,
         node: NodeId,
         stalled: asyncio.Event,
     ) -> StagedStream:
+        payload = await encrypt_request(self._resources.transport, node, request, stalled)
         stream = await self._execution.workspace.pull(node, payload, bucket_count, True, stalled)
         if stream.estimates:
             raise UnavailableError(f"{node} sent an estimate instead of buckets")

@@ -16,7 +16,7 @@ _KINDS = frozenset(
     """
     contract plan review endorsement decision coverage origin slot
     run proposed_outcome recipient receipt request
-    permit permit_set release target_size fence audit_index
+    permit permit_set release request_key target_size fence audit_index
     computed placement failure delivered result result_origin blob deletion issued_receipt
     withdrawn
     """.split()  # noqa: SIM905
