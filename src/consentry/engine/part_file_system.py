@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import io
 import os
 import sys
 import threading
@@ -13,6 +12,7 @@ from functools import cache, lru_cache
 from fsspec import AbstractFileSystem
 
 from consentry.engine import database
+from consentry.engine.shared_files import SharedFile
 from consentry.model.part_files import (
     BLOCK_BYTES,
     BLOCK_CHECKSUM_BYTES,
@@ -127,24 +127,13 @@ def register_file_system() -> None:
         cursor.register_filesystem(PartFileSystem())
 
 
-class _PartReader(io.RawIOBase):
-    """DuckDB's threads share a reader, and each calls `seek` and then `read` without a lock."""
-
+class _PartReader(SharedFile):
     def __init__(self, mount: _Mount) -> None:
+        super().__init__()
         self._mount = mount
-        # By thread id. A `threading.local` of a foreign thread ends when it releases the GIL.
-        self._positions: dict[int, int] = {}
         # The last verified ranges, with their offsets. DuckDB alternates between columns and
         # its Bloom filters, which are a few bytes at the end of the file.
         self._ranges = {is_small: (0, memoryview(b"")) for is_small in (False, True)}
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        assert whence == os.SEEK_SET
-        self._positions[threading.get_ident()] = offset
-        return offset
-
-    def tell(self) -> int:
-        return self._positions.get(threading.get_ident(), 0)
 
     def read(self, byte_count: int = -1, /) -> memoryview:
         start = self.tell()

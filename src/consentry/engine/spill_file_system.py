@@ -5,13 +5,13 @@ import datetime
 import io
 import os
 import secrets
-import threading
 from collections.abc import Iterator
 
 from fsspec import AbstractFileSystem
 
 from consentry.engine.checksums import add_checksum, read_segment
 from consentry.engine.messages import Segment
+from consentry.engine.shared_files import SharedFile
 from consentry.model.errors import CorruptFileError
 
 _PROTOCOL = "spill"
@@ -32,21 +32,11 @@ def _replace_error(text: str) -> Iterator[None]:
         raise OSError(text) from None
 
 
-class _SpillFile(io.RawIOBase):
-    """DuckDB's threads share a file, and each calls `seek` before `read` or `write`."""
-
+class _SpillFile(SharedFile):
     def __init__(self, file: io.FileIO, writes: dict[int, Segment]) -> None:
+        super().__init__()
         self._file = file
         self._writes = writes
-        self._positions: dict[int, int] = {}  # By thread id
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        assert whence == os.SEEK_SET
-        self._positions[threading.get_ident()] = offset
-        return offset
-
-    def tell(self) -> int:
-        return self._positions.get(threading.get_ident(), 0)
 
     def write(self, data: bytes) -> int:  # type: ignore[override]
         offset, view = self.tell(), memoryview(data)
