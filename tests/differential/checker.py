@@ -78,7 +78,6 @@ class Checker:
     def __init__(self, target, calls, directory):
         self._target, self._calls = target, calls
         self._directory = directory / "parts"
-        self.on_target_change = lambda is_running: None
         self._dataset_key = self.reference = None
 
     def close(self):
@@ -249,11 +248,7 @@ class Checker:
 
     def _run_target(self, mode, statement, run_mode, *arguments):
         try:
-            self.on_target_change(True)
-            try:
-                return run_mode(*arguments)
-            finally:
-                self.on_target_change(False)
+            return run_mode(*arguments)
         except InvalidContractError as error:
             # The query cannot save this step, share this key, or have a parameter there.
             if mode in ("shared keys", "reuse", "group size", "parameters"):

@@ -38,7 +38,7 @@ def assert_no_difference(check_seed, seeds, query_count_min):
     verdicts, modes = Counter(), set()
     for seed in seeds:
         outcome = check_seed(seed)
-        assert outcome.verdict != "differing", outcome
+        assert outcome.verdict not in ("differing", "unfinished"), outcome
         verdicts[outcome.verdict] += 1
         modes.update(outcome.modes)
         if verdicts["compared"] >= query_count_min and modes >= MODES:

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import tempfile
+import time
 import traceback
 from contextlib import suppress
 from pathlib import Path
@@ -13,8 +14,9 @@ from tests.differential.queries import Statement
 from tests.differential.reducer import reduce_case
 from tests.differential.running import AllianceTarget
 
-_MODE_TIMEOUT_SECONDS = 90  # For the product's runs in one mode
-_REFERENCE_TIMEOUT_SECONDS = 180  # Between two modes, and for a reduction
+# Each limits the sum over all modes of one case, or over one reduction.
+_TARGET_TIMEOUT_SECONDS = 90
+_REFERENCE_TIMEOUT_SECONDS = 180
 
 
 class Worker:
@@ -54,10 +56,14 @@ class Worker:
     def _receive(self):
         """Return None after a crash or a timeout. The reference never extends the product's."""
         self._is_target_running = False
+        remaining_seconds = {True: _TARGET_TIMEOUT_SECONDS, False: _REFERENCE_TIMEOUT_SECONDS}
+        started_at = time.monotonic()
         with suppress(EOFError):
-            while self._connection.poll(
-                _MODE_TIMEOUT_SECONDS if self._is_target_running else _REFERENCE_TIMEOUT_SECONDS
-            ):
+            while (seconds := remaining_seconds[self._is_target_running]) > 0:
+                if not self._connection.poll(seconds):
+                    break
+                remaining_seconds[self._is_target_running] -= time.monotonic() - started_at
+                started_at = time.monotonic()
                 if not isinstance(message := self._connection.recv(), bool):
                     return message
                 self._is_target_running = message
@@ -68,6 +74,25 @@ class Worker:
         return None
 
 
+class _ObservedTarget:
+    """Calls `report_state(is_running)` before and after every method of `target`."""
+
+    def __init__(self, target, report_state):
+        self._target, self._report_state = target, report_state
+
+    def __getattr__(self, name):
+        attribute = getattr(self._target, name)
+
+        def call_method(*arguments, **options):
+            self._report_state(True)
+            try:
+                return attribute(*arguments, **options)
+            finally:
+                self._report_state(False)
+
+        return call_method if callable(attribute) else attribute
+
+
 def _serve(connection, calls, directory, alliance_directory, is_reducing, is_scaled):
     tempfile.tempdir = tempfile.mkdtemp(dir=directory)  # Deleted even if this process is killed
     directory = Path(tempfile.tempdir)
@@ -75,8 +100,7 @@ def _serve(connection, calls, directory, alliance_directory, is_reducing, is_sca
         target = InProcessTarget(directory)
     else:
         target = AllianceTarget(LocalAlliance(alliance_directory), directory, is_scaled=is_scaled)
-    checker = Checker(target, calls, directory)
-    checker.on_target_change = connection.send
+    checker = Checker(_ObservedTarget(target, connection.send), calls, directory)
     while True:
         request = connection.recv()
         case = request if isinstance(request, Case) else checker.create_case(request)
