@@ -1,6 +1,6 @@
 # `add-column ... 'INT DEFAULT 5'` silently added a column of NULLs
 
-- **Found by:** a lead from a model-run test of the clients and connectors.
+- **Found by:** a model-run test of the clients and connectors.
 - **Symptom:** `DEFAULT`, `NOT NULL` and `COLLATE` after a type were accepted and had no effect, also in a load's
   schema.
 - **Cause:** DuckDB's `sqltype` parses a column definition.

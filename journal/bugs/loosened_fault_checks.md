@@ -10,4 +10,5 @@
   of two escrows hide the host's load. The fault run gained table changes, more types, second runs, a new member, hung syncs and a search of the disks.
 - **Cost:** None to the product. The tests start one more alliance, and the fault run has five more nodes.
 - **Test:** `tests/faults/test_checker.py::test_violation_is_invalid`, `tests/faults/test_table_checks.py`
-- **Failed attempts:** None.
+- **Failed attempts:** The first version excused every later fetch once a fault of any kind had touched the revoking bank, which
+  was true of nearly every revocation in a fault run. It also accepted a fetch at any time after its permits.

@@ -1,6 +1,6 @@
 # Text beyond a float's range loaded as infinity, and a short compact date shifted
 
-- **Found by:** a lead from a model-run test of the clients and connectors.
+- **Found by:** a model-run test of the clients and connectors.
 - **Symptom:** 1.0e+45 as `FLOAT` was infinite, and 1.0e-60 zero. `50101` with `%y%m%d` was 2050-10-01.
 - **Cause:** DuckDB's cast saturates, and `strptime` accepts fields of one digit.
 - **Fix:** Both are refused.

@@ -88,10 +88,16 @@ def add_exchange(script, permitted_at=11, receiver="e/1", sender="e/0", time=12.
     return script.add_internal_fetch("exchange", attempt, time, sender, receiver)
 
 
-def add_exchange_after_a_revocation(script, faulty_node=None):
+def add_exchange_after_a_revocation(script, faulty_node=None, kind="pause", fault_end=69):
     add_exchange(script, time=70)
     if faulty_node:
-        script.add_call("fault", 49, 69, nodes=[faulty_node])
+        script.add_call("fault", 49, fault_end, kind=kind, nodes=[faulty_node])
+
+
+def add_exchange_between_two_runs(script):
+    add_exchange(script)
+    for bank in "ab":
+        script.records[bank][-1]["run_id"] = "second"
 
 
 def add_delivery_by_a_removed_escrow(script, unconfirmed_id):
@@ -105,7 +111,7 @@ def add_relay_by_a_removed_gateway(script, unconfirmed_id):
     script.add_fetch("first", 45, 70, last_arrival_after=55)
 
 
-def add_step_copy(script, permitted_at=101, sender="e/0", copy_count=1, **terms):
+def add_step_copy(script, permitted_at=101, sender="e/0", copy_count=1, time=102, **terms):
     """The node e/1 fetches a piece of the step that e/0 saved, for a run that is then cancelled."""
     terms = {**script.reusing["terms"], "step": "unused", **terms}
     script.add_status("submit", "copy", 100, "refused", "cancelled", bank="a", terms=terms)
@@ -113,7 +119,7 @@ def add_step_copy(script, permitted_at=101, sender="e/0", copy_count=1, **terms)
         script.add_record(bank, "approval", 100, contract_id="contract_copy")
     attempt = script.add_permits("copy", "execution", permitted_at, holder="e/1")
     for index in range(copy_count):
-        script.add_internal_fetch("step_copy", attempt, 102 + index, sender)
+        script.add_internal_fetch("step_copy", attempt, time + index, sender)
 
 
 def add_oversized_step_copy(script):
@@ -240,6 +246,14 @@ VIOLATIONS = {
         "exchange_with_another_member": lambda s: add_exchange(s, 11, "a/1"),
         "exchange_from_a_node_without_permits": lambda s: add_exchange(s, sender="e/2"),
         "exchange_larger_than_its_fetch": lambda s: add_exchange(s).update(byte_count=1 << 30),
+        "exchange_between_two_runs": add_exchange_between_two_runs,
+        "exchange_long_after_its_permits": lambda s: add_exchange(s, time=132),
+        "step_copy_long_after_its_permits": lambda s: add_step_copy(s, time=222),
+        "cell_copy_long_after_its_keys": lambda s: add_cell_copy(s, time=253),
+        "step_copy_by_a_run_that_read_no_step": lambda s: (
+            add_step_copy(s),
+            s.add_status("status", "copy", 105, "ready"),
+        ),
         "exchange_after_its_fetch": lambda s: add_exchange(s).update(start=70, end=71),
         "two_exchanges_for_one_fetch": lambda s: s.transfers.append({**add_exchange(s)}),
         "step_copy_larger_than_its_pieces": add_oversized_step_copy,
@@ -284,6 +298,16 @@ VIOLATIONS = {
         "exchange": add_exchange_after_a_revocation,
         "exchange_while_another_node_is_faulty": lambda s: add_exchange_after_a_revocation(
             s, "e/2"
+        ),
+        "exchange_long_after_a_fault": lambda s: add_exchange_after_a_revocation(
+            s, "e/1", fault_end=52
+        ),
+        "exchange_while_a_file_is_corrupt": lambda s: add_exchange_after_a_revocation(
+            s, "b/4", "corrupt_silently"
+        ),
+        "exchange_by_a_removed_escrow": lambda s: (
+            add_exchange_after_a_revocation(s),
+            s.add_removal(45, 80, "e"),
         ),
         "delivery_by_a_removed_escrow": lambda s: add_delivery_by_a_removed_escrow(s, "other"),
         "relay_by_a_removed_gateway": lambda s: add_relay_by_a_removed_gateway(s, "other"),

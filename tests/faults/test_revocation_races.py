@@ -57,6 +57,8 @@ def test_revocation_stops_200_flows_in_every_stage(testbed, users, executor, sta
             (reusing if proposal.run.status.reused_intermediates else recomputed).append(proposal)
     assert len(reusing) == 39
     assert list_receivers(saved[0]) not in map(list_receivers, recomputed)
+    suspicions = (e for e in testbed.list_node_events() if e["event"] == "late_step_holder")
+    assert {p.run.contract_id for p in recomputed} <= {e["contract_id"] for e in suspicions}
     ready = wait_until_ready(submit_many(30, "totals"))
     fetching = wait_until_ready(submit_many(20, "rows"))
     waiting = submit_many(66, "totals", owners=(REVOKER, reviewer))

@@ -9,6 +9,7 @@ from collections import Counter
 from tests.faults.checker.dataset import list_tables
 
 _PIECE_COPY_COUNT_MAX = 2  # Per attempt: one for its stages, and one for its final job
+_FETCH_DELAY_SECONDS_MAX = 120.0  # After the permits or the keys that allow the fetch
 
 
 def list_fetch_records(history):
@@ -53,17 +54,25 @@ class _FetchRules:
     def admit_fetch(self, fetch):
         """Call this once for each fetch, in the order of their times."""
         analysis = self._history.by_contract.get(fetch["contract_id"])
-        attempt = fetch["attempt_id"], fetch["receiver"]
         admit_kind = {
-            "exchange": self._has_sender_computed,
+            "exchange": self._admit_exchange,
             "step_copy": self._admit_step_copy,
             "cell_copy": self._admit_cell_copy,
         }[fetch["kind"]]
         return (
             analysis is not None
             and fetch["sender"].partition("/")[0] == fetch["receiver"].partition("/")[0]
-            and self._is_earlier(analysis.permitted_executions.get(attempt, math.inf), fetch)
+            and self._is_earlier(_get_permit_time(analysis, fetch), fetch)
             and admit_kind(analysis, fetch)
+        )
+
+    def _admit_exchange(self, analysis, fetch):
+        """The sender must hold every permit for the same run."""
+        run_ids = {permit["attempt_id"]: permit["run_id"] for permit in analysis.permits}
+        return any(
+            (holder, run_ids[attempt_id]) == (fetch["sender"], run_ids[fetch["attempt_id"]])
+            and self._is_recent(max(time, _get_permit_time(analysis, fetch)), fetch)
+            for (attempt_id, holder), time in analysis.permitted_executions.items()
         )
 
     def _has_sender_computed(self, analysis, fetch):
@@ -74,6 +83,11 @@ class _FetchRules:
 
     def _admit_step_copy(self, analysis, fetch):
         """The sender must have taken part in saving a step that `analysis` could read."""
+        attempt_ids = {permit["attempt_id"] for permit in analysis.list_permits("execution")}
+        if len(attempt_ids) == 1 and analysis.ready_at < math.inf and not analysis.reused_steps:
+            return False  # Its only attempt read no step
+        if not self._is_recent(_get_permit_time(analysis, fetch), fetch):
+            return False
         keys = [(fetch["attempt_id"], piece_id) for piece_id in fetch["piece_bytes"]]
         self._copy_counts.update(keys)
         copy_count = max((self._copy_counts[key] for key in keys), default=math.inf)
@@ -94,8 +108,15 @@ class _FetchRules:
             for r in analysis.releases
             if r["attempt_id"] == attempt_id
             and r["details"].get("retention", {}).get("reused_columns")
-            and self._is_earlier(r["start"], fetch)
+            and self._is_recent(r["start"], fetch)
         )
 
     def _is_earlier(self, time, fetch):
         return time <= fetch["time"] + self._history.clock_skew_seconds
+
+    def _is_recent(self, time, fetch):
+        return self._is_earlier(time, fetch) and fetch["time"] <= time + _FETCH_DELAY_SECONDS_MAX
+
+
+def _get_permit_time(analysis, fetch):
+    return analysis.permitted_executions.get((fetch["attempt_id"], fetch["receiver"]), math.inf)

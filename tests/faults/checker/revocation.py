@@ -6,6 +6,7 @@ from tests.faults.checker.verdict import Verdict
 
 # A revocation asks an attempt's holder to stop, but need not await it once every owner has stopped.
 _HOLDER_STOP_SECONDS_MAX = 10.0
+_NONBLOCKING_FAULT_PREFIXES = ("corrupt", "clock")  # These kinds delay no message
 
 
 def check_revocation(history):
@@ -40,7 +41,7 @@ def check_revocation(history):
         if revocation is None:
             return None
         if fetch:
-            return None if _is_cut_off(history, revocation, fetch["receiver"]) else revocation
+            return None if _is_cut_off(history, revocation, fetch, time) else revocation
         is_from_owner = record["kind"] in ("release", "estimate")
         is_escrow = not is_from_owner or record["destination"] == record["bank"]
         if is_escrow and _is_unconfirmed(history, revocation, record["bank"], analysis.contract_id):
@@ -82,11 +83,19 @@ def _is_unconfirmed(history, revocation, member, contract_id):
     )
 
 
-def _is_cut_off(history, revocation, holder):
-    """Return whether `holder` may have missed the request to stop, and so finishes computing."""
-    return _list_removals(history, revocation, holder.partition("/")[0]) or any(
-        fault["start"] < revocation.acknowledged_at + _HOLDER_STOP_SECONDS_MAX
-        and fault["end"] > revocation.requested_at
-        and any(node == holder or node.startswith(f"{revocation.bank}/") for node in fault["nodes"])
+def _is_cut_off(history, revocation, fetch, time):
+    """Return whether the request to stop may not have reached the fetching node until `time`."""
+    holder, acknowledged_at = fetch["receiver"], revocation.acknowledged_at
+
+    def may_block_request(fault):
+        if holder in fault["nodes"]:
+            return fault["start"] < acknowledged_at + _HOLDER_STOP_SECONDS_MAX
+        is_at_revoker = any(node.startswith(f"{revocation.bank}/") for node in fault["nodes"])
+        return is_at_revoker and fault["start"] < acknowledged_at
+
+    escrow = holder.partition("/")[0]
+    return _is_unconfirmed(history, revocation, escrow, fetch["contract_id"]) or any(
+        may_block_request(fault)
         for fault in history.list_entries("fault")
+        if fault["end"] > time and not fault["kind"].startswith(_NONBLOCKING_FAULT_PREFIXES)
     )

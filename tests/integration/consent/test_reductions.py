@@ -236,7 +236,6 @@ def test_explain_shows_the_most_that_can_leave_and_how_to_release_less(alliance)
     assert (flow.columns, flow.row_filter) == (("account", "name"), None)
     assert "That is the most" in flow.description
     assert any("learn whether that check passed" in item for item in explanation.summary)
-    assert any("learn whether that check passed" in item for item in explanation.summary)
     owner_join, shared_keys = explanation.suggestions
     assert "join these tables on _owner" in owner_join
     assert "share_join_keys: [payments_iban.account]" in shared_keys

@@ -6,20 +6,24 @@
 | `fetch_end` | That stream is complete |
 | `cell_grant` | An owner has chosen the retained cells whose keys a release sends |
 | `saved_step` | A run is about to record a step, whose files are named after its pieces |
+| `late_step_holder` | A node that has forwarded a job to the node of a step suspects that node |
 """
 
 import json
 import time
 import uuid
+from contextvars import ContextVar
 from weakref import WeakKeyDictionary
 
 from consentry.engine.workspace import AttemptWorkspace
 from consentry.escrow.attempts import Execution
+from consentry.escrow.executions import Executions
 from consentry.escrow.objects import SavedStep
 from consentry.escrow.saved_steps import SavedSteps
 from consentry.escrow.step_pieces import FetchStepPieces
 from consentry.model.encoding import decode
 from consentry.owner import fragments
+from consentry.transport.network import TlsTransport
 
 _FETCH_KINDS = {
     "FetchPieces": "exchange",
@@ -38,6 +42,7 @@ def report_events(find_log_path):
     _report_fetches(log_event)
     _report_cell_grants(log_event)
     _report_saved_steps(log_event)
+    _report_late_step_holders(log_event)
 
 
 def _report_fetches(log_event):
@@ -102,3 +107,20 @@ def _report_saved_steps(log_event):
         return records
 
     SavedSteps.create_records = create_and_report
+
+
+def _report_late_step_holders(log_event):
+    forward_job, wait_until_suspected = Executions._forward_job, TlsTransport.wait_until_suspected
+    forwarded_job = ContextVar("forwarded_job", default=(None, None))
+
+    async def record_and_forward(executions, entry, request, holder):
+        forwarded_job.set((entry.contract_id, holder))
+        return await forward_job(executions, entry, request, holder)
+
+    async def wait_and_report(transport, node):
+        await wait_until_suspected(transport, node)
+        contract_id, holder = forwarded_job.get()
+        if node == holder:
+            log_event("late_step_holder", contract_id=contract_id)
+
+    Executions._forward_job, TlsTransport.wait_until_suspected = record_and_forward, wait_and_report
