@@ -23,7 +23,11 @@ SUM_OVERFLOW_MESSAGE = "Overflow in HUGEINT addition"
 _SORTED_ORDERS = {ORDER_COUNT: "decimal38", ORDER_COUNT + 1: "decimal38 DESC"}
 # They return wrong rows; see `consentry.engine.database`. Every result is also compared with that
 # of the reference without any optimizer.
-_DEFECTIVE_OPTIMIZERS = ("statistics_propagation", "top_n_window_elimination")
+_DEFECTIVE_OPTIMIZERS = (
+    "statistics_propagation",
+    "top_n_window_elimination",
+    "outer_join_simplification",
+)
 _SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI)\b", re.IGNORECASE)
 _INTERVAL_PATTERN = re.compile(r"(?:(-?\d+) months )?(?:(-?\d+) days )?(-?)(\d+)(:.*)")
 

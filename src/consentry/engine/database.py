@@ -47,7 +47,10 @@ _MACROS = {
     ),
 }
 _COLLATE_PATTERN = re.compile(r"\bCOLLATE\b", re.IGNORECASE)
-_SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI)\b", re.IGNORECASE)
+# DuckDB also derives semi and anti joins from subqueries, and from outer joins under IS NULL.
+_SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI|EXISTS|LEFT|RIGHT|FULL)\b", re.IGNORECASE)
+_RANGE_PATTERN = re.compile(r"[<>]|\bBETWEEN\b", re.IGNORECASE)
+_IEJOIN_CONDITION_COUNTS_MAX = {"SEMI": 2, "ANTI": 3}  # With more, the rows can be wrong
 _NESTED_LOOP_THRESHOLD_DEFAULT = 5  # DuckDB's default
 _NESTED_LOOP_THRESHOLD_MAX = 1 << 62
 
@@ -170,33 +173,34 @@ def disable_optimizers(names: str, enabled_names: Sequence[str] = ()) -> Iterato
 
 def _has_residual_semi_iejoin(operators: Sequence[Mapping[str, Any]]) -> bool:
     return any(
-        (
-            operator["name"] == "IE_JOIN"
-            and operator["extra_info"]["Join Type"].endswith(("SEMI", "ANTI"))
-            and len(operator["extra_info"]["Conditions"]) > 2
-        )
-        or _has_residual_semi_iejoin(operator["children"])
-        for operator in operators
-    )
+        join["Join Type"].endswith(kind) and len(join["Conditions"]) > condition_count_max
+        for join in (item["extra_info"] for item in operators if item["name"] == "IE_JOIN")
+        for kind, condition_count_max in _IEJOIN_CONDITION_COUNTS_MAX.items()
+    ) or any(_has_residual_semi_iejoin(operator["children"]) for operator in operators)
 
 
 @contextmanager
 def _preserve_nulls(cursor: Cursor, sql: str, values: Mapping[str, Any] | None) -> Iterator[None]:
-    """Replace the range joins of `sql` with nested loop joins if one could return wrong rows.
+    """Keep outer joins, or else use nested loop joins, if a range join could return wrong rows.
 
-    In DuckDB 2.0.1, a semi or anti IEJoin with a residual predicate besides its two inequalities
-    misses matches, and returns an arbitrary value for each NULL of its left input.
+    In DuckDB 2.0.1, a semi IEJoin with a residual predicate returns an arbitrary value for each
+    NULL of its left input. With a third comparison too, a semi or anti IEJoin misses matches.
     """
-    if not _SEMI_JOIN_PATTERN.search(sql):
+
+    def has_defective_join() -> bool:
+        plan = cursor.execute(f"EXPLAIN (FORMAT JSON)\n{sql}", values).fetchall()[0][1]
+        return _has_residual_semi_iejoin(json.loads(plan))
+
+    if not (_SEMI_JOIN_PATTERN.search(sql) and _RANGE_PATTERN.search(sql) and has_defective_join()):
         yield
         return
-    plan = cursor.execute(f"EXPLAIN (FORMAT JSON)\n{sql}", values).fetchall()[0][1]
-    if _has_residual_semi_iejoin(json.loads(plan)):
-        apply_settings(nested_loop_join_threshold=_NESTED_LOOP_THRESHOLD_MAX)
-    try:
-        yield
-    finally:
-        apply_settings(nested_loop_join_threshold=_NESTED_LOOP_THRESHOLD_DEFAULT)
+    with disable_optimizers("outer_join_simplification"):
+        if has_defective_join():
+            apply_settings(nested_loop_join_threshold=_NESTED_LOOP_THRESHOLD_MAX)
+        try:
+            yield
+        finally:
+            apply_settings(nested_loop_join_threshold=_NESTED_LOOP_THRESHOLD_DEFAULT)
 
 
 def submit_query(

@@ -93,6 +93,8 @@ class ParameterUses:
             elif id(node) in sample_ids:
                 marker = self._get_marker(node) if marks_samples else name
                 text = text_sample if type_name == "VARCHAR" else list_sample_texts(type_name)[0]
+                if type_name == "VARCHAR[]" and text_sample != TEXT_SAMPLES[0]:
+                    text = f"[{text_sample}]"  # Some functions refuse an empty list
                 sql = f"CAST(coalesce('{text}', '{marker}') AS {type_name})"
             elif self._is_coerced(node):
                 suffix = f"{PARAMETER_SUFFIX}{self._coercion_contexts[id(node)]}"

@@ -98,6 +98,8 @@ def _create_reduced_plan(planner: "Planner", request: PlanRequest) -> Plan:
     plan = structs.replace(plan, checked_parameters=tuple(sorted(names)))
     outputs = {draft.root: len(draft.query.bound.columns) for draft in planner.drafts}
     checks = [check for draft in planner.drafts for check in draft.checks]
+    if any(draft.query.bound.is_value_dependent for draft in planner.drafts):
+        return plan  # No reduction, and so no shared key, is proved for the statement that runs
     return reduce_fragments(
         plan,
         request,

@@ -145,12 +145,26 @@ def create_statement(
     rewrite_nulls_last_calls(root)
     reads = find_table_reads(root)
     qualified_columns = _find_qualified_columns(root, reads)
-    _pin_column_names(root, _find_renamable_ids(root, reads) | set(map(id, qualified_columns)))
+    system_calls = [] if "system" in column_names else _find_system_date_calls(root)
+    renamed_ids = set(map(id, qualified_columns + system_calls))
+    _pin_column_names(root, _find_renamable_ids(root, reads) | renamed_ids)
+    for call in system_calls:
+        call.update(catalog="", schema="", qualified_name={"path": [call["function_name"]]})
     _assign_aliases(root, reads, qualified_columns, column_names)
     _share_grouping_subqueries(root)
     reads = list({id(node): (node, key) for node, key in find_table_reads(root)}.values())
     conjuncts = list({id(node): node for node in _find_conjuncts(root)}.values())
     return Statement(root, reads, conjuncts, ParameterUses(root, parameter_types))
+
+
+def _find_system_date_calls(root: Json) -> list[Json]:
+    """A call such as `system.date_trunc` would bypass the macro that corrects it in workers."""
+    return [
+        node
+        for node in iter_nodes(root)
+        if node.get("function_name", "").lower().startswith("date")
+        and node["qualified_name"]["path"][0].lower() == "system"
+    ]
 
 
 def _share_grouping_subqueries(root: Json) -> None:

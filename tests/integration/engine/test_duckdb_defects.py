@@ -55,6 +55,13 @@ def test_owner_selects_and_deletes_the_matching_rows(tmp_path, column, condition
     assert count_matches(scan.parts, scan.table_columns, condition) == [len(expected_ids)]
 
 
+@pytest.mark.parametrize("qualifier", ["", "main.", "system.", "system.main."])
+def test_qualified_date_trunc_selects_its_day(qualifier):
+    days = "(SELECT DATE '2026-03-01' + range::INTEGER AS d FROM range(10))"
+    sql = f"SELECT count(*) FROM {days} WHERE {qualifier}date_trunc('hour', d) = '2026-03-08'"
+    assert compute_column(sql) == [1]
+
+
 def test_table_of_a_job_is_filtered_by_a_part_of_nanoseconds():
     with open_session({}, 1, 1 << 30) as session:
         session.create_table("result", f"SELECT id, opened_at::TIMESTAMP_NS AS t {ROWS_SQL}")
@@ -63,12 +70,13 @@ def test_table_of_a_job_is_filtered_by_a_part_of_nanoseconds():
         assert reader.read_all().num_rows == 3
 
 
-def test_anti_join_on_ranges_drops_every_matched_row():
+@pytest.mark.parametrize("template", ["ANTI JOIN {} ON {}", "LEFT JOIN {} ON {} WHERE s.m IS NULL"])
+def test_anti_join_on_ranges_drops_every_matched_row(template):
     payments = "(SELECT range * 7919 % 1200 AS m, range % 3 AS c, range AS a FROM range(1200)) p"
     logins = "(SELECT range AS m, range % 7 AS c FROM range(1200)) s"
     condition = "p.m >= s.m AND p.m <= s.m + 60 AND p.c <> s.c AND (p.a + s.m) % 20 = 0"
     expected = f"SELECT count(*) FROM {payments} WHERE NOT EXISTS (FROM {logins} WHERE {condition})"
-    sql = f"SELECT count(*) FROM {payments} ANTI JOIN {logins} ON {condition}"
+    sql = f"SELECT count(*) FROM {payments} {template.format(logins, condition)}"
     assert compute_column(sql) == compute_column(expected)
 
 

@@ -83,6 +83,18 @@ def test_step_whose_type_depends_on_a_value_is_computed_without_saving(alliance)
     assert plan.steps == ()
 
 
+def test_conservative_plan_runs_without_its_shared_keys(alliance):
+    sql = f"SELECT date_part($unit, paid_at) {PAYMENTS} JOIN alliance.accounts ON src = account"
+    plan = alliance.plan(sql, VALUES, share=["accounts.account"])
+    assert plan.key_flows == ()
+    assert alliance.assert_matches_pooled(plan, sql, VALUES) > 0
+
+
+def test_list_of_formats_can_be_a_parameter(alliance):
+    sql, values = f"SELECT try_strptime(memo, $formats) {PAYMENTS}", {"formats": ["memo %d"]}
+    assert alliance.assert_matches_pooled(alliance.plan(sql, values), sql, values) > 0
+
+
 def test_value_that_changes_a_type_is_refused_if_no_probe_does(alliance):
     sql = (
         "SELECT if(typeof('[1]' ->> if($n = 4711, '$[*]', '$')) = 'VARCHAR', 0, id), sum(amount) "
