@@ -152,7 +152,15 @@ class InProcessTarget:
         """Add the rows of the flow's target to `inputs`. Only a trace has a second hop."""
         sent, sql = set(), flow.first_hop_sql or flow.reduced_sql
         for hop in count():
-            keys = compute.collect_keys(_create_job(plan.create_key_plan(flow), parameters, inputs))
+            job = _create_job(plan.create_key_plan(flow), parameters, inputs)
+            try:
+                keys = compute.collect_keys(job)
+            except RefusedError:
+                if flow.first_hop_sql is not None:
+                    raise
+                target = plan.get_fragment(flow.target_fragment)  # Released whole, as by a node
+                inputs += self._release_fragments([target], parameters)[0]
+                return
             added = sorted(set(json.loads(keys.data)) - sent)
             if hop and not added:
                 return
@@ -189,7 +197,10 @@ class InProcessTarget:
         source, target = map(plan.get_fragment, (join.source_fragment, join.target_fragment))
         parts = self._parts[source.table][owner] if source.owner in (None, owner) else ()
         scan = Scan(source, parameters, self._columns[source.table], parts)
-        key_filter = KeyFilter(join.source_key.type, collect_keys(scan, join.keys_sql, owner))
+        try:
+            key_filter = KeyFilter(join.source_key.type, collect_keys(scan, join.keys_sql, owner))
+        except RefusedError:  # Released whole, as by a node
+            return self._release_fragments([replace(target, owner=owner)], parameters)[0]
         sql = format_filtered_sql(target.sql, join.condition_sql)
         fragment = replace(target, owner=owner, sql=sql)
         return self._release_fragments([fragment], parameters, key_filter=key_filter)[0]

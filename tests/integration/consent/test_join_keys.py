@@ -66,6 +66,19 @@ def test_owner_finds_its_join_keys_by_their_receiver(alliance, analyst, pooled):
     assert found == {("release", "watchlist")}
 
 
+@pytest.mark.parametrize(
+    ("owner", "key_names"), [("alliance", ["watchlist.category"]), ("bank_01", [])]
+)
+def test_key_that_fails_to_evaluate_refuses_the_run(analyst, owner, key_names):
+    sql = f"""
+        SELECT count(*) FROM {owner}.transactions t JOIN bank_01.watchlist w
+        ON w.category::BIGINT = t.account_id WHERE w.category <> 'none of them'
+    """
+    owners = OWNERS if key_names else [owner]
+    contract = create_contract(sql=sql, owners=owners, share_join_keys=key_names)
+    assert_refused(analyst.submit(contract), "execution_failed")
+
+
 def test_empty_key_set_gives_an_empty_result(analyst, pooled):
     assert_pooled_result(analyst, pooled, create_key_contract("AND w.category = 'none of them'"))
 

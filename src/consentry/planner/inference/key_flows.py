@@ -18,6 +18,7 @@ from consentry.model.plan import (
 from consentry.planner.fragments import format_at_owner
 from consentry.planner.inference.reads import FragmentReads, Key
 from consentry.planner.inference.traces import Trace, iter_traces
+from consentry.planner.lineage import OUTPUT, demand_columns, trace_columns
 from consentry.planner.relation_sql import ScanFormatter, format_relation
 from consentry.planner.relations import list_scans
 
@@ -92,6 +93,9 @@ def add_key_flows(plan: Plan, routes: Sequence[KeyRoute], format_scan: ScanForma
         for flow in flows
         for source in [plan.get_fragment(flow.source_fragment)]
     }
+    for route in routes:
+        if route.trace is not None and route.is_usable:
+            shared.update(_iter_frontier_columns(route.trace))
 
     def add_output_use(usage: ColumnUsage) -> ColumnUsage:
         is_new = (usage.owner, usage.table, usage.column) in shared and "output" not in usage.uses
@@ -107,6 +111,17 @@ def format_keys_sql(key_sql: str, source_sql: str) -> str:
         f"SELECT DISTINCT {key_sql} AS key FROM {source_sql} WHERE {key_sql} IS NOT NULL "
         f"LIMIT {JOIN_KEY_COUNT_MAX + 1}"
     )
+
+
+def _iter_frontier_columns(trace: Trace) -> Iterator[tuple[str | None, str, str]]:
+    """Yield the owner, table and name of each column that a join makes equal to the keys."""
+    demands = trace_columns({trace.frontier: demand_columns([0], OUTPUT)})
+    for scan in list_scans(trace.frontier):
+        # A key is sent whether or not a row of the target matches it.
+        matched = trace.target.columns if scan.table == trace.target.scan.table else []
+        for index, column in enumerate(scan.table.columns):
+            if "output" in demands[scan].get(index, ()) and column not in matched:
+                yield scan.table.owner, scan.table.table, column.name
 
 
 def _spell_column(key: Key, column: Column) -> tuple[str, str]:
@@ -138,7 +153,7 @@ def _iter_flows(plan: Plan, route: KeyRoute, format_scan: ScanFormatter) -> Iter
     first_hop_sql = None
     if trace is None:
         (source,) = route.sources
-        keys_sql = format_keys_sql(source.format_on_output(), source.fragment.name)
+        keys_sql = format_keys_sql(source.format_on_output(may_fail=True), source.fragment.name)
     else:
         keys_sql = format_keys_sql(
             "frontier", f"({format_relation(trace.frontier, ['frontier'], format_scan)})"

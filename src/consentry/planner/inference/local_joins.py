@@ -23,7 +23,7 @@ def add_local_joins(plan: Plan, reads: FragmentReads, *, allows_checks: bool) ->
         is_chained = source.name in targets or target.name in (*targets, *sources)
         if (match.is_local or allows_checks) and not is_chained:
             keys_sql = format_keys_sql(
-                match.source.format_on_output(), f"({source.sql}) AS {source.name}"
+                match.source.format_on_output(may_fail=True), f"({source.sql}) AS {source.name}"
             )
             joins.append(
                 LocalJoin(

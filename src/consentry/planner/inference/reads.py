@@ -41,14 +41,18 @@ class Key(NamedTuple):
     def columns(self) -> list[Column]:
         return [self.scan.table.columns[i] for i in sorted(get_column_indexes(self.expression))]
 
-    def format_on_output(self) -> str:
-        """Return SQL over a relation that has the fragment's name and columns."""
+    def format_on_output(self, *, may_fail: bool = False) -> str:
+        """Return SQL over a relation that has the fragment's name and columns.
+
+        Keys that narrow a release need `may_fail`, so that a failure releases the whole target.
+        A join with an empty target would never evaluate the key, and so would hide the error.
+        """
         name = self.fragment.name
         readable = format_at_owner(self.scan, self.expression, is_readable=True)
         if (column := find_key_column(self.fragment, readable)) is not None:
             return format_stored_column(column, name)
         return format_expression(
-            guard_key(self.expression),
+            self.expression if may_fail else guard_key(self.expression),
             lambda index: format_stored_column(self.scan.table.columns[index], name),
         )
 
