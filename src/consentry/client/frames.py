@@ -40,9 +40,24 @@ def convert_to_polars(table: pyarrow.Table) -> Any:
     return polars.DataFrame(series)
 
 
+def _check_timestamps(array: pyarrow.Array) -> None:
+    """Raise `ValueError` for seconds that overflow as milliseconds, which Polars would ignore."""
+    children = []
+    if types.is_timestamp(array.type) and array.type.unit == "s":
+        array.cast(pyarrow.timestamp("ms", array.type.tz))
+    elif types.is_map(array.type):
+        children = [array.keys, array.items]
+    elif types.is_struct(array.type):
+        children = array.flatten()
+    elif types.is_nested(array.type) and not types.is_union(array.type):
+        children = [array.flatten()]
+    for child in children:
+        _check_timestamps(child)
+
+
 def _adapt_for_polars(column: pyarrow.ChunkedArray) -> pyarrow.Array | pyarrow.ChunkedArray:
-    if types.is_timestamp(column.type) and column.type.unit == "s":
-        return column.cast(pyarrow.timestamp("ms", column.type.tz))  # Polars ignores an overflow.
+    for chunk in column.chunks:
+        _check_timestamps(chunk)
     if not types.is_interval(column.type):
         return column
     intervals = column.to_pylist()
