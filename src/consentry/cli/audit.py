@@ -14,6 +14,7 @@ from consentry.cli.common import (
     connect,
     format_bytes,
     format_time,
+    interrupt_on_sigterm,
     is_json,
     print_fields,
     print_line,
@@ -93,6 +94,7 @@ audit.params[:0] = [option for option in list_records.params if option.expose_va
 @_until_option
 def export(file: Path, since: float | None, until: float | None) -> None:
     """Write the audit trail, or one period of it, to FILE, hash-chained and signed."""
+    interrupt_on_sigterm()
     connect().export_audit(file, since=since, until=until)
     print_result({"path": file}, lambda: print_line(f"Exported the audit trail to {file}."))
 

@@ -3,6 +3,7 @@
 Text may come from other members, so nothing here interprets markup or passes control characters.
 """
 
+import signal
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
@@ -100,6 +101,11 @@ def connect() -> "Client":
     from consentry.client.blocking import connect
 
     return click.get_current_context().with_resource(connect(get_profile_path()))
+
+
+def interrupt_on_sigterm() -> None:
+    """Make SIGTERM unwind the command like Ctrl-C, so that its temporary files are removed."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @cache

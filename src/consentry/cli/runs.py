@@ -16,6 +16,7 @@ from consentry.cli.common import (
     create_text,
     format_time,
     get_console,
+    interrupt_on_sigterm,
     is_json,
     limit_option,
     print_fields,
@@ -255,6 +256,7 @@ def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: fl
     batches = _iter_batches(pending_run, deadline)
     summary = {"run_id": pending_run.run_id, "contract_id": pending_run.contract_id}
     if output is not None:
+        interrupt_on_sigterm()
         with get_console(stderr=True).status("Downloading"):
             row_count = results.write_batches(batches, output)
         print_result(

@@ -1,6 +1,5 @@
 """`consentry table`: load, list, change and drop the member's own tables."""
 
-import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,6 +14,7 @@ from consentry.cli.common import (
     format_bytes,
     format_time,
     get_console,
+    interrupt_on_sigterm,
     print_line,
     print_result,
     print_table,
@@ -125,7 +125,7 @@ def load_table(
         raise click.UsageError("--source-table and --query need a postgresql:// SOURCE")
     schema = _read_schema(schema_path) if schema_path else {}
     names = [name.strip() for name in column_names.split(",")] if column_names else []
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Removes the temporary files too
+    interrupt_on_sigterm()
     client = connect()
     with _show_progress() as report_progress:
         info = client.load_table(

@@ -69,7 +69,13 @@ def create(user: str, roles: tuple["Role", ...], valid_for: str, output: Path | 
     if output is None:
         print_result(issued, lambda: print_fields({**fields, "Token": issued.token}))
     else:
-        write_profile(output, msgspec.structs.replace(client.profile, token=issued.token))
+        try:
+            write_profile(output, msgspec.structs.replace(client.profile, token=issued.token))
+        except OSError:
+            token_id = issued.info.token_id
+            print_line(f"Cannot write {output}; revoking token {token_id}.", stderr=True)
+            client.revoke_token(token_id)
+            raise
         summary = {"info": issued.info, "output": output}
         print_result(summary, lambda: print_fields({**fields, "Profile": output}))
 

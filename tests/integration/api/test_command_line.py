@@ -65,6 +65,15 @@ def test_shown_policy_is_a_valid_policy(invoke, tmp_path):
     assert "fraud_investigation" in (tmp_path / "policy.yaml").read_text()
 
 
+def test_token_is_revoked_if_its_profile_cannot_be_written(invoke, tmp_path):
+    (tmp_path / "file").touch()
+    arguments = ("token", "create", "unsaved", "--role", "analyst", "-o", "file/profile.toml")
+    invoke("bank_05/admin", *arguments, expected_code=1)
+    tokens = invoke("bank_05/admin", "token", "list", "--json")
+    [token] = [item for item in tokens if item["user"] == "unsaved"]
+    assert token["revoked_at"] is not None
+
+
 def test_admin_commands(invoke, tmp_path):
     admin = "bank_05/admin"
     assert [node["state"] for node in invoke(admin, "health", "--json")] == ["ready"] * 3

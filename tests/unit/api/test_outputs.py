@@ -1,6 +1,10 @@
 """Data frames, files and the terminal show every value of a result."""
 
+import asyncio
 import datetime
+import subprocess
+import sys
+from pathlib import Path
 
 import duckdb
 import pyarrow as pa
@@ -12,8 +16,9 @@ from consentry.cli import common
 from consentry.cli.results import print_rows, write_batches
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
+from consentry.client.profile import write_profile
 from consentry.model.errors import InvalidRequestError
-from tests.unit.api.stubs import CONTRACT
+from tests.unit.api.stubs import CONTRACT, wait_until
 
 DATE, TIME = datetime.date(2026, 10, 1), datetime.datetime(2026, 10, 2, 23, 30)
 
@@ -54,6 +59,26 @@ def test_output_keeps_the_mode_of_the_file_that_it_replaces(tmp_path):
     assert path.stat().st_mode & 0o777 == 0o600
 
 
+def test_terminated_fetch_leaves_no_partial_file(member, tmp_path):
+    async def stall_download(fetch):
+        while fetch.chunk_index == 3 and process.returncode is None:
+            await asyncio.sleep(0.01)
+
+    member.set_result(pa.table({"value": range(100)}), 10)
+    member.before_chunk = stall_download
+    profile_path, output_directory = tmp_path / "analyst.toml", tmp_path / "output"
+    write_profile(profile_path, member.get_profile())
+    output_directory.mkdir()
+    arguments = ["fetch", "r", "--profile", profile_path, "-o", output_directory / "result.csv"]
+    with subprocess.Popen([Path(sys.executable).with_name("consentry"), *arguments]) as process:
+        try:
+            wait_until(lambda: list(output_directory.glob(".*/*")), 60)
+        finally:
+            process.terminate()
+    assert process.returncode != 0
+    assert list(output_directory.iterdir()) == []
+
+
 @pytest.mark.parametrize("column_count", [5, 11, 12, 20, 30, 200])
 def test_narrow_terminal_shows_every_value(monkeypatch, capsys, column_count):
     monkeypatch.setattr(common, "get_console", lambda **_: Console(width=80))
@@ -72,7 +97,15 @@ def test_polars_has_an_interval_as_a_duration(member, client):
 
 
 @pytest.mark.parametrize(
-    "value", ["INTERVAL 1 MONTH", "'infinity'::TIMESTAMP_S", "union_value(a := 1)"]
+    "value",
+    [
+        "INTERVAL 1 MONTH",
+        "'infinity'::TIMESTAMP_S",
+        "union_value(a := 1)",
+        "['infinity'::TIMESTAMP_S]",
+        "{'a': ['-infinity']::TIMESTAMP_S[1]}",
+        "MAP {1: 'infinity'::TIMESTAMP_S}",
+    ],
 )
 def test_value_that_polars_cannot_hold_is_refused(member, client, value):
     member.set_result(duckdb.sql(f"SELECT {value} AS value").to_arrow_table(), 10)
