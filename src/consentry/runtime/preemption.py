@@ -1,6 +1,7 @@
 """Keeps the long calls of any number of requesters from blocking all other requesters."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
@@ -38,13 +39,15 @@ class _Call:
     # What it has to release. A transferred slot still counts against the preempted requester.
     shares: list[Priority] = field(default_factory=list)
     started_at: float = 0.0
+    is_preempted: bool = False
     transfers_slot: bool = False
 
 
 class PreemptibleSlots:
     """Once every holder has run for long, the newest yields to the requesters without a slot.
 
-    The older holders continue, so they finish or reach their time limit.
+    The older holders continue, so they finish or reach their time limit. Each preemption doubles
+    the time that its victim must leave to others, so calls that take turns finish too.
     """
 
     def __init__(self, slots: PrioritySemaphore) -> None:
@@ -52,6 +55,7 @@ class PreemptibleSlots:
         # Both oldest first
         self._waiters: dict[_Call, _Interrupt] = {}
         self._holders: dict[_Call, _Interrupt] = {}
+        self._preemption_counts: Counter[str] = Counter()  # By victim, while any call waits
         self._timer: asyncio.TimerHandle | None = None
 
     @asynccontextmanager
@@ -78,7 +82,7 @@ class PreemptibleSlots:
                 self._waiters.pop(call, None)
 
     def _release_slot(self, call: _Call) -> None:
-        if call.transfers_slot and (successor := self._find_successor(call.shares[0].requester)):
+        if call.transfers_slot and (successor := self._find_successor()):
             successor.shares += call.shares
             successor.transfers_slot = True
             self._waiters.pop(successor)(_SlotTransferredError())
@@ -86,9 +90,14 @@ class PreemptibleSlots:
             for priority in call.shares:
                 self._slots.release(priority)
 
-    def _find_successor(self, preempted_requester: str) -> _Call | None:
-        served = {preempted_requester, *(call.requester for call in self._holders)}
-        return next((call for call in self._waiters if call.requester not in served), None)
+    def _find_successor(self) -> _Call | None:
+        served = {call.requester for call in self._holders}
+        calls = (call for call in self._waiters if call.requester not in served)
+        return min(calls, key=self._get_threshold_seconds, default=None)
+
+    def _get_threshold_seconds(self, waiter: _Call) -> float:
+        """Return how long a holder must have run before `waiter` may preempt it."""
+        return _LONG_CALL_SECONDS * (1 << self._preemption_counts[waiter.requester])
 
     def _schedule_check(self) -> None:
         if self._timer is None:
@@ -99,10 +108,15 @@ class PreemptibleSlots:
         self._timer = None
         if self._waiters:
             self._schedule_check()
+        else:
+            self._preemption_counts.clear()
+        now = asyncio.get_running_loop().time()
         if (
             (newest := next(reversed(self._holders), None)) is not None
-            and asyncio.get_running_loop().time() - newest.started_at >= _LONG_CALL_SECONDS
-            and self._find_successor(newest.shares[0].requester) is not None
+            and not newest.is_preempted
+            and (successor := self._find_successor()) is not None
+            and now - newest.started_at >= self._get_threshold_seconds(successor)
         ):
-            newest.transfers_slot = True
+            self._preemption_counts[newest.requester] += 1
+            newest.is_preempted = newest.transfers_slot = True
             self._holders[newest](PreemptedError("long jobs occupy all of the node's workers"))
