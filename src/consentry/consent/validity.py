@@ -42,6 +42,7 @@ class DeliveryPreview(Struct, frozen=True):
 
     refusal: ErrorInfo | None = None
     conditions: Conditions = Conditions()  # The output conditions of that permit
+    is_provisional: bool = False  # The refusal is a renewal that is not recorded yet
 
 
 class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
@@ -161,18 +162,19 @@ class Validity:
             contract = (await self._contracts.get_contract(result_contract_id)).contract
             if peer.member not in (contract.requester, *contract.recipient_members):
                 continue
-            conditions = Conditions()
+            conditions, is_provisional = Conditions(), False
             try:
                 for contract_id, decision in lineage.items():
                     check_approved(member, decision)
                     check_unrevoked(member, decision, stored_keys)
                     renewal = await self.apply_current_policy(contract_id, decision, current)
+                    is_provisional = not renewal.is_approved
                     check_approved(member, renewal)
                     check_escrow(member, renewal, escrow)
                     conditions = conditions.merge(replace(renewal.conditions, pre=()))
                 check_unexpired(member, resources.environment.get_time(), contract.expires_at)
             except RefusedError as error:
-                previews[index] = DeliveryPreview(error.to_info())
+                previews[index] = DeliveryPreview(error.to_info(), is_provisional=is_provisional)
             else:
                 previews[index] = DeliveryPreview(conditions=conditions)
             await asyncio.sleep(0)  # Local reads do not yield to the event loop

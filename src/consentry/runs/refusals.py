@@ -42,7 +42,8 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
             # Every approver reports an expiry, which must not hide one approver's revocation.
             if index not in refusals or refusal.reason is not RefusalReason.EXPIRED:
                 refusals[index] = refusal
-            if refusal.reason is RefusalReason.REVOKED:  # Final, also while that approver is down
+            # A revocation is final, also while that approver is down.
+            if refusal.reason is RefusalReason.REVOKED and not reply[position].is_provisional:
                 record_refusal(resources, reports[index].status, refusal)
     return [
         replace(item.status, fetch_refusal=refusals.get(index))

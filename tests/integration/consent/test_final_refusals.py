@@ -68,6 +68,19 @@ def test_status_reports_a_lower_row_limit_only_if_it_refused_a_fetch(analyst, ap
     wait_until(lambda: run.get_status().current_state == "policy_violation")
 
 
+def test_status_forgets_a_revoked_rule_that_refused_no_fetch(alliance, analyst, apply_policy):
+    officer, name = alliance.connect("bank_02", "officer"), create_purpose("rule")
+    run = analyst.submit(create_contract())
+    run.fetch_result(TIMEOUT_SECONDS)
+    apply_policy("bank_02", rules=[*RULES, RULES[0] | {"name": name}])
+    officer.revoke(rule=name)
+    apply_policy("bank_02", rules=[RULES[0] | {"name": name}])
+    assert wait_until(lambda: run.get_status().fetch_refusal).reason == "revoked"
+    apply_policy("bank_02")
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows > 0
+    assert run.get_status().fetch_refusal is None
+
+
 def test_refusal_under_a_revoked_rule_outlasts_its_reinstatement(alliance, analyst, apply_policy):
     officer, name = alliance.connect("bank_02", "officer"), create_purpose("rule")
     run = analyst.submit(create_contract())
