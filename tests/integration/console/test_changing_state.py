@@ -154,6 +154,24 @@ def test_equal_text_starts_one_run_after_a_lost_reply(open_console):
     expect(page).to_have_url(re.compile(run_id))
 
 
+def test_draft_that_was_submitted_at_another_node_starts_a_new_run(alliance, open_console):
+    def submit_draft():
+        click(page, "Submit for approval")
+        expect(page).to_have_url(re.compile("#/runs/"))
+        return page.url.rpartition("/")[2]
+
+    page = open_console("bank_01", "analyst")
+    first_url, other_url = (alliance.get_node("bank_01", index).api_url for index in range(2))
+    fill_draft(page)
+    hold_request(page, "/explanations", lambda: click(page, "Explain")).abort()
+    click(page, other_url, "link")
+    page.get_by_label("API token").fill(load_profile(alliance.get_profile_path("bank_01")).token)
+    click(page, "Sign in")
+    run_id = submit_draft()
+    page.goto(f"{first_url}/#/analysis")
+    assert submit_draft() != run_id
+
+
 def test_submit_is_not_dropped_while_explain_runs(open_console):
     page = open_console("bank_01", "analyst")
     fill_draft(page)

@@ -42,7 +42,7 @@ export function storeDraft(draft) {
 /** Submit `draft`. Equal text starts one run, until the node has confirmed a submission. */
 export async function submitDraft(draft) {
   const body = encodeDraft(draft);
-  const bytes = new TextEncoder().encode(`${draft.nonce}${body}`);
+  const bytes = new TextEncoder().encode(`${loadDraft().nonce}${body}`);
   const key = new BigUint64Array(await crypto.subtle.digest("SHA-256", bytes)).join("-");
   const run = await callApi("POST", "runs", { query: { idempotency_key: key }, body });
   const current = loadDraft(); // The analyst may have started another draft meanwhile.
@@ -63,6 +63,11 @@ export function getTransferRoute() {
   const route = isEditing ? "#/analysis" : location.hash || "#/";
   const query = encodeQuery({ draft: JSON.stringify(draft) });
   return route.includes("?") ? `${route}&${query.slice(1)}` : `${route}${query}`;
+}
+
+/** Give up the nonce, since this origin cannot see another node confirm a submission with it. */
+export function renewNonce() {
+  storeDraft({ ...loadDraft(), nonce: null });
 }
 
 /** Move a draft out of the URL. It waits for `loadDraft`, which follows the sign-in. */

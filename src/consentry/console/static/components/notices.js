@@ -3,7 +3,7 @@
 import { tags } from "../core/dom.js";
 import { formatLabel } from "../core/format.js";
 import { callApi, session } from "../core/session.js";
-import { getTransferRoute } from "./draft.js";
+import { getTransferRoute, renewNonce } from "./draft.js";
 
 const { a, div, p, span, strong } = tags;
 
@@ -36,7 +36,12 @@ function createNodeLinks(code) {
     .map((origin) => {
       const getUrl = () => `${origin}/${getTransferRoute()}`;
       const updateUrl = (event) => (event.target.href = getUrl()); // The draft may have changed
-      return a({ href: getUrl(), onfocus: updateUrl, onclick: updateUrl }, origin);
+      const transferDraft = (event) => {
+        updateUrl(event);
+        renewNonce();
+      };
+      const handlers = { onfocus: updateUrl, onclick: transferDraft, onauxclick: transferDraft };
+      return a({ href: getUrl(), oncontextmenu: transferDraft, ...handlers }, origin);
     });
   const element = div();
   const showLinks = () => element.append(p({ class: "row" }, "Continue at another node:", links));
