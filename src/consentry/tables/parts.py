@@ -8,9 +8,15 @@ from blake3 import blake3
 
 from consentry.engine.interface import Engine
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
+from consentry.ledger.requests import RequestOutcome
 from consentry.model.encoding import encode
 from consentry.model.environment import Environment
-from consentry.model.errors import CorruptFileError, NotFoundError, UnavailableError
+from consentry.model.errors import (
+    CorruptFileError,
+    NotFoundError,
+    StaleRequestError,
+    UnavailableError,
+)
 from consentry.model.plan import Column
 from consentry.model.storage import PartDescription
 from consentry.tables.blobs import ReplicatedBlobStore
@@ -53,7 +59,7 @@ class PartStore:
         self._catalog = catalog
         self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
 
-    async def receive(self, chunks: AsyncIterable[bytes]) -> Upload:
+    async def receive(self, chunks: AsyncIterable[bytes], outcome: RequestOutcome) -> Upload:
         hasher = blake3()
 
         async def hash_chunks() -> AsyncIterator[bytes]:
@@ -65,7 +71,12 @@ class PartStore:
             await self._blobs.receive(blob_id, hash_chunks())
             return hasher.hexdigest()
 
-        return await self._create(write_file, (await self._catalog.read_current()).number)
+        async def read_version() -> int:
+            return (await self._catalog.read_current()).number
+
+        # All copies of the request have the version of the first, so a purge covers a late one too.
+        catalog_version = await outcome.decide_checks(read_version, int)
+        return await self._create(write_file, catalog_version, StaleRequestError)
 
     async def merge(
         self, parts: Sequence[Part], columns: tuple[Column, ...], catalog_version: int
@@ -148,7 +159,10 @@ class PartStore:
         await self._ledger.append([Record(key, b"", self._environment.get_time())])
 
     async def _create(
-        self, write_file: Callable[[str], Awaitable[str]], catalog_version: int
+        self,
+        write_file: Callable[[str], Awaitable[str]],
+        catalog_version: int,
+        purge_error_type: type[UnavailableError | StaleRequestError] = UnavailableError,
     ) -> Upload:
         """`write_file` returns the checksum of its bytes from before it wrote them."""
         blob_id = self._environment.create_id()
@@ -176,9 +190,9 @@ class PartStore:
         try:
             # A purge lists the parts after its commit, so it finds this one, or is found here.
             if await self.is_purged(await self._catalog.read_current(), upload):
-                raise UnavailableError("a purge has covered the part while it was being written")
+                raise purge_error_type("a purge has covered the part while it was being written")
             await self._blobs.commit(blob)
-        except UnavailableError:
+        except (UnavailableError, StaleRequestError):
             await self.delete(upload.part)  # Otherwise each retry would add to a full disk.
             raise
         return upload

@@ -94,10 +94,12 @@ class TableStore:
     def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
         return self._blobs.repair_on_corruption(parts)
 
-    async def upload_part(self, user: User, chunks: AsyncIterable[bytes]) -> UploadedPart:
+    async def upload_part(
+        self, user: User, chunks: AsyncIterable[bytes], outcome: RequestOutcome = UNRECORDED
+    ) -> UploadedPart:
         """Validate a Parquet file, and return once a majority of nodes has synced it."""
         user.require_role("admin")
-        part = (await self._parts.receive(chunks)).part
+        part = (await self._parts.receive(chunks, outcome)).part
         return UploadedPart(part.blob.blob_id, part.row_count)
 
     async def discard_part(self, part_id: str) -> None:

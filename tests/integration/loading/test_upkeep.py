@@ -1,13 +1,19 @@
 import contextlib
+import io
 import json
 from pathlib import Path
+from secrets import token_hex
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from consentry import PermissionDeniedError, RefusedError
+from consentry.client.loading import methods
+from consentry.client.session import Endpoint
 from tests.integration.consent.helpers import wait_until
 from tests.integration.loading.test_cluster_loading import query, run_command
+from tests.unit.api.http_client import get_headers, send_request
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +42,29 @@ def test_earlier_load_is_undone(alliance):
     admin.load_table("days", pa.table({"id": [-1]}), "replace")
     assert admin.undo_load("days").table.row_count == 9
     assert list_ids(alliance, "days") == [0, 1, 2, 4, 5, 6, 7, 8, 9]
+
+
+def test_copy_of_an_upload_that_arrives_after_a_purge_is_refused(alliance, monkeypatch):
+    admin, rows = alliance.connect("bank_01", "admin"), pa.table({"late_id": [1, 7]})
+    send, uploads = Endpoint.request, []
+
+    def record_upload(endpoint, method, path, *arguments, **options):
+        if path == "/v1/table-parts":
+            uploads.append(options.get("headers") or {})
+        return send(endpoint, method, path, *arguments, **options)
+
+    monkeypatch.setattr(Endpoint, "request", record_upload)
+    admin.load_table("late", rows)
+    admin.delete_rows("late", "late_id = 7", purge=True)
+    pq.write_table(rows, buffer := io.BytesIO())
+    headers = get_headers(admin.profile) | uploads[0]
+    response = send_request(admin.profile, "POST", "/v1/table-parts", buffer.getvalue(), headers)
+    assert response.status == 409
+
+    # The client's own upload gets that refusal if a purge overtakes it, and is then repeated.
+    request_ids = iter(uploads[0].values())
+    monkeypatch.setattr(methods, "token_hex", lambda size: next(request_ids, token_hex(size)))
+    assert admin.load_table("late", rows).row_count == 3
 
 
 def test_added_column_can_be_filtered_in_old_and_new_parts(alliance):

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from consentry.ledger import replicated
-from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.errors import ConflictError, StaleRequestError
 from consentry.model.tables import DeletionRequest, LoadRequest
 from consentry.node import purge_completion
 from consentry.tables import store
@@ -70,7 +70,7 @@ def test_upload_that_is_validated_during_a_purge_is_removed(simulate):
         upload = asyncio.ensure_future(machines[1].upload(ROWS))
         await machines[0].load(ROWS)
         await purge_row(machines[0])
-        with contextlib.suppress(UnavailableError):
+        with contextlib.suppress(StaleRequestError):
             await upload
         await assert_row_is_erased(machines)
 

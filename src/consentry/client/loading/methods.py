@@ -5,6 +5,8 @@ import io
 import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
+from contextlib import suppress
+from secrets import token_hex
 from typing import TYPE_CHECKING, TypeVar
 
 import aiohttp
@@ -17,6 +19,7 @@ from consentry.client.loading.options import (
 )
 from consentry.client.session import ClientBase, quote
 from consentry.client.worker_threads import run_in_thread, start_thread
+from consentry.model.api import REQUEST_ID_HEADER
 from consentry.model.errors import InvalidRequestError, NotFoundError, StaleRequestError
 from consentry.model.storage import TableInfo
 from consentry.model.tables import (
@@ -248,12 +251,20 @@ class TableMethods(ClientBase):
         return tuple(part_ids)
 
     async def _upload_part(self, data: bytes) -> UploadedPart:
+        for _ in range(STALE_RETRY_COUNT_MAX):
+            with suppress(StaleRequestError):  # A purge has overtaken the request.
+                return await self._send_part(data)
+        return await self._send_part(data)
+
+    async def _send_part(self, data: bytes) -> UploadedPart:
+        headers = {REQUEST_ID_HEADER: token_hex(16)}
         return await self._session.run(
             lambda endpoint: endpoint.request(
                 "POST",
                 "/v1/table-parts",
                 UploadedPart,
                 content=aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE),
+                headers=headers,
             ),
             self._session.timeout_seconds + len(data) / UPLOAD_RATE_MIN_BYTES_PER_SECOND,
         )

@@ -38,7 +38,7 @@ async def list_tables(call: Call) -> list[TableInfo]:
 async def upload_part(call: Call) -> UploadedPart:
     """Upload one Parquet file of at most 256 MiB. It is invisible until a load names it."""
     _check_part_size(call.request.content_length or 0)
-    part = await call.context.tables.upload_part(call.user, _iter_body(call.request))
+    part = await call.context.tables.upload_part(call.user, _iter_body(call.request), call.outcome)
     if call.request.transport is None:  # The client has continued at another node.
         await call.context.tables.discard_part(part.part_id)
     return part
