@@ -100,6 +100,15 @@ def add_exchange_between_two_runs(script):
         script.records[bank][-1]["run_id"] = "second"
 
 
+def add_exchange_approved_after_a_reinstatement(script):
+    """The contract is submitted while its purpose is revoked, and reaches the owner afterwards."""
+    script.add_revocation(80, PURPOSE_SCOPE)
+    script.add_call("reinstate", 100.01, 100.02, **PURPOSE_SCOPE)
+    script.add_analysis("new", 100)["b"]["time"] = 100.1
+    attempt = script.add_permits("new", "execution", 101, holder="e/1")
+    script.add_internal_fetch("exchange", attempt, 102.5)
+
+
 def add_delivery_by_a_removed_escrow(script, unconfirmed_id):
     script.add_removal(45, 80, "e", [unconfirmed_id])
     attempt, details = script.add_permits("first", "delivery", 44), {"is_complete": True}
@@ -456,6 +465,7 @@ PERMITTED = {
     "reuse_of_two_fills": add_reuse_of_two_fills,
     "cell_copy": add_cell_copy,
     "release_and_cell_copy_between_two_nodes": add_release_and_cell_copy_between_two_nodes,
+    "exchange_approved_after_a_reinstatement": add_exchange_approved_after_a_reinstatement,
     "exchange_by_a_cut_off_holder": lambda s: add_exchange_after_a_revocation(s, "e/1"),
     "delivery_that_a_removal_named": lambda s: add_delivery_by_a_removed_escrow(
         s, "contract_first"

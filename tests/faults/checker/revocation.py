@@ -34,9 +34,9 @@ def check_revocation(history):
 
     def find_revocation(record, time):
         analysis, fetch = history.by_contract.get(record["contract_id"]), record.get("fetch")
-        time -= _HOLDER_STOP_SECONDS_MAX if fetch else 0
+        delay_seconds = _HOLDER_STOP_SECONDS_MAX if fetch else 0
         revocation = analysis and history.find_acknowledged_revocation(
-            analysis, time - skew, time + skew
+            analysis, time - skew - delay_seconds, time + skew
         )
         if revocation is None:
             return None
