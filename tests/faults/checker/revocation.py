@@ -41,7 +41,8 @@ def check_revocation(history):
         if revocation is None:
             return None
         if fetch:
-            return None if _is_cut_off(history, revocation, fetch, time) else revocation
+            is_excused = _is_cut_off(history, revocation, fetch, time - delay_seconds)
+            return None if is_excused else revocation
         is_from_owner = record["kind"] in ("release", "estimate")
         is_escrow = not is_from_owner or record["destination"] == record["bank"]
         if is_escrow and _is_unconfirmed(history, revocation, record["bank"], analysis.contract_id):
