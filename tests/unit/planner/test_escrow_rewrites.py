@@ -60,3 +60,9 @@ def test_segments_are_filtered_only_where_unmatched_rows_are_dropped(banks, join
     )
     tables = (plan.get_fragment(item.target_fragment).table for item in plan.segment_filters)
     assert sorted(tables) == expected_tables
+
+
+@pytest.mark.parametrize(("cast", "has_filter"), [("CAST", False), ("TRY_CAST", True)])
+def test_key_that_can_fail_skips_no_segment(alliance, cast, has_filter):
+    sql = f"SELECT memo FROM bank_01.payments JOIN bank_02.accounts ON {cast}(name AS INT) = dst"
+    assert bool(alliance.plan(sql).segment_filters) == has_filter

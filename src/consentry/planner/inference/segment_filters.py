@@ -6,6 +6,7 @@ from consentry.model.plan import Plan, SegmentFilter
 from consentry.planner.expressions import INTEGER_TYPES
 from consentry.planner.inference.key_flows import format_keys_sql
 from consentry.planner.inference.reads import FragmentReads
+from consentry.planner.predicates import can_fail
 
 _KEY_TYPES = (*INTEGER_TYPES[:-2], "VARCHAR", "UUID")
 
@@ -22,6 +23,7 @@ def add_segment_filters(plan: Plan, reads: FragmentReads) -> Plan:
         if target.expression.kind == "column"
         and source.expression.type == target.expression.type
         and target.expression.type in _KEY_TYPES
+        and not can_fail(source.expression)  # A join with an empty target would hide the error.
         and len(target.fragment.columns) > 1
         and not (target.fragment.aggregates or target.fragment.group_by)
     )
