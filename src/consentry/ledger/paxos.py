@@ -6,6 +6,8 @@ Every majority includes a member of it, so a classic round finds any value that 
 import asyncio
 import contextlib
 import itertools
+import math
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from msgspec.structs import replace
@@ -37,6 +39,10 @@ from consentry.model.errors import UnavailableError
 
 # A vote that has not been followed by its record for this long has lost its coordinator.
 ABANDONED_SECONDS = 3.0
+# The delays of `create_backoff` separate competing proposers whose rounds take up to this long.
+_UNSCALED_ROUND_SECONDS = 0.008
+_CONTENTION_DELAY_SECONDS_MAX = 60.0
+_POLL_INTERVAL_SECONDS = 0.4
 
 
 def merge_registers(registers: Iterable[Register]) -> Register:
@@ -64,6 +70,7 @@ class Proposer:
         self._append = append
         self._counter = itertools.count()
         self._generations = (0,) * quorum.majority
+        self._prepare_durations = deque([0.0], maxlen=2)  # One slow round may have been a pause.
 
     def refresh_generations(self) -> None:
         self._generations = read_generations(self._store, self._quorum.majority)
@@ -131,11 +138,13 @@ class Proposer:
         """Return the chosen record. The dependencies of `own_proposal` are on a majority."""
         round_number = 1
         backoff = create_backoff(self._environment.random)
+        get_time = asyncio.get_running_loop().time
         for _ in range(ATTEMPT_COUNT_MAX):
             ballot = (round_number, self._environment.boot_id, next(self._counter))
-            proposal = own_proposal
+            proposal, start_time = own_proposal, get_time()
             result = await self._quorum.start_write(Prepare(proposal.key, ballot)).future
             if isinstance(result, list):
+                self._prepare_durations.append(get_time() - start_time)
                 proposal = await self._adopt_proposal(result, own_proposal)
                 result = await self._quorum.start_write(Accept(proposal, ballot)).future
             if (chosen := self._learn_result(proposal, result)) is not None:
@@ -144,10 +153,20 @@ class Proposer:
                 raise create_unavailable_error(result)
             if isinstance(result, Rejection):
                 round_number = max(round_number, result.promised[0]) + 1
-            await backoff.sleep()
+            scale = max(min(self._prepare_durations) / _UNSCALED_ROUND_SECONDS, 1.0)
+            delay_seconds = min(backoff.get_next_delay() * scale, _CONTENTION_DELAY_SECONDS_MAX)
+            await self._wait_for_record(proposal.key, delay_seconds)
         raise UnavailableError(
             f"no value was chosen for key {own_proposal.key!r} in {ATTEMPT_COUNT_MAX} rounds"
         )
+
+    async def _wait_for_record(self, key: str, timeout_seconds: float) -> None:
+        """Return after `timeout_seconds`, or once this replica has the record of `key`."""
+        poll_count = math.ceil(timeout_seconds / _POLL_INTERVAL_SECONDS)
+        for _ in range(poll_count):
+            await asyncio.sleep(timeout_seconds / poll_count)
+            if self._store.get_records([key]):
+                return
 
     async def _adopt_proposal(self, outcomes: list[Outcome], own_proposal: Record) -> Record:
         """Return the proposal that a quorum's promises allow, with its dependencies stored."""
