@@ -4,6 +4,9 @@ Each file records one design decision: the problem, the options with their measu
 failed. An entry describes the code of its time, and a later entry may replace parts of its design.
 [The architecture](../docs/architecture.md) describes the current one.
 
+[bugs/](bugs/) has one file for each bug that was fixed after 0.4.0, and [fix-costs](fix-costs.md) their cost together.
+[limits/](limits/) has the limits for which no fix is known, and why.
+
 | Area | Entries | Wholly replaced or removed |
 |---|---|---|
 | Consent protocol | [permits-and-revocation](permits-and-revocation.md), [closing-permits](closing-permits.md), [delegated-approval](delegated-approval.md), [late-decisions](late-decisions.md), [paused-approver](paused-approver.md), [holds](holds.md), [approved-flows](approved-flows.md), [runs](runs.md), [pending-runs](pending-runs.md), [short-circuiting](short-circuiting.md) | [permit-macs](permit-macs.md) |
