@@ -6,6 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from consentry.client.profile import load_profile
+from consentry.model.errors import PolicyPendingError
 from tests.integration.consent.helpers import wait_for_review, wait_until
 from tests.integration.console.actions import click, submit_contract
 
@@ -55,6 +56,24 @@ def test_merge_notice_shows_a_line_that_the_policy_already_had(alliance, open_co
     colleague.apply_policy(text + ban)
     click(page, "Preview and apply…")
     expect(page.locator(".notice")).to_contain_text("At line 6+ min_group_size: 5")
+
+
+def test_officers_learn_that_a_version_ends_a_proposal(alliance, open_console):
+    colleague = alliance.connect("bank_04", "officer_2")
+    text = f"{colleague.get_policy().text}required_officers: 2\n"
+    colleague.apply_policy(text)
+    page = open_console("bank_04", "officer", "#/policy")
+    expect(page.get_by_label("Policy as YAML")).to_have_value(text)
+    looser_text = text.replace("required_officers: 2", "required_officers: 1")
+    with pytest.raises(PolicyPendingError):
+        colleague.apply_policy(looser_text)
+    click(page, "Preview and apply…")
+    expect(page.get_by_role("dialog")).to_contain_text("ends the waiting proposal of officer_2")
+    click(page, "Apply")
+    expect(page.locator("main")).to_contain_text("ended a proposal of officer_2")
+    with pytest.raises(PolicyPendingError):
+        colleague.apply_policy(looser_text)
+    alliance.connect("bank_04", "officer").apply_policy(looser_text)
 
 
 def test_closing_the_dialog_stops_a_bulk_decision(alliance, open_console, submit_for_review):

@@ -47,9 +47,13 @@ async def preview_policy(call: Call, body: Policy) -> PolicyPreview:
 
 
 @router.route("GET", "/v1/policy/proposals", roles=("officer", "auditor", "admin"))
-async def list_policy_proposals(call: Call) -> list[PolicyProposalInfo]:
-    """List the looser policies that wait for a second officer."""
+async def list_policy_proposals(
+    call: Call, base_version: Version | None = None
+) -> list[PolicyProposalInfo]:
+    """List the looser policies that wait for a second officer, or did so under `base_version`."""
     policies = call.context.services.policies
+    if base_version is None:
+        base_version = (await policies.get_policy()).version
     return [
         PolicyProposalInfo(
             item.proposal_id,
@@ -59,7 +63,7 @@ async def list_policy_proposals(call: Call) -> list[PolicyProposalInfo]:
             item.loosenings,
             *_format_policy(item),
         )
-        for item in await policies.list_proposals((await policies.get_policy()).version)
+        for item in await policies.list_proposals(base_version)
     ]
 
 

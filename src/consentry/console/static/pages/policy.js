@@ -41,6 +41,14 @@ function describeMembers(patterns = []) {
 /** Show what `text` would do, and apply it once the officer confirms. */
 async function openApplicationDialog(text, baseVersion) {
   const preview = await callApi("POST", "policy/preview", { body: text });
+  const others = (await callApi("GET", "policy/proposals")).filter((item) => item.text !== text);
+  const warnings = others.map(({ user, loosenings }) =>
+    createNotice(
+      "warning",
+      `This ends the waiting proposal of ${user}:`,
+      createBulletList(loosenings),
+    ),
+  );
   async function applyPolicy() {
     try {
       await callApi("PUT", "policy", { query: { expected_version: baseVersion }, body: text });
@@ -53,7 +61,7 @@ async function openApplicationDialog(text, baseVersion) {
     title: preview.needs_second_officer
       ? "Propose this policy to a second officer?"
       : `Apply this policy as version ${baseVersion + 1}?`,
-    content: createPolicyPreview(preview),
+    content: [!preview.needs_second_officer && warnings, createPolicyPreview(preview)],
     submitLabel: "Apply",
     submitClass: preview.rejected.count + preview.ended.count ? "destructive" : "primary",
     submit: applyPolicy,
@@ -123,6 +131,21 @@ function createProposalCard({ proposal_id, base_version, user, loosenings, text 
   );
 }
 
+/** Tell of the proposals that the version `info` has ended without applying them. */
+async function createLapseNotices(info, signal) {
+  if (info.version === 0) return [];
+  const query = { base_version: info.version - 1 };
+  return (await callApi("GET", "policy/proposals", { query, signal }))
+    .filter(({ policy }) => JSON.stringify(policy) !== JSON.stringify(info.policy))
+    .map(({ user, text }) =>
+      createNotice(
+        "warning",
+        `Version ${info.version} ended a proposal of ${user}.`,
+        details(summary("The proposed policy"), createCodeBlock(text, "yaml")),
+      ),
+    );
+}
+
 export async function renderPage({ signal }) {
   const [info, proposals] = await Promise.all(
     ["policy", "policy/proposals"].map((path) => callApi("GET", path, { signal })),
@@ -141,6 +164,7 @@ export async function renderPage({ signal }) {
         ? `Version ${info.version}, applied by ${[info.proposed_by, info.user].filter(Boolean).join(" and ")}.`
         : "No policy has been applied.",
     ),
+    ...(await createLapseNotices(info, signal)),
     ...proposals.map(createProposalCard),
     createStatistics({
       "Trusted escrows": describeMembers(trusted_escrows),
