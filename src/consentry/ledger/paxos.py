@@ -6,8 +6,6 @@ Every majority includes a member of it, so a classic round finds any value that 
 import asyncio
 import contextlib
 import itertools
-import math
-from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from msgspec.structs import replace
@@ -39,10 +37,10 @@ from consentry.model.errors import UnavailableError
 
 # A vote that has not been followed by its record for this long has lost its coordinator.
 ABANDONED_SECONDS = 3.0
-# The delays of `create_backoff` separate competing proposers whose rounds take up to this long.
-_UNSCALED_ROUND_SECONDS = 0.008
-_CONTENTION_DELAY_SECONDS_MAX = 60.0
-_POLL_INTERVAL_SECONDS = 0.4
+# A proposer that meets a rival leaves it the time of this many rounds, however slow the disks are.
+RIVAL_ROUND_COUNT = 5
+RIVAL_WAIT_SECONDS_MAX = 15.0
+_RIVAL_POLL_SECONDS = 0.02
 
 
 def merge_registers(registers: Iterable[Register]) -> Register:
@@ -69,13 +67,23 @@ class Proposer:
         self._store = store
         self._append = append
         self._counter = itertools.count()
+        self._active_keys: list[str] = []  # Of the calls of `decide` that are running
         self._generations = (0,) * quorum.majority
-        self._prepare_durations = deque([0.0], maxlen=2)  # One slow round may have been a pause.
 
     def refresh_generations(self) -> None:
         self._generations = read_generations(self._store, self._quorum.majority)
 
     async def decide(self, proposals: Sequence[Record], appends: Sequence[Record]) -> list[Record]:
+        self._active_keys += (proposal.key for proposal in proposals)
+        try:
+            return await self._run_rounds(proposals, appends)
+        finally:
+            for proposal in proposals:
+                self._active_keys.remove(proposal.key)
+
+    async def _run_rounds(
+        self, proposals: Sequence[Record], appends: Sequence[Record]
+    ) -> list[Record]:
         chosen = {
             record.key: record for record in self._store.get_records([p.key for p in proposals])
         }
@@ -107,8 +115,9 @@ class Proposer:
                 continue
             await asyncio.sleep(ABANDONED_SECONDS * self._environment.random.uniform(1, 2))
             for key in keys:
-                with contextlib.suppress(UnavailableError):
-                    await self._complete_decision(key)
+                if key not in self._active_keys:
+                    with contextlib.suppress(UnavailableError):
+                        await self._complete_decision(key)
 
     async def complete_decisions(self, prefix: str) -> None:
         for key in [key for key in self._store.registers if key.startswith(prefix)]:
@@ -136,15 +145,13 @@ class Proposer:
 
     async def _run_classic_rounds(self, own_proposal: Record) -> Record:
         """Return the chosen record. The dependencies of `own_proposal` are on a majority."""
-        round_number = 1
+        round_number, get_time = 1, asyncio.get_running_loop().time
         backoff = create_backoff(self._environment.random)
-        get_time = asyncio.get_running_loop().time
         for _ in range(ATTEMPT_COUNT_MAX):
             ballot = (round_number, self._environment.boot_id, next(self._counter))
-            proposal, start_time = own_proposal, get_time()
+            proposal, started_at = own_proposal, get_time()
             result = await self._quorum.start_write(Prepare(proposal.key, ballot)).future
             if isinstance(result, list):
-                self._prepare_durations.append(get_time() - start_time)
                 proposal = await self._adopt_proposal(result, own_proposal)
                 result = await self._quorum.start_write(Accept(proposal, ballot)).future
             if (chosen := self._learn_result(proposal, result)) is not None:
@@ -153,20 +160,20 @@ class Proposer:
                 raise create_unavailable_error(result)
             if isinstance(result, Rejection):
                 round_number = max(round_number, result.promised[0]) + 1
-            scale = max(min(self._prepare_durations) / _UNSCALED_ROUND_SECONDS, 1.0)
-            delay_seconds = min(backoff.get_next_delay() * scale, _CONTENTION_DELAY_SECONDS_MAX)
-            await self._wait_for_record(proposal.key, delay_seconds)
+                if chosen := await self._wait_for_rival(proposal.key, get_time() - started_at):
+                    return chosen
+            await backoff.sleep()
         raise UnavailableError(
             f"no value was chosen for key {own_proposal.key!r} in {ATTEMPT_COUNT_MAX} rounds"
         )
 
-    async def _wait_for_record(self, key: str, timeout_seconds: float) -> None:
-        """Return after `timeout_seconds`, or once this replica has the record of `key`."""
-        poll_count = math.ceil(timeout_seconds / _POLL_INTERVAL_SECONDS)
-        for _ in range(poll_count):
-            await asyncio.sleep(timeout_seconds / poll_count)
-            if self._store.get_records([key]):
-                return
+    async def _wait_for_rival(self, key: str, round_seconds: float) -> Record | None:
+        """Return the chosen record, or None if the rival has not finished in time."""
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + min(RIVAL_ROUND_COUNT * round_seconds, RIVAL_WAIT_SECONDS_MAX)
+        while (record := self._store.get_record(key)) is None and get_time() < deadline:
+            await asyncio.sleep(min(round_seconds, _RIVAL_POLL_SECONDS))
+        return record
 
     async def _adopt_proposal(self, outcomes: list[Outcome], own_proposal: Record) -> Record:
         """Return the proposal that a quorum's promises allow, with its dependencies stored."""

@@ -287,3 +287,18 @@ def test_repeated_fetch_id_is_a_retryable_error(alliance):
     send_request(profile, "POST", f"/v1/fetches/{fetch_id}/receipt")
     wait_until(lambda: send_request(profile, "GET", path).status != 200)
     assert send_request(profile, "GET", path).error_code == "unavailable"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="adding a member that is present takes no roster version",
+)
+def test_late_removal_does_not_undo_a_repeated_addition(alliance):
+    admin = alliance.connect(BANK, "admin")
+    entries = [entry for entry in admin.get_roster().entries if entry.member.name == OTHER_BANK]
+    removal = RosterChange(admin.add_members(entries).version, remove=(OTHER_BANK,))
+    admin.add_members(entries)
+    response = send_request(admin.profile, "POST", "/v1/roster", msgspec.json.encode(removal))
+    admin.add_members(entries)
+    assert response.status == 409

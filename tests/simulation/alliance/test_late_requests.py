@@ -2,13 +2,15 @@
 
 import asyncio
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
 from consentry.consent.audit_records import create_audit_record
+from consentry.consent.contracts import Contracts
 from consentry.consent.older_attempts import StopOlderAttempts
 from consentry.ledger.requests import RecordedOutcome
-from consentry.model.errors import ConflictError, NotFoundError
+from consentry.model.errors import ConflictError, NotFoundError, UnavailableError
 from consentry.model.holds import EndHoldRequest
 from consentry.model.identity import User
 from consentry.model.records import AUDIT_TOPIC
@@ -216,5 +218,74 @@ def test_submission_that_loses_its_key_leaves_no_contract():
                 last.services.gateway.start_run(ANALYST, refused_id, "other")
             )
             assert isinstance(await get_error(start), NotFoundError)
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("sync_seconds", [0.6, 1.2])
+def test_copies_of_a_revocation_are_acknowledged_despite_slow_syncs(sync_seconds, seed):
+    async def run_scenario():
+        async with start_workload(seed, [OWNER]) as workload:
+            machines, copies = workload.world.list_machines(OWNER), []
+            for machine in machines:
+                machine.disk.get_sync_delay = lambda: sync_seconds
+            for machine in machines:
+                outcome = create_outcome(machine, "id")
+                call = machine.services.revocations.revoke(
+                    OFFICER, SCOPE, "", 25.0, outcome=outcome
+                )
+                copies.append(machine.process.create_task(call))
+                await asyncio.sleep(2)
+            errors = [await get_error(copy) for copy in copies]
+            for machine in machines:
+                machine.disk.get_sync_delay = lambda: 0.001
+            assert None in errors
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a change has the time of its checks, not of its write",
+)
+def test_delayed_change_is_audited_at_the_time_of_its_write():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [machine] = workload.world.list_machines(OWNER)
+            outcome = RecordedOutcome(
+                machine.environment, machine.ledger, "id", lambda: asyncio.sleep(20)
+            )
+            started_at = machine.environment.get_time()
+            call = machine.services.revocations.revoke(OFFICER, SCOPE, outcome=outcome)
+            assert (await machine.process.create_task(call)).recorded_at > started_at + 19
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the node that drafted a contract discards it"
+)
+def test_losing_submission_leaves_no_contract_although_its_node_fails():
+    async def run_scenario():
+        async with start_workload(0, [REQUESTER]) as workload:
+            first, second, last = workload.world.list_machines(REQUESTER)
+            with mock.patch.object(Contracts, "discard_contract", side_effect=UnavailableError("")):
+                for submission in [
+                    machine.process.create_task(
+                        machine.services.gateway.submit(ANALYST, workload.create_draft(), "key")
+                    )
+                    for machine in (first, last)
+                ]:
+                    await get_error(submission)
+            assert (
+                len(
+                    await second.process.create_task(
+                        second.services.reviews.list_contracts(OFFICER)
+                    )
+                )
+                == 1
+            )
 
     run_simulation(run_scenario())
