@@ -27,7 +27,12 @@ from consentry.model.environment import Environment
 from consentry.model.identity import Roster
 from consentry.model.signing import Signer
 from consentry.model.tasks import wait_for_first
-from consentry.node.abandoned import abandon_ledger, move_unknown_blobs
+from consentry.node.abandoned import (
+    AbandonedPartPurger,
+    abandon_ledger,
+    list_purge_ids,
+    move_unknown_blobs,
+)
 from consentry.node.addresses import AddressAnnouncer
 from consentry.node.api.server import ApiServer, start_api
 from consentry.node.config import (
@@ -105,16 +110,17 @@ async def _serve(config: NodeConfig, template: Template | None) -> bool:
             [serve_forever(), wait_for_signal(), context.ledger.wait_until_superseded()]
         )
         _logger.info("stopping")
+        purge_ids = [] if initial_rows is None else list_purge_ids(context.ledger)[0]
     if initial_rows is not None:
-        _replace_ledger(config, initial_rows)
+        _replace_ledger(config, initial_rows, purge_ids)
     _logger.info("stopped")
     return not stop_event.is_set()
 
 
-def _replace_ledger(config: NodeConfig, initial_rows: ChangedRows) -> None:
+def _replace_ledger(config: NodeConfig, initial_rows: ChangedRows, purge_ids: list[str]) -> None:
     _logger.warning(
         "the member has started a history without this node's ledger, which was moved to %s",
-        abandon_ledger(config.directory),
+        abandon_ledger(config.directory, purge_ids),
     )
     path = config.directory / LEDGER_FILE_NAME
     with closing(open_database(path, len(config.api_urls))) as database:
@@ -156,7 +162,9 @@ async def _start_node(
     await context.ledger.wait_until_active()
     context.roster_store.load_local()
     move_unknown_blobs(config.directory, context.ledger)
-    for component in (context.blobs, context.tables, context.services, context.ledger.archiver):
+    purger = AbandonedPartPurger(config.directory, context.ledger, context.engine)
+    archiver = context.ledger.archiver
+    for component in (context.blobs, context.tables, context.services, archiver, purger):
         component.start()
         components.push_async_callback(component.stop)
     trim_heap_periodically()

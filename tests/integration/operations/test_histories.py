@@ -3,12 +3,14 @@
 import shutil
 
 import pyarrow
+import pyarrow.parquet
 
 from tests.integration.operations.production_harness import (
     Bank,
     create_contract,
     fetch_total,
     run_command,
+    wait_until,
 )
 
 
@@ -44,3 +46,46 @@ def test_node_left_behind_keeps_its_files_and_undoes_nothing(tmp_path):
         (abandoned,) = (bank.node_directories[0] / "abandoned").iterdir()
         assert (abandoned / "ledger.db").exists()
         assert len(list((abandoned / "blobs").iterdir())) == 2
+
+
+def test_purge_deletes_abandoned_parts_of_its_table(tmp_path):
+    with Bank(tmp_path, "bank_a", 3) as bank:
+        names = ("cards", "loans", "wires")
+
+        def load_tables(value):
+            with bank.connect("admin") as admin:
+                for name in names:
+                    admin.load_table(name, pyarrow.table({name: [value]}))
+
+        def purge_table(name):
+            with bank.connect("admin") as admin:
+                admin.delete_rows(name, f"{name} = 2", purge=True)
+
+        def wait_for_abandoned_tables(expected):
+            pattern = "abandoned/*/blobs/*"
+            wait_until(lambda: len(list(bank.node_directories[0].glob(pattern))) <= len(expected))
+            paths = bank.node_directories[0].glob(pattern)
+            assert sorted(pyarrow.parquet.read_schema(path).names[0] for path in paths) == expected
+
+        bank.set_up([1])
+        load_tables(1)
+        purge_table("wires")  # It precedes the abandoned parts, so it does not cover them.
+        for index in (1, 2):
+            bank.stop_node(index)
+            run_command("node", "backup", bank.node_directories[index], tmp_path / f"copy_{index}")
+            bank.start_nodes([index])
+        load_tables(2)
+        for index in range(3):
+            bank.stop_node(index)
+        for index in (1, 2):
+            shutil.rmtree(bank.node_directories[index])
+            run_command("node", "restore", tmp_path / f"copy_{index}", bank.node_directories[index])
+        bank.start_nodes([1, 2], expected_state="waiting")
+        bank.run_as("admin", "node", "end-recovery", "--reason", "site lost", "--yes")
+        bank.run_as("officer", "hold", "end", "--yes")
+
+        purge_table("cards")
+        bank.start_nodes([0])
+        wait_for_abandoned_tables(["loans", "wires"])
+        purge_table("loans")
+        wait_for_abandoned_tables(["wires"])
