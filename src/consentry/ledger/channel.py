@@ -12,6 +12,7 @@ from consentry.ledger.messages import (
     MESSAGE_BYTES_MAX,
     BatchReply,
     LedgerBatch,
+    estimate_bytes,
 )
 from consentry.ledger.rounds import Round
 from consentry.ledger.store import Store
@@ -24,11 +25,6 @@ _EXPEDITED_BATCHES_MAX = 6  # So that the rounds of a revocation wait for no ear
 LATE_SECONDS = 0.04
 _OVERDUE_SECONDS = 0.4
 _COPY_BATCH_BYTES = 256 << 10  # This many are sent at once, which also bounds the peer's stall
-_RECORD_OVERHEAD_BYTES = 256
-
-
-def _estimate_bytes(records: Sequence[Record]) -> int:
-    return sum([len(record.value) + _RECORD_OVERHEAD_BYTES for record in records])
 
 
 class Channel:
@@ -72,7 +68,7 @@ class Channel:
         """Queue records that need no acknowledgment. Anti-entropy repairs what is dropped."""
         if records and self._copy_bytes < MESSAGE_BYTES_MAX:
             self._copies += records
-            self._copy_bytes += _estimate_bytes(records)
+            self._copy_bytes += estimate_bytes(records)
             if self._copy_bytes >= _COPY_BATCH_BYTES and not self._is_send_scheduled:
                 self._is_send_scheduled = True
                 asyncio.get_running_loop().call_soon(self._send_full_batch)
@@ -101,7 +97,7 @@ class Channel:
             return
         byte_count = round_count = 0
         while round_count < len(self.rounds) and byte_count < MESSAGE_BYTES_MAX:
-            byte_count += _estimate_bytes(self.rounds[round_count].get_payload()) + 2048
+            byte_count += estimate_bytes(self.rounds[round_count].get_payload()) + 2048
             round_count += 1
         rounds, self.rounds = self.rounds[:round_count], self.rounds[round_count:]
         operations = [round_.operation for round_ in rounds]

@@ -1,5 +1,6 @@
 """The operations that a replica executes, and the requests between the nodes of one member."""
 
+from collections.abc import Sequence
 from typing import ClassVar
 
 from msgspec import Struct
@@ -9,12 +10,19 @@ from consentry.transport.interface import Lane, Request, ResponseT
 
 # Senders split their messages at this many bytes of record values.
 MESSAGE_BYTES_MAX = 4 << 20
+# The queries of a batch add no record to its reply beyond this size, which is half a frame.
+REPLY_BYTES_MAX = 16 << 20
+_RECORD_OVERHEAD_BYTES = 256
 CALL_TIMEOUT_SECONDS = 5.0
 
 Ballot = tuple[int, str, int]  # (round, boot id, counter)
 LOWEST_BALLOT: Ballot = (0, "", 0)
 # Every proposer may use this round without a prepare phase, but needs one particular majority.
 FAST_ROUND_NUMBER = 0
+
+
+def estimate_bytes(records: Sequence[Record]) -> int:
+    return sum([len(record.value) + _RECORD_OVERHEAD_BYTES for record in records])
 
 
 class Register(Struct, frozen=True, array_like=True):
@@ -91,6 +99,7 @@ class Difference(Struct, array_like=True, tag=0):
 
     records: list[Record]
     missing_keys: list[str]
+    is_partial: bool = False  # More records differ. The coordinator must repeat the query
 
 
 class Promise(Struct, array_like=True, tag=1):

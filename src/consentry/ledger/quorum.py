@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.channel import Channel
+from consentry.ledger.checksums import compute_checksum
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import (
     Accept,
@@ -97,8 +98,8 @@ class Quorum:
         self._enqueue(round_, is_urgent)
         return round_
 
-    def start_query(self, query: Query) -> tuple[Round, list[Record]]:
-        """Return the round, and the local matches to which its outcomes are relative."""
+    def start_query(self, query: Query, received: Sequence[Record]) -> tuple[Round, list[Record]]:
+        """Return the round, and the local matches. Its outcomes omit those, and `received`."""
         round_ = self._create_round(query)
         try:
             entries, needs_sync = self._replica.select_entries(query)
@@ -112,6 +113,7 @@ class Quorum:
         else:
             query.known = {entry.key: entry.checksum for entry in entries}
             self._add_local_reply(round_, None, needs_sync)
+        query.known.update({record.key: compute_checksum(record) for record in received})
         self._enqueue(round_, is_urgent=True)
         return round_, records
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from consentry.ledger.index import Entry
 from consentry.ledger.messages import (
     FAST_ROUND_NUMBER,
+    REPLY_BYTES_MAX,
     Accept,
     Append,
     Difference,
@@ -18,6 +19,7 @@ from consentry.ledger.messages import (
     ReadLast,
     Register,
     Rejection,
+    estimate_bytes,
 )
 from consentry.ledger.store import Store
 from consentry.model.errors import UnavailableError
@@ -34,7 +36,9 @@ class Replica:
         if not self.is_active:
             raise UnavailableError("the ledger replica is recovering or stopped")
 
-    def execute(self, operation: Operation) -> tuple[Outcome, bool]:
+    def execute(
+        self, operation: Operation, reply_bytes_max: int = REPLY_BYTES_MAX
+    ) -> tuple[Outcome, bool]:
         """Return the outcome, and whether it must not be reported before the next sync."""
         if isinstance(operation, Append):
             if not operation.records and not operation.guard:  # From `check_writable`
@@ -46,7 +50,7 @@ class Replica:
         if isinstance(operation, Accept):
             return self._accept(operation), True
         entries, needs_sync = self.select_entries(operation)
-        return self._compare(entries, operation.known), needs_sync
+        return self._compare(entries, operation.known, reply_bytes_max), needs_sync
 
     def select_entries(self, query: Query) -> tuple[list[Entry], bool]:
         """Return the matches of `query`, and whether they depend on an unsynced write."""
@@ -64,18 +68,21 @@ class Replica:
         synced_sequence = store.commits.synced_sequence
         return entries, any(entry.sequence > synced_sequence for entry in entries)
 
-    def _compare(self, entries: list[Entry], known: dict[str, int]) -> Difference | None:
+    def _compare(
+        self, entries: list[Entry], known: dict[str, int], remaining_bytes: int
+    ) -> Difference | None:
         checksums = {entry.key: entry.checksum for entry in entries}
         if checksums == known:
             return None
-        return Difference(
-            [
-                self.store.index.load_record(item)
-                for item in entries
-                if known.get(item.key) != item.checksum
-            ],
-            [key for key in known if key not in checksums],
-        )
+        difference = Difference([], [key for key in known if key not in checksums])
+        for entry in entries:
+            if known.get(entry.key) != entry.checksum:
+                if remaining_bytes <= 0:
+                    difference.is_partial = True
+                    break
+                difference.records.append(record := self.store.index.load_record(entry))
+                remaining_bytes -= estimate_bytes([record])
+        return difference
 
     def _append(self, operation: Append) -> Rejection | None:
         # The guard comes before the duplicate check: anti-entropy copies records past the guard.

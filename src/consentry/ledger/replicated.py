@@ -29,6 +29,7 @@ from consentry.ledger.log import LogClient, LogServer
 from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
     MESSAGE_BYTES_MAX,
+    REPLY_BYTES_MAX,
     Append,
     ArchiveFailure,
     BatchReply,
@@ -46,6 +47,7 @@ from consentry.ledger.messages import (
     ReadKeys,
     ReadLast,
     Rejection,
+    estimate_bytes,
 )
 from consentry.ledger.paxos import Proposer
 from consentry.ledger.quorum import Quorum
@@ -352,39 +354,53 @@ class ReplicatedLedger:
         if batch.copies:
             with suppress(ArchiveFileError):  # Anti-entropy repeats the write.
                 self._store.store_records(batch.copies)
-        results = list(map(self._execute_operation, batch.operations))
+        results, remaining_bytes = [], REPLY_BYTES_MAX
+        for operation in batch.operations:
+            results.append(result := self._execute_operation(operation, remaining_bytes))
+            if isinstance(result[0], Difference):
+                remaining_bytes -= estimate_bytes(result[0].records)
         reply = BatchReply(self._store.boot_hash, [outcome for outcome, _ in results])
         if any(needs_sync for _, needs_sync in results):
             synced = self._store.commits.resolve_when_synced(reply, is_immediate=batch.is_expedited)
             return cast("BatchReply", synced.result()) if synced.done() else synced
         return reply
 
-    def _execute_operation(self, operation: Operation) -> tuple[Outcome, bool]:
+    def _execute_operation(
+        self, operation: Operation, reply_bytes_max: int
+    ) -> tuple[Outcome, bool]:
         try:
-            return self._replica.execute(operation)
+            return self._replica.execute(operation, reply_bytes_max)
         except ArchiveFileError:  # It must not fail the other operations of the batch.
             return ArchiveFailure(), False
 
     async def _run_query(self, query: Query) -> tuple[dict[str, Record], set[str]]:
         """Return the union of a majority's matches, and the keys on which they disagree."""
         local_records: list[Record] = []
+        received: list[Record] = []
+        disputed_keys: set[str] = set()
 
         def start_round() -> Round:
-            round_, local_records[:] = self._quorum.start_query(replace(query))
+            round_, local_records[:] = self._quorum.start_query(replace(query), received)
             return round_
 
-        if isinstance(result := await start_round().future, Failure):
-            result = await self._repeat_round(result, start_round)
-        assert isinstance(result, list)  # Replicas never reject a query.
+        while True:  # Only a round without a partial reply covers a majority's matches.
+            if isinstance(result := await start_round().future, Failure):
+                result = await self._repeat_round(result, start_round)
+            assert isinstance(result, list)  # Replicas never reject a query.
+            differences = [outcome for outcome in result if isinstance(outcome, Difference)]
+            for difference in differences:
+                disputed_keys.update(difference.missing_keys)
+            new_records = [record for item in differences for record in item.records]
+            is_partial = any(item.is_partial for item in differences)
+            if is_partial and new_records and set(received).issuperset(new_records):
+                raise UnavailableError("the replicas' conflicting records exceed one reply")
+            received += new_records
+            if not is_partial:
+                break
         records = {record.key: record for record in local_records}
-        disputed_keys: set[str] = set()
-        for outcome in result:
-            if isinstance(outcome, Difference):
-                disputed_keys.update(outcome.missing_keys)
-                for record in outcome.records:
-                    disputed_keys.add(record.key)
-                    other = records.get(record.key, record)
-                    records[record.key] = min(record, other, key=get_precedence)
+        for record in received:
+            disputed_keys.add(record.key)
+            records[record.key] = min(record, records.get(record.key, record), key=get_precedence)
         return records, disputed_keys
 
     async def _write_back(self, records: list[Record], disputed_keys: set[str]) -> None:
