@@ -16,6 +16,7 @@ from consentry.engine.shared_files import SharedFile
 from consentry.model.part_files import (
     BLOCK_BYTES,
     BLOCK_CHECKSUM_BYTES,
+    TRUSTED_WRITERS,
     CorruptPartError,
     PartFile,
     compute_block_checksum,
@@ -82,14 +83,17 @@ def format_relation(
             known.setdefault(_fold_ascii(name), Column(name, next(iter(known.values())).type))
     stored_columns = [column for known in spellings.values() for column in known.values()]
     relation = _format_read(parts, stored_columns)
+    # DuckDB pushes no filter below an offset, so it decides none by the parts' statistics.
+    barrier = "" if all(map(_has_trusted_statistics, parts)) else " OFFSET 0"
     if len(stored_columns) == len(columns):
-        return relation
+        items = ["*", *virtual_names]
+        return f"(SELECT {', '.join(items)} FROM {relation}{barrier})" if barrier else relation
     items = [
         f"coalesce({', '.join(quote_identifier(item.name) for item in known.values())}) "
         f"AS {quote_identifier(column.name)}"
         for column, known in zip(columns, spellings.values(), strict=True)
     ]
-    return f"(SELECT {', '.join([*items, *virtual_names])} FROM {relation})"
+    return f"(SELECT {', '.join([*items, *virtual_names])} FROM {relation}{barrier})"
 
 
 def has_columns(part: PartFile, columns: Sequence[Column]) -> bool:
@@ -106,6 +110,16 @@ def _fold_ascii(name: str) -> bytes:
 def _read_column_names(part: PartFile) -> tuple[str, ...]:
     with mount_parts([part]), database.open_cursor() as cursor:
         return tuple(map(sys.intern, cursor.sql(f"FROM {_format_read([part], ())}").columns))
+
+
+@lru_cache(maxsize=_CACHED_PART_COUNT_MAX)
+def _has_trusted_statistics(part: PartFile) -> bool:
+    """Releases up to 0.4.0 stored the files of other writers without verifying their statistics."""
+    url = quote_literal(URL_PREFIX + part.blob_id)
+    sql = f"SELECT created_by FROM parquet_file_metadata({url})"
+    with mount_parts([part]), database.open_cursor() as cursor:
+        [(writer,)] = cursor.execute(sql).fetchall()
+    return str(writer).startswith(TRUSTED_WRITERS)
 
 
 def _format_read(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:

@@ -12,7 +12,8 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 
-_TRUSTED_WRITERS = ("DuckDB", "parquet-cpp-arrow")
+from consentry.model.part_files import TRUSTED_WRITERS
+
 _STATISTICS_SQL = """
     SELECT column_id, list(coalesce(stats_min_value, stats_min) ORDER BY row_group_id),
         list(coalesce(stats_max_value, stats_max) ORDER BY row_group_id),
@@ -27,7 +28,7 @@ def find_wrong_statistics(
     read_values: Callable[[int, int], pyarrow.Array],
 ) -> set[str]:
     """Return the columns with such statistics. `read_values` takes a row group and a column."""
-    if (parquet.metadata.created_by or "").startswith(_TRUSTED_WRITERS):
+    if (parquet.metadata.created_by or "").startswith(TRUSTED_WRITERS):
         return set()
     names = set()
     with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:

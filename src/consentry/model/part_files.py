@@ -7,6 +7,7 @@ from consentry.model.errors import InvalidRequestError, UnavailableError
 
 BLOCK_BYTES = 256 << 10
 BLOCK_CHECKSUM_BYTES = 16
+TRUSTED_WRITERS = ("DuckDB", "parquet-cpp-arrow")  # Their Parquet statistics are correct
 
 
 class CorruptPartError(UnavailableError):
