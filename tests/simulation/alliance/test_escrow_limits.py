@@ -1,0 +1,78 @@
+"""What an escrow can get wrong when its node is paused, or when it is dishonest."""
+
+import asyncio
+
+import pytest
+
+from consentry.model.contract import ReuseDraft
+from tests.simulation.alliance.clients import ClientConnection
+from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
+from tests.simulation.alliance.scenarios import SCOPE, pause_machine, start_workload
+from tests.simulation.alliance.test_deletion import list_step_ids
+from tests.simulation.alliance.users import ANALYST
+from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+
+
+async def save_step_at_paused_node(workload):
+    workload.add_trigger("save", 1, lambda machines: pause_machine(workload, machines[0], 20.0))
+    draft = workload.create_draft(reuse=ReuseDraft(("joined",), "1h"))
+    await workload.run_analysis(draft, fetch_count=1)
+    await asyncio.sleep(60.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each attempt records its own step")
+def test_hedged_run_saves_its_step_once():
+    async def count_steps():
+        async with start_workload(0, [ESCROW]) as workload:
+            await save_step_at_paused_node(workload)
+            assert len(await list_step_ids(workload.world)) == 1
+
+    run_simulation(count_steps())
+
+
+def test_revocation_deletes_every_step_of_a_hedged_run():
+    async def run_scenario():
+        async with start_workload(0, [ESCROW]) as workload:
+            world = workload.world
+            await save_step_at_paused_node(workload)
+            assert await list_step_ids(world)
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+            await asyncio.sleep(400.0)
+            assert not await list_step_ids(world)
+            assert not any(item.step_store.piece_ids for item in world.list_machines(ESCROW))
+
+    run_simulation(run_scenario())
+
+
+async def revoke_while_gateway_relays_last_chunk():
+    async with start_workload(0) as workload:
+        world, officer = workload.world, workload.officers[OWNERS[0]]
+        analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
+        [owner], [gateway] = world.list_machines(OWNERS[0]), world.list_machines(REQUESTER)
+
+        def revoke(machines):
+            world.network.get_extra_delay = lambda source, destination, *_: (
+                20.0 * ((source, destination) == (owner.node, gateway.node))
+            )
+            workload.start(officer.revoke(SCOPE))
+
+        workload.add_trigger("write", RESULT_CHUNK_COUNT, revoke)
+        connection = ClientConnection(world, ANALYST, REQUESTER, analyst.status.run_id, 3.0)
+        await connection.fetch_result(gateway)
+
+
+def test_revocation_waits_for_the_gateway_of_a_released_result():
+    run_simulation(revoke_while_gateway_relays_last_chunk())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the issuer trusts the escrow")
+def test_revocation_waits_for_the_gateway_if_the_escrow_denies_its_release():
+    edit = Edit(
+        "consent.releases:ReleaseLog.fence_attempts",
+        "may_have_forgotten or _get_permit_set_key(attempt_id) not in absent_keys",
+        "False",
+    )
+    with apply_mutation([edit]):
+        run_simulation(revoke_while_gateway_relays_last_chunk())
