@@ -82,15 +82,17 @@ def open_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> Sour
 
 def _spool_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> pyarrow.Table:
     """Spool `reader`, which can be read only once, to a temporary Arrow file."""
-    path = str(workspace.directory / "source.arrow")
     row_count = 0
     # Unlike the file format, the stream format lets each batch have its own dictionary.
-    with pyarrow.ipc.new_stream(path, reader.schema) as writer:
+    with (
+        workspace.create_copy("source.arrow") as copy,
+        pyarrow.ipc.new_stream(copy, reader.schema) as writer,
+    ):
         for batch in reader:
             writer.write_batch(batch)
             row_count += batch.num_rows
             workspace.report_progress(LoadProgress("reading", row_count))
-    return pyarrow.ipc.open_stream(pyarrow.memory_map(path)).read_all()
+    return pyarrow.ipc.open_stream(pyarrow.memory_map(str(copy.path))).read_all()
 
 
 def open_table(workspace: Workspace, table: pyarrow.Table) -> Source:

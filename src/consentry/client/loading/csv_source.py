@@ -32,6 +32,7 @@ from consentry.client.loading.source import (
     check_unchanged,
     normalize_header,
 )
+from consentry.client.loading.temporary_copy import TemporaryCopy
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 from consentry.model.tables import COLUMN_COUNT_MAX
@@ -49,13 +50,12 @@ def open_csv(
 
     A line that has one of `known_names` can be the header.
     """
-    rows_path = workspace.directory / "rows.csv"
     # Undecodable bytes are carried along, so that the error can name their line.
     with (
         check_unchanged(path),
         pyarrow.input_stream(path, _CODECS.get(path.suffix.lower())) as stream,
         io.TextIOWrapper(stream, options.encoding, "surrogateescape", "") as file,
-        rows_path.open("w", encoding="utf-8", errors="surrogateescape", newline="") as rows_file,
+        workspace.create_copy("rows.csv") as rows_file,
     ):
         lines = iter(lambda: file.readline(LINE_BYTES_MAX), "")
         skipped_count = sum(1 for _ in itertools.islice(lines, options.skip_lines or 0))
@@ -76,10 +76,10 @@ def open_csv(
         del head[: header.last_line_number - skipped_count]
         chunks = iter(lambda: file.read(_COPY_CHARACTER_COUNT) + file.readline(LINE_BYTES_MAX), "")
         for text in normalize_lines(itertools.chain(["".join(head)], chunks), delimiter):
-            rows_file.write(text)
+            rows_file.write(text.encode(errors="surrogateescape"))
             workspace.report_progress(LoadProgress("reading", rows_file.tell()))
 
-    rows = _RowFile(rows_path, delimiter, header, options)
+    rows = _RowFile(rows_file, delimiter, header, options)
     names, header_cells = rows.create_view(
         workspace.connection, [r.cells for r in parse_records(head, delimiter)]
     )
@@ -95,8 +95,11 @@ def open_csv(
 class _RowFile:
     """The rows below the header. Python validates and counts them, and DuckDB reads them."""
 
-    def __init__(self, path: Path, delimiter: str, header: Record, options: CsvOptions) -> None:
-        self._path = path
+    def __init__(
+        self, copy: TemporaryCopy, delimiter: str, header: Record, options: CsvOptions
+    ) -> None:
+        self._copy = copy
+        self._path = copy.path
         self._delimiter = delimiter
         self._header_cells = header.cells
         self._line_offset = header.last_line_number
@@ -115,7 +118,7 @@ class _RowFile:
         if not options.column_names:
             names = [normalize_header(cell) for cell in names]
         last_cells = remove_footer(
-            self._path,
+            self._copy,
             self._delimiter,
             options.skip_footer_lines,
             sample_rows,

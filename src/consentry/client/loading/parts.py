@@ -90,6 +90,8 @@ def _encode_parts(
             except (duckdb.Error, pyarrow.ArrowException, OSError):
                 source.check_inputs()
                 raise
+            for copy in workspace.copies:
+                copy.verify_checksum()
     except (duckdb.Error, pyarrow.ArrowException, UnicodeError) as error:
         raise InvalidRequestError(f"cannot read the data: {str(error).splitlines()[0]}") from error
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import duckdb
 
 from consentry.client.loading.options import CsvOptions, ProgressCallback
+from consentry.client.loading.temporary_copy import TemporaryCopy
 from consentry.model.errors import InvalidRequestError
 
 SOURCE_VIEW = "source"
@@ -21,6 +22,11 @@ class Workspace:
     connection: duckdb.DuckDBPyConnection
     directory: Path  # Private, and removed after the load
     report_progress: ProgressCallback
+    copies: list[TemporaryCopy] = field(default_factory=list)  # Verified after the last part
+
+    def create_copy(self, name: str) -> TemporaryCopy:
+        self.copies.append(copy := TemporaryCopy(self.directory / name))
+        return copy
 
 
 def describe_row(row_index: int) -> str:
