@@ -10,3 +10,4 @@
 - **Test:** `tests/unit/loading/test_complete_rows.py::test_unnamed_index_level_shifts_no_column`
 - **Failed attempts:** The first fix loaded the index of `set_index(drop=False)` as a second copy, which a model-run
   test of it found.
+  The second missed that copy if it had a NaN.

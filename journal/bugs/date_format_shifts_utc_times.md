@@ -7,3 +7,4 @@
 - **Cost:** Such a column is `TIMESTAMPTZ`.
 - **Test:** `tests/unit/loading/test_exact_values.py::test_literal_zone_in_the_date_format_is_applied`
 - **Failed attempts:** The first fix missed `.000Z`, `(UTC)` and `GMT+01:00`, which a model-run test of it found.
+  The second read `UTC-9` as UTC.

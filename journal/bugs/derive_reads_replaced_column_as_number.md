@@ -9,3 +9,4 @@
   `tests/unit/loading/test_exact_values.py::test_replaced_text_column_is_read_as_text_if_its_expression_accepts_text`
 - **Failed attempts:** The first fix also applied the table's type, and ignored casts. A model-run test of it found that
   an append then derived other values than the first load.
+  The second let a cast in another column's expression decide the type.

@@ -122,8 +122,10 @@ def test_evenly_spaced_named_index_is_a_column(tmp_path, is_parquet):
 
 
 def test_index_that_repeats_a_column_is_not_loaded_twice():
-    frame = pd.DataFrame({"card": ["A1"]}).set_index("card", drop=False)
-    assert convert_values(frame) == {"card": ["A1"]}
+    frame = pd.DataFrame({"card": [1.5, None]}).set_index("card", drop=False)
+    assert convert_values(frame) == {"card": ["1.5", None]}
+    frame = pd.DataFrame({"card": ["A1"], "id": [1]}).set_index(["card", "id"], drop=False)
+    assert convert_values(frame) == {"card": ["A1"], "id": ["1"]}
 
 
 def test_unnamed_index_level_shifts_no_column(tmp_path):

@@ -174,6 +174,11 @@ def test_cast_of_a_replaced_column_uses_the_date_format(option):
     assert actual["v"][1] == ["2026-01"]
 
 
+def test_cast_in_another_expression_does_not_change_a_text_column():
+    derive = {"v": "'v' || v", "number": "v::DOUBLE"}
+    assert convert_texts(["1.10", "1.1"], "VARCHAR", derive=derive) == ["v1.10", "v1.1"]
+
+
 def test_expression_reads_a_pandas_column_without_values_as_double():
     actual = convert(pd.DataFrame({"v": [float("nan")]}), derive={"v": "coalesce(v, 0)"})
     assert actual == {"v": ("DOUBLE", ["0.0"])}
@@ -234,7 +239,14 @@ def test_checksum_of_a_dictionary_page_is_verified_alone(tmp_path):
 
 @pytest.mark.parametrize(
     ("suffix", "hour"),
-    [("Z", 22), (" (UTC)", 22), (":00.000Z", 22), ("+01:00", 21), (" GMT+01:00", 21)],
+    [
+        ("Z", 22),
+        (" (UTC)", 22),
+        (":00.000Z", 22),
+        ("+01:00", 21),
+        (" GMT+01:00", 21),
+        (" UTC-1", 23),
+    ],
 )
 def test_literal_zone_in_the_date_format_is_applied(suffix, hour):
     options = {"date_format": f"%m/%d/%Y %H:%M{suffix}", "time_zone": "America/Juneau"}

@@ -33,7 +33,7 @@ def derive_columns(
 
     An expression reads converted values. A derived column replaces the source's of that name, and
     the type that `mapping` or the table has for the name applies to the result. A declared VARCHAR
-    applies to the source's text too, unless an expression casts the column or accepts no text.
+    applies to the source's text too, unless the replacing expression casts it or accepts no text.
     """
     column_names = ColumnNames(source, mapping.rename)
     names, header_cells = column_names.names, column_names.header_cells
@@ -73,8 +73,8 @@ def derive_columns(
         and name in expressions
         and _is_text_type(connection, types.get(name))
     }
-    for sql in expressions.values():  # A cast of the text would ignore the date and number options.
-        text_names -= list_parsed_names(connection, sql)
+    for name, sql in expressions.items():  # A cast of text would ignore date and number options.
+        text_names -= {name} & list_parsed_names(connection, sql)
     if mapping.time_zone is not None:
         check_time_zone(connection, mapping.time_zone)
         connection.execute(f"SET SESSION TimeZone = {quote_literal(mapping.time_zone)}")
@@ -94,12 +94,12 @@ def derive_columns(
         if (failure := _find_binding_failure(connection, relation, expressions)) is None:
             break
         name, cause = failure
-        if text_names.isdisjoint(read_names_by_column[name]):
+        if name not in text_names:
             known_names = ", ".join(map(quote_identifier, names))
             raise InvalidRequestError(
                 f"derive {name!r}: {cause}. The data has the columns {known_names}"
             )
-        text_names -= read_names_by_column[name]
+        text_names.remove(name)
 
     values = [f'"#{index}"' for index in range(len(names))]
     indexes = {name.lower(): index for index, name in enumerate(names)}

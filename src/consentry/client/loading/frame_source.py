@@ -46,7 +46,8 @@ def _export_pandas_frame(frame: Any) -> tuple[pyarrow.Table, dict[int, str]]:
     copied_names = [
         name
         for level, name in enumerate(index.names)
-        if name in frame.columns and list(frame[name]) == index.get_level_values(level).tolist()
+        if name in frame.columns
+        and frame[name].equals(index.get_level_values(level).to_series(index))
     ]
     if copied_names:  # By `set_index(drop=False)`
         frame = frame.reset_index(copied_names, drop=True)

@@ -187,8 +187,8 @@ def parse_date(value: str, forms: frozenset[Form], options: CsvOptions, sql_type
 def _find_literal_offset(date_format: str) -> str | None:
     """Return the UTC offset that `date_format` has as plain text after its time."""
     text = re.sub(r"%-?.", " ", " ".join(_TIME_SPECIFIER_PATTERN.split(date_format)[1:]))
-    if match := re.search(r"[-+]\d\d:?\d\d|\+\d\d|-\d\d$", text):
-        return match[0]
+    if match := re.search(r"([-+])(\d\d?)(?::?(\d\d))?(?!\d)", text):
+        return f"{match[1]}{int(match[2]):02}:{match[3] or '00'}"
     return "+00" if re.search(r"(?<![A-Za-z])(Z|UTC|GMT)(?![A-Za-z])", text) else None
 
 
