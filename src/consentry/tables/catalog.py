@@ -89,6 +89,13 @@ class VersionedCatalog:
             self._snapshots.put(snapshot_id, snapshot)
         return snapshot
 
+    async def find_snapshot(self, snapshot_id: str) -> Snapshot | None:
+        """Return None for an earlier snapshot that was lost with most disks."""
+        try:
+            return await self.read_snapshot(snapshot_id)
+        except NotFoundError:
+            return None
+
     def _describe_lost_snapshot(self, snapshot_id: str) -> Snapshot:
         """The loss of most disks can leave a table without its snapshot.
 

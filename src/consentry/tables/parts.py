@@ -130,7 +130,8 @@ class PartStore:
         names = get_column_names(upload.columns)
         for reference in version.purges:
             if upload.catalog_version < reference.catalog_version:
-                purge = (await self._catalog.read_snapshot(reference.snapshot_id)).purge
+                snapshot = await self._catalog.find_snapshot(reference.snapshot_id)
+                purge = snapshot.purge if snapshot else None
                 if purge is not None and any(names <= item for item in purge.column_sets):
                     return True
         return False

@@ -37,9 +37,10 @@ async def record_purge(
         snapshot_id = version.snapshot_ids.get(name)
         is_append = previous_id and version.event and version.event.details.get("mode") == "append"
         if snapshot_id and snapshot_id != previous_id and not is_append:
-            column_sets.add(
-                get_column_names((await catalog.read_snapshot(snapshot_id)).table.columns)
-            )
+            if (earlier := await catalog.find_snapshot(snapshot_id)) is None:
+                previous_id = None  # The next append has its columns.
+                continue
+            column_sets.add(get_column_names(earlier.table.columns))
         previous_id = snapshot_id
     old = [item for item in current.purges if item.time < now - 2 * UPLOAD_LIFETIME_SECONDS]
     reference = PurgeReference(current.number + 1, snapshot.table.snapshot_id, now)
@@ -64,19 +65,22 @@ async def delete_history(
     start_time = snapshot.table.loaded_at - _HISTORY_SECONDS - DURATION_SECONDS_MAX
     versions = await catalog.list_versions_since(start_time)
     versions += [await catalog.read_version(version.number - 1), version]  # Whatever their times
-    earlier_ids = dict.fromkeys(
-        key
+    table_names = {
+        snapshot_id: table_name
         for item in versions
         if item.number <= version.number
-        for key in item.snapshot_ids.values()
-    )
-    del earlier_ids[snapshot.table.snapshot_id]
+        for table_name, snapshot_id in item.snapshot_ids.items()
+    }
+    del table_names[snapshot.table.snapshot_id]
     affected_ids = []
     own_parts: set[Part] = set()  # Since the previous purge
     foreign_parts: set[Part] = set()
-    for snapshot_id in earlier_ids:
+    for snapshot_id, table_name in table_names.items():
         await asyncio.sleep(0)  # Local reads do not yield to the event loop
-        earlier = await catalog.read_snapshot(snapshot_id)
+        if (earlier := await catalog.find_snapshot(snapshot_id)) is None:
+            if table_name == name:
+                affected_ids.append(snapshot_id)
+            continue
         if earlier.table.name != name:
             foreign_parts.update(earlier.parts)
             continue

@@ -171,6 +171,10 @@ class TableStore:
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
             snapshot_ids = dict(current.snapshot_ids)
+            if not snapshot_id:  # No listing has a lost snapshot's id, so the refusal returns it.
+                if name not in snapshot_ids:
+                    raise NotFoundError(f"table {name!r} does not exist")
+                await check_expected_snapshot(self._catalog, current, name, "")
             if snapshot_ids.pop(name, None) != snapshot_id:
                 raise ConflictError(f"{snapshot_id=} is not the current snapshot of {name!r}")
             await check_expected_snapshot(self._catalog, current, name, expected_id)

@@ -232,6 +232,15 @@ class TableUpkeep:
         if names and snapshot.parts:
             task = f"{_TASK_MODULE}:list_valueless_columns"
             names = await self._parts.scan(task, snapshot.parts, (columns, names), tuple[str, ...])
+        if names:  # DuckDB cannot read a struct as one with other fields, even if it is all NULL.
+            uploads = await self._parts.read_uploads([part.blob.blob_id for part in snapshot.parts])
+            struct_names = {
+                column.name.lower()
+                for upload in uploads
+                for column in upload.columns
+                if "STRUCT(" in column.type
+            }
+            names = tuple(name for name in names if name.lower() not in struct_names)
         columns = tuple(
             Column(item.name, UNDETERMINED_TYPE) if item.name in names else item for item in columns
         )

@@ -281,6 +281,25 @@ def test_undo_takes_back_the_type_that_its_load_gave_a_column(simulate, value):
     simulate(run_scenario, node_count=1)
 
 
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_undo_keeps_a_struct_type_that_a_remaining_part_stores(simulate, is_stored):
+    async def run_scenario(machines):
+        [machine], value = machines, {"os": "ios"}
+        await machine.load({"id": [0, 1], "note": pa.nulls(2)})
+        load = await machine.load({"id": [2], "note": [{"system": "ios"}]})
+        if is_stored:
+            await delete_rows(machine, "id = 0")  # Writes the first part with the inferred type
+        await machine.tables.upkeep.undo_load(ADMIN, NAME, load.snapshot_id)
+        if is_stored:
+            with pytest.raises(ConflictError):
+                await machine.load({"id": [3], "note": [value]})
+            value = {"system": "android"}
+        await machine.load({"id": [3], "note": [value]})
+        assert (await machine.read_values(column="note"))[-2:] == [None, value]
+
+    simulate(run_scenario, node_count=1)
+
+
 def test_next_request_of_a_stale_deletion_precedes_the_waiting_appends(simulate):
     async def run_scenario(machines):
         [machine] = machines

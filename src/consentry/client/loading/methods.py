@@ -109,7 +109,7 @@ class TableMethods(ClientBase):
 
         if mode == "append":
             return await commit_load(None)
-        return await self._change_table(name, commit_load, may_create=True)
+        return await self._change_table(name, commit_load, may_be_unlisted=True)
 
     async def list_loads(self, name: str) -> list[LoadInfo]:
         """Return the table's recent loads that have not been undone, newest first."""
@@ -179,16 +179,17 @@ class TableMethods(ClientBase):
             lambda snapshot_id: self._session.request(
                 "DELETE", path, type(None), query={"snapshot_id": snapshot_id}
             ),
+            may_be_unlisted=True,
         )
 
     async def _change_table(
-        self, name: str, send: Callable[[str], Awaitable[ResultT]], *, may_create: bool = False
+        self, name: str, send: Callable[[str], Awaitable[ResultT]], *, may_be_unlisted: bool = False
     ) -> ResultT:
         """Call `send` with the table's snapshot id, and again if another change comes first.
 
         A copy that outlives this call names an old snapshot, so it cannot undo a later change.
         """
-        table = await (self._find_table if may_create else self._get_table)(name)
+        table = await (self._find_table if may_be_unlisted else self._get_table)(name)
         snapshot_id = table.snapshot_id if table else ""
         for _ in range(STALE_RETRY_COUNT_MAX):
             try:

@@ -1,0 +1,76 @@
+"""After the loss of most disks, a missing snapshot prevents neither a purge nor a drop."""
+
+import asyncio
+
+import pytest
+
+from consentry.model.errors import NotFoundError, StaleRequestError
+from consentry.model.tables import DeletionRequest
+from consentry.tables.records import SNAPSHOT_PREFIX
+from tests.simulation.tables.test_late_changes import ADMIN, NAME
+
+
+async def lose_snapshot(machines, change_table):
+    """Lose the snapshot of the table that `change_table()` returns, but not its catalog entry."""
+    first, second, survivor = machines
+    await first.load({"id": [1, 2]})
+    await asyncio.sleep(60)
+    first.world.network.cut_links = {(first.node, survivor.node), (second.node, survivor.node)}
+    snapshot_id = (await change_table()).snapshot_id
+    await first.load({"other": [1]}, name="latest")
+    catalog = first.ledger.get_last_local("catalog/")
+    latest_id = (await first.tables.list_tables())["latest"].snapshot_id
+    records = [first.ledger.get_local(SNAPSHOT_PREFIX + latest_id), catalog]
+    survivor.process.run(survivor.ledger.publish, records)
+    for machine in (first, second):
+        machine.restore()
+    first.world.network.cut_links = set()
+    for machine in (first, second):
+        machine.boot()
+    await asyncio.sleep(30)
+    await first.ledger.end_recovery_wait("admin", "disks lost")
+    await asyncio.sleep(30)
+    assert not await first.ledger.read([SNAPSHOT_PREFIX + snapshot_id])
+    return snapshot_id
+
+
+async def commit_purge(machine, where):
+    return await machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest(where, purge=True))
+
+
+@pytest.mark.parametrize("lost_change", ["own_load", "other_load", "purge"])
+def test_purge_deletes_old_parts_despite_a_lost_snapshot(simulate, lost_change):
+    async def run_scenario(machines):
+        first, name = machines[0], "missed" if lost_change == "other_load" else NAME
+        old_files = set()
+
+        async def change_table():
+            old_files.update(first.list_files())
+            if lost_change == "purge":
+                return (await commit_purge(first, "id = 2"))[0].table
+            return await first.load({"id": [3]}, name=name)
+
+        lost_id = await lose_snapshot(machines, change_table)
+        await first.load({"id": [1, 4]}, "replace", name=name)
+        assert old_files <= set(machines[2].list_files())
+        _, catalog_version = await commit_purge(first, "id = 1")
+        _, history = await first.tables.upkeep.delete_purged_parts(catalog_version)
+        await asyncio.sleep(30)
+        assert all(old_files.isdisjoint(machine.list_files()) for machine in machines)
+        assert (lost_id in history.snapshot_ids) == (name == NAME)
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_drop_without_a_snapshot_id_learns_that_of_a_lost_snapshot(simulate):
+    async def run_scenario(machines):
+        first = machines[0]
+        await lose_snapshot(machines, lambda: first.load({"id": [3]}))
+        with pytest.raises(StaleRequestError) as error_info:
+            await first.tables.drop_table(ADMIN, NAME, "", is_strict=True)
+        await first.tables.drop_table(ADMIN, NAME, error_info.value.snapshot_id, is_strict=True)
+        with pytest.raises(NotFoundError):
+            await first.tables.drop_table(ADMIN, NAME, "", is_strict=True)
+        assert (await first.load({"id": [5]})).row_count == 1
+
+    simulate(run_scenario, node_count=3)
