@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
-from consentry.model.errors import NotFoundError
+from consentry.model.errors import NotFoundError, StaleRequestError, UnavailableError
 from consentry.model.part_files import CorruptPartError
 from consentry.model.records import (
     AUDIT_TOPIC,
@@ -20,10 +21,11 @@ from consentry.model.records import (
 )
 from consentry.model.storage import TableInfo
 from consentry.runtime.cache import LruCache
-from consentry.tables.change_lock import ChangeLock
+from consentry.tables.change_lock import AppendBackoff, ChangeLock
 from consentry.tables.records import (
     CATALOG_PREFIX,
     CATALOG_TOPIC,
+    CONTENTION_PREFIX,
     EVENT_PREFIX,
     PURGE_GROUP,
     PURGE_PREFIX,
@@ -46,6 +48,20 @@ class VersionedCatalog:
         self._snapshots: LruCache[str, Snapshot] = LruCache(_SNAPSHOT_CACHE_SIZE)
         self._lock = ChangeLock()
         add_audit_listener(ledger, CATALOG_PREFIX, _create_events)
+        self._backoff = AppendBackoff()
+        ledger.add_listener(CONTENTION_PREFIX, lambda _: self._backoff.start_delay())
+        ledger.add_listener(CATALOG_PREFIX, self._end_backoff)
+
+    def _end_backoff(self, record: Record) -> None:
+        if self._backoff.is_active:
+            event = decode_value(record, CatalogVersion).event
+            if event is not None and event.details.get("mode") != "append":
+                self._backoff.end_delay()
+
+    async def _report_contention(self) -> None:
+        key = CONTENTION_PREFIX + self._environment.create_id()
+        with suppress(UnavailableError), self._ledger.expedite_operations():  # Reaches all nodes
+            await self._ledger.append([Record(key, b"", self._environment.get_time())])
 
     async def read_current(self) -> CatalogVersion:
         """Return a version that is no older than any acknowledged change."""
@@ -159,7 +175,14 @@ class VersionedCatalog:
                         raise
 
         async with self._lock.acquire(expected_snapshot_id):
-            record = await outcome.commit_record(self._ledger, check_change)
+            if expected_snapshot_id is None:
+                await self._backoff.wait_until_ended()
+            try:
+                record = await outcome.commit_record(self._ledger, check_change)
+            except StaleRequestError:
+                if "." in (expected_snapshot_id or ""):  # An earlier refusal returned this id.
+                    await self._report_contention()
+                raise
             version = await self._publish(record)
         return (version.event is None and await find_details()) or _get_details(version)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 from consentry.model.errors import StaleRequestError
 
@@ -39,3 +39,29 @@ class ChangeLock:
     def _release(self) -> None:
         self._reservation = None
         self._lock.release()
+
+
+class AppendBackoff:
+    """Delays this node's appends while another change is repeated, possibly at another node."""
+
+    def __init__(self) -> None:
+        self._deadline = 0.0
+        self._has_ended = asyncio.Event()
+        self._has_ended.set()
+
+    @property
+    def is_active(self) -> bool:
+        return not self._has_ended.is_set() and asyncio.get_running_loop().time() < self._deadline
+
+    def start_delay(self) -> None:
+        self._deadline = asyncio.get_running_loop().time() + RESERVATION_SECONDS
+        self._has_ended.clear()
+
+    def end_delay(self) -> None:
+        self._has_ended.set()
+
+    async def wait_until_ended(self) -> None:
+        if self.is_active:
+            with suppress(TimeoutError):
+                async with asyncio.timeout_at(self._deadline):
+                    await self._has_ended.wait()

@@ -8,6 +8,7 @@
 | `snapshot/<id>`   | `Snapshot`                                                        |
 | `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
 | `purge/<n>`       | Empty; open until the purge of catalog version n is complete      |
+| `contention/<id>` | Empty; a hint that a change was refused as stale repeatedly       |
 | `event/<change>`  | The `EventRecord` of a version; also its idempotency record       |
 """
 
@@ -37,6 +38,7 @@ CATALOG_TOPIC = "catalog"
 PURGE_PREFIX = "purge/"
 PURGE_GROUP = "purges"
 EVENT_PREFIX = "event/"
+CONTENTION_PREFIX = "contention/"
 
 
 class StoredValue(Struct, frozen=True, kw_only=True):

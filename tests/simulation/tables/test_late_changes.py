@@ -377,3 +377,28 @@ def test_write_that_has_passed_its_token_check_does_not_follow_the_revocation(si
         assert await machine.tables.list_tables() == expected
 
     simulate(run_scenario, node_count=1)
+
+
+def test_appends_at_another_node_do_not_starve_a_deletion(simulate):
+    async def run_scenario(machines):
+        async def append_rows():
+            while True:
+                await machines[2].load({"id": [1, 2]})
+
+        expected_id = (await machines[0].load({"id": [1, 2]})).snapshot_id
+        loaders = [asyncio.ensure_future(append_rows()) for _ in range(4)]
+        for _ in range(6):
+            await asyncio.sleep(0.1)
+            try:
+                await delete_rows(machines[0], "id = 1", expected_snapshot_id=expected_id)
+                break
+            except StaleRequestError as error:
+                expected_id = error.snapshot_id
+        else:
+            pytest.fail("every request was stale")
+        await asyncio.sleep(1.2)
+        assert 1 in await machines[0].read_values(column="id")
+        for loader in loaders:
+            loader.cancel()
+
+    simulate(run_scenario, node_count=3)
