@@ -150,6 +150,9 @@ def _allows_more(old: Entry, new: Entry) -> bool:
         return True
     if _get_action(new) != "reject" and not _implies(new.conditions, old.conditions):
         return True
+    # A `reject` rule that fails on a parameter's other reading means review, without conditions.
+    if _get_action(old) != _get_action(new) == "reject" and "parameters" in (new.when or ""):
+        return old.conditions != Conditions()
     if isinstance(old, Template) and isinstance(new, Template):
         return not all(
             name in new.parameters and new.parameters[name].is_within(limits)

@@ -3,7 +3,6 @@
 A rule approves only if it matches each of them, and rejects if it matches any.
 """
 
-import datetime
 import re
 import uuid
 from collections.abc import Iterator
@@ -12,13 +11,9 @@ from decimal import Decimal, InvalidOperation
 from typing import Any
 
 from consentry.policy.expressions import STRING_LITERAL_PATTERN, list_string_literals
-from consentry.policy.variables import to_cel_value
+from consentry.policy.time_readings import list_time_readings
 
-_DATE_TEXT = re.compile(
-    r"(-?\d+)([-/\\ ])(0?[1-9]|1[0-2])\2(0?[1-9]|[12]\d|3[01])(\D.*)?", re.ASCII | re.DOTALL
-)
 _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
-_SPECIAL_DATE_TEXT = re.compile(r"-?(inf|infinity|epoch)", re.IGNORECASE)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
 _BOOLEAN_TEXTS = {"true": ("true", "t", "yes", "y", "1"), "false": ("false", "f", "no", "n", "0")}
@@ -30,12 +25,22 @@ def iter_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[
     for name, value in parameters.items():
         reference = re.compile(rf"parameters\W+{re.escape(name)}\b")
         if text := " ".join(filter(reference.search, terms)):
-            reading = _convert_value(value, _index_literals(text))
-            if repr(reading) != repr(value):
-                converted[name] = reading
-    yield from (parameters | {name: value} for name, value in converted.items())
+            items = value if isinstance(value, list) else [value]
+            texts = [item for item in items if isinstance(item, str)]
+            literals = _index_literals(text)
+            time_readings = list_time_readings(texts, list_string_literals(text))
+            readings = [
+                _convert_value(value, literals, times)
+                for index, times in enumerate(time_readings)
+                if times not in time_readings[:index]
+            ]
+            if readings := [item for item in readings if repr(item) != repr(value)]:
+                converted[name] = readings
+    for name, readings in converted.items():
+        yield from (parameters | {name: reading} for reading in readings)
     if len(converted) > 1:
-        yield parameters | converted
+        for index in range(max(map(len, converted.values()))):
+            yield parameters | {n: items[index % len(items)] for n, items in converted.items()}
 
 
 def _split_terms(expression: str) -> list[str]:
@@ -70,32 +75,20 @@ def _index_literals(expression: str) -> dict[Decimal | str, Any]:
     return literals | {repr(text): text for text in list_string_literals(expression)}
 
 
-def _convert_value(value: Any, literals: dict[Decimal | str, Any]) -> Any:
+def _convert_value(
+    value: Any, literals: dict[Decimal | str, Any], times: dict[str, str | None]
+) -> Any:
     if isinstance(value, list):
-        return [_convert_value(item, literals) for item in value]
-    text = str(value).strip()
-    if _SPECIAL_DATE_TEXT.fullmatch(text):
-        return None
-    if match := _DATE_TEXT.fullmatch(text):
-        return _convert_time(match)
-    if match := _TIME_TEXT.match(text):
-        return ":".join(part.zfill(2) for part in match[0].split(":")) + text[match.end() :]
+        return [_convert_value(item, literals, times) for item in value]
     if isinstance(value, str) and repr(value) in literals:
         return value
+    if value in times:
+        return times[value]
+    text = str(value).strip()
+    if match := _TIME_TEXT.match(text):
+        return ":".join(part.zfill(2) for part in match[0].split(":")) + text[match.end() :]
     number = _parse_number(text)
     return literals[number] if number in literals else literals.get(text.lower(), value)
-
-
-def _convert_time(match: re.Match[str]) -> Any:
-    """Return None, which no comparison accepts, unless the text denotes one known time."""
-    year, _, month, day, time = match.groups()
-    date = f"{year}-{month:0>2}-{day:0>2}"
-    with suppress(ValueError, OverflowError):
-        if time is None:
-            return to_cel_value(datetime.date.fromisoformat(date))
-        value = datetime.datetime.fromisoformat(date + time)
-        return to_cel_value(value.astimezone(datetime.UTC) if value.tzinfo else value)
-    return None
 
 
 def _parse_number(text: str) -> Decimal | None:

@@ -1,5 +1,7 @@
 """A contract can neither drop nor evade the conditions of a rule or a template."""
 
+import datetime
+
 import pytest
 
 from consentry.model.contract import Conditions
@@ -7,6 +9,7 @@ from consentry.model.hashes import get_template_hash
 from consentry.model.plan import GroupGuard
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract
+from consentry.policy.loosening import list_loosenings
 from tests.unit.policy.factories import create_contract
 
 GUARD = GroupGuard(((None, "transactions"),))
@@ -121,3 +124,74 @@ def test_reject_rule_matches_another_spelling_of_an_interval():
     rule = {"name": "long", "when": 'contract.parameters.span == "90 days"', "action": "reject"}
     contract = create_contract(values={"span": "2160 hours"})
     assert evaluate_policy(contract, rules=[rule, RULE]).action == "reject"
+
+
+def get_action(action, test, value):
+    rule = {"name": "first", "when": f"contract.parameters.value {test}", "action": action}
+    rules = [rule, RULE] if action == "reject" else [rule]
+    return evaluate_policy(create_contract(values={"value": value}), rules=rules).action
+
+
+@pytest.mark.parametrize("literal", ["2026-02-01", "2026-02-01 00:00:00", "2026-02-01T00:00:00Z"])
+@pytest.mark.parametrize(
+    "value",
+    [
+        datetime.date(2026, 2, 1),
+        datetime.datetime(2026, 2, 1),
+        "2026-02-01 00:00:00",
+        "02026-02-01",
+        "2026-2-1 0:00:00",
+        "2026-02-01 00:00:00 UTC",
+        "2026-01-31 24:00:00",
+        "2026-01-31T23:00:00-01:00",
+        "2026-02-01 01:00:00 Europe/Berlin",
+    ],
+)
+def test_reject_rule_matches_each_spelling_of_midnight(literal, value):
+    assert get_action("reject", f'== "{literal}"', value) == "reject"
+    assert get_action("reject", f'.exists(day, day == "{literal}")', [value]) == "reject"
+    assert get_action("reject", f'== "{literal.replace("-02-", "-03-")}"', value) == "approve"
+
+
+@pytest.mark.parametrize("value", ["2026-02-01 10:00:00", "2026-02-01T23:00:00-05:00"])
+def test_reject_rule_matches_text_that_a_cast_truncates_to_its_date(value):
+    assert get_action("reject", '== "2026-02-01"', value) == "reject"
+
+
+@pytest.mark.parametrize(
+    ("test", "value"),
+    [
+        ('== "20-12-15"', "20-12-15"),
+        ('.startsWith("20-")', "20-12-15"),
+        ('.startsWith("20-")', "20-02-31"),
+        ('.startsWith("00-")', "00-12-15"),
+        ('.startsWith("20-")', "20-12-15 12345678"),
+        ('== "INF"', "INF"),
+        ('== "9:00"', "9:00"),
+        ('== "2026-02-01 10:00:00"', "2026-02-01 10:00:00"),
+        ('<= "2026-02-01 23:59:59"', "2026-02-01 10:00:00"),
+        ('>= "2026-02-01 09:00:00"', "2026-02-01 10:00:00"),
+    ],
+)
+def test_text_in_the_form_of_the_rule_is_approved(test, value):
+    assert get_action("approve", test, value) == "approve"
+    assert get_action("reject", '.startsWith("99-")', value) == "approve"
+
+
+def test_short_year_is_a_date_for_a_rule_on_dates():
+    assert get_action("approve", '>= "2026-12-01"', "30-12-15") == "review"
+
+
+@pytest.mark.parametrize(
+    ("when", "conditions", "is_loosening"),
+    [
+        ('contract.parameters.since < "2026-12-01"', {"max_result_rows": 1}, True),
+        ('contract.parameters.since < "2026-12-01"', {}, False),
+        ('contract.purpose == "marketing"', {"max_result_rows": 1}, False),
+    ],
+)
+def test_reject_action_loosens_if_a_review_can_lose_conditions(when, conditions, is_loosening):
+    rule = {"name": "first", "when": when}
+    old = parse_policy({"rules": [rule | {"action": "review", "conditions": conditions}]})
+    new = parse_policy({"rules": [rule | {"action": "reject"}]})
+    assert bool(list_loosenings(old, new)) == is_loosening
