@@ -8,8 +8,11 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
+from msgspec import structs
+
 from consentry.planner.column_origins import is_correlation_key
 from consentry.planner.expressions import (
+    NOT_DISTINCT,
     UNKNOWN_TYPE_PREFIX,
     CallClause,
     Expression,
@@ -18,6 +21,7 @@ from consentry.planner.expressions import (
     create_generated,
     create_list_clause,
     get_column_indexes,
+    is_comparison,
     renumber_columns,
     shift_columns,
 )
@@ -25,13 +29,14 @@ from consentry.planner.group_sources import (
     ALWAYS_PRESENT,
     SIZE_TYPE,
     SOURCE_COUNT_MAX,
+    UNBOUNDED_SIZE,
     Feeds,
     Measured,
     Source,
     measure_union,
 )
 from consentry.planner.lineage import SUMMARIZING_AGGREGATES
-from consentry.planner.predicates import strip_casts
+from consentry.planner.predicates import is_within, strip_casts
 from consentry.planner.relations import (
     Aggregate,
     DistinctOn,
@@ -315,16 +320,73 @@ def _measure_semi_join(
     )
     tables = frozenset(table for source in right.sources for table in source.tables)
     sources = list(left.sources)
-    has_limited_rows = any(source.is_table_row for source in _list_limited_subjects(left, rules))
+    relation: Relation = join
     if has_single_rows:
         sources.append(Source(tables))
-    elif any(
-        source.is_table_row or not has_limited_rows
-        for source in _list_limited_subjects(right, rules)
-    ):
-        sources.append(Source(tables, tuple(left.relation.columns[index] for index in indexes)))
-    result = _project(join, visible, sources, left.feeds + mark_feeds)
+    elif subjects := _list_limited_subjects(right, rules):
+        operands, keys = _split_equalities(join)
+        values = Source(tables, operands or tuple(left.relation.columns[i] for i in indexes))
+        matches: list[Source] = []
+        if keys:
+            relation, matches = _join_matches(join, operands, keys, subjects)
+        if any(source.is_table_row for source in _list_limited_subjects(left, rules)) and all(
+            source.size for source in subjects
+        ):  # Few tested values suffice if the groups that they are compared with are large
+            relation, size = _join_compared_size(relation, right.relation, subjects, matches)
+            values = replace(values, size=size, presence=size)
+        for source in (item for item in matches if item.ids):  # EXCEPT and the like keep no ids
+            size = _coalesce_size(source.size, UNBOUNDED_SIZE)
+            sources.append(replace(source, size=size, presence=None, is_subquery_match=True))
+        sources.append(values)
+    result = _project(relation, visible, sources, left.feeds + mark_feeds)
     return replace(result, has_single_rows=has_single_rows)
+
+
+def _split_equalities(join: Join) -> tuple[tuple[Expression, ...], tuple[Expression, ...]]:
+    """Return the operands over each input of `join`, or none if a condition is no equality."""
+    left, right = (len(child.types) for child in join.inputs)
+    if not all(
+        is_comparison(item, ("=", NOT_DISTINCT))
+        and is_within(item.children[0], range(left))
+        and is_within(item.children[1], range(left, left + right))
+        for item in join.conditions
+    ):
+        return (), ()
+    return (
+        tuple(item.children[0] for item in join.conditions),
+        tuple(shift_columns(item.children[1], -left) for item in join.conditions),
+    )
+
+
+def _join_matches(
+    join: Join, operands: Sequence[Expression], keys: tuple[Expression, ...], sources: list[Source]
+) -> tuple[Relation, list[Source]]:
+    """Append to each row of a semi join the aggregated `sources` of its matching right rows."""
+    offset = len(join.types)
+    outputs = _Outputs(offset + len(keys))
+    matches = [_aggregate_source(source, outputs) for source in sources]
+    groups = Aggregate(join.inputs[1:], keys, tuple(outputs.expressions))
+    conditions = tuple(
+        structs.replace(item, children=(operands[i], create_column(offset + i, keys[i].type)))
+        for i, item in enumerate(join.conditions)
+    )
+    return Join((join, groups), "LEFT", conditions), matches
+
+
+def _join_compared_size(
+    relation: Relation, subquery: Relation, sources: list[Source], matches: list[Source]
+) -> tuple[Relation, Expression]:
+    """Give each row the size of its `matches`, or else of the smallest group of `subquery`."""
+    size = _combine_sizes("least", [source.size for source in sources if source.size])
+    minimum = Aggregate((subquery,), (), (create_generated(SIZE_TYPE, "min({})", size),))
+    joined = Join((relation, minimum), "INNER")
+    sizes = [source.size for source in matches if source.size]
+    matched_size = _combine_sizes("least", sizes) if sizes else None
+    return joined, _coalesce_size(matched_size, joined.columns[-1])
+
+
+def _coalesce_size(size: Expression | None, default: Expression) -> Expression:
+    return _combine_sizes("coalesce", [size, default]) if size else default
 
 
 def _list_limited_subjects(relation: Measured, rules: SizeRules) -> list[Source]:

@@ -26,6 +26,7 @@ SOURCE_COUNT_MAX = 32  # A chain of self-joins doubles the count at each level
 _PAIRING_COUNT_MAX = 16
 
 ALWAYS_PRESENT = create_integer(1, "INTEGER")
+UNBOUNDED_SIZE = create_integer(2**63 - 1, SIZE_TYPE)
 
 Feeds = list[frozenset[int]]
 
@@ -42,6 +43,9 @@ class Source:
     presence: Expression | None = None
     is_collection: bool = False  # One value holds those of many rows, like that of `list`
     defines_rows: bool = True  # It is behind the rows themselves, and not only behind some columns
+    # The rows of a subquery that a row matches. Any other row has `UNBOUNDED_SIZE`, so this bounds
+    # only groups in which each row has a match, and is never merged with another kind.
+    is_subquery_match: bool = False
 
     @property
     def is_table_row(self) -> bool:
@@ -96,7 +100,9 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
             branch_outputs.append(value or create_null(type_name))
         return create_column(len(outputs[0]) - 1, type_name)
 
-    row_pairings = _list_pairings([branch.sources for branch in branches])
+    row_pairings = _list_pairings(
+        [[s for s in b.sources if not s.is_subquery_match] for b in branches]
+    )
     positions = {parts: position for position, parts in enumerate(dict.fromkeys(row_pairings))}
     feeds = []
     for index in range(len(relation.types)):
@@ -122,6 +128,12 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
         is_collection = any(part.is_collection for part in present)
         defines_rows = parts in row_pairings and all(part.defines_rows for part in present)
         sources.append(Source(tables, ids, size, presence, is_collection, defines_rows))
+    matches = ([s for s in branch.sources if s.is_subquery_match] for branch in branches)
+    for parts in zip_longest(*matches):
+        tables = frozenset(table for part in parts if part for table in part.tables)
+        ids = tuple(map(append, _merge_ids(parts)))
+        size = append([part.size if part else UNBOUNDED_SIZE for part in parts])
+        sources.append(Source(tables, ids, size, is_subquery_match=True))
     children = (
         Project((b.relation,), tuple(items)) for b, items in zip(branches, outputs, strict=True)
     )
