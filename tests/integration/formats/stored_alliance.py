@@ -21,6 +21,8 @@ from consentry.devtools.processes import wait_until
 from consentry.node.backup import copy_node_directory
 from tests.integration.formats.stored_member import BANK, CONTRACT, PAYMENTS
 
+# The `faketime` command fails if a killed process with the same id has left its semaphore.
+FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 HELD_BANK = "bank_02"
 SAVING_CONTRACT = {**CONTRACT, "escrows": [BANK], "valid_for": "7d"}
 RETAINING_CONTRACT = {
@@ -51,13 +53,11 @@ OPTIONS = {
 
 def shift_node_clocks(offset_seconds):
     """Return a context in which new processes have a shifted wall clock."""
-    command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     return mock.patch.dict(
         os.environ,
-        LD_PRELOAD=subprocess.check_output(command, text=True).strip(),
+        LD_PRELOAD=os.fspath(FAKETIME_LIBRARY),
         FAKETIME=f"{offset_seconds:+.0f}",
         FAKETIME_DONT_FAKE_MONOTONIC="1",
-        FAKETIME_DISABLE_SHM="1",
     )
 
 

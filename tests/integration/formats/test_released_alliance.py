@@ -1,6 +1,5 @@
 """Starts the alliance that release 0.4.0 wrote, with its clocks at an hour after that."""
 
-import shutil
 import ssl
 import tarfile
 import time
@@ -13,6 +12,7 @@ import consentry
 from consentry.devtools.alliance import LocalAlliance
 from tests.integration.consent.helpers import wait_until
 from tests.integration.formats.stored_alliance import (
+    FAKETIME_LIBRARY,
     HELD_BANK,
     RETAINING_CONTRACT,
     SAVING_CONTRACT,
@@ -20,7 +20,7 @@ from tests.integration.formats.stored_alliance import (
 )
 from tests.integration.formats.stored_member import BANK, PAYMENTS
 
-pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="faketime is not installed")
+pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="faketime is not installed")
 
 X509_V_FLAG_NO_CHECK_TIME = 0x200000
 
