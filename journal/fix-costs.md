@@ -22,3 +22,6 @@ results of each wave equalled pooled DuckDB. The load times are those of each ru
 The host was busy during the first run of `c92bfba`. The waves' ranges overlap. A CSV load takes about twice as long, because
 Python validates and counts every row. Tables of this size do not show what the checksums and the disabled optimizers cost
 in large joins, which is not measured.
+
+Verifying the statistics of a Parquet file that neither DuckDB nor Arrow wrote takes time for each column chunk. In one run each
+on a busy machine, a Polars file with 400 columns and 300 row groups loaded in 3.9 s at `c92bfba`, and in 83 s at `f0aa288`.

@@ -2,12 +2,11 @@
 
 import struct
 import tempfile
-from contextlib import suppress
-from pathlib import Path
 
 import pyarrow
 import pyarrow.parquet
 import pytest
+from fsspec.implementations.memory import MemoryFileSystem
 
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
@@ -42,11 +41,11 @@ def test_flipped_bit_in_the_copy_fails_the_load(tmp_path, monkeypatch, name, ori
         list_parts(path if name == "rows.csv" else TABLE.to_reader(), flip_bit)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB writes no page checksums")
-def test_flipped_bit_in_an_encoded_part_changes_no_value(monkeypatch):
-    read_bytes = Path.read_bytes
-    monkeypatch.setattr(Path, "read_bytes", lambda path: read_bytes(path).replace(b"Ann", b"Ano"))
-    with suppress(UnavailableError):
-        (part,) = list_parts(pyarrow.table({"name": ["Ann"]}), lambda _: None)
-        table = pyarrow.parquet.read_table(pyarrow.BufferReader(part.data))
-        assert table["name"].to_pylist() == ["Ann"]
+def test_encoded_part_reaches_no_disk_and_leaves_no_copy(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    parts = iter_parts(TABLE, ColumnMapping({}, (), {}), CsvOptions(), None, lambda _: None)
+    part = next(parts)
+    assert pyarrow.parquet.read_table(pyarrow.BufferReader(part.data)) == TABLE
+    assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
+    assert MemoryFileSystem().glob("consentry-*") == []
+    assert list(parts) == []

@@ -2,8 +2,9 @@
 
 import os
 import tempfile
+import uuid
 from collections.abc import Generator, Iterable, Iterator
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
 from itertools import chain
 from pathlib import Path
@@ -12,6 +13,7 @@ from typing import Any
 import duckdb
 import pyarrow
 import pyarrow.parquet
+from fsspec.implementations.memory import MemoryFileSystem
 
 from consentry.client.loading.arrow_source import needs_conversion, open_parquet, open_table
 from consentry.client.loading.csv_source import open_csv
@@ -104,6 +106,7 @@ def _connect(directory: str) -> duckdb.DuckDBPyConnection:
         "autoinstall_known_extensions": False,
     }
     connection = duckdb.connect(config=settings)
+    connection.register_filesystem(MemoryFileSystem())
     connection.execute(
         "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL arrow_lossless_conversion = true; "
         "SET GLOBAL arrow_large_buffer_size = true; SET enable_progress_bar = false; "
@@ -152,18 +155,28 @@ def _open_typed_source(workspace: Workspace, data: object) -> Source:
 
 
 def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPart]:
-    path = workspace.directory / "part.parquet"
     try:
         reader = workspace.connection.sql(projection.get_sql()).to_arrow_reader(_BATCH_ROW_COUNT)
         with workspace.connection.cursor() as cursor:
             for batches in _group_batches(reader):
-                cursor.register("part", pyarrow.Table.from_batches(batches, reader.schema))
-                options = choose_part_options(cursor, "FROM part")
-                cursor.execute(f"COPY part TO {quote_literal(str(path))} ({options})")
-                yield EncodedPart(path.read_bytes(), projection.row_count)
+                table = pyarrow.Table.from_batches(batches, reader.schema)
+                yield EncodedPart(_encode_table(cursor, table), projection.row_count)
     except (duckdb.Error, pyarrow.ArrowException, OSError):
         projection.check_values()
         raise
+
+
+def _encode_table(cursor: duckdb.DuckDBPyConnection, table: pyarrow.Table) -> bytes:
+    """Return `table` as Parquet. DuckDB writes no page checksums, so the file stays in memory."""
+    file_system, url = MemoryFileSystem(), f"memory://consentry-{uuid.uuid4()}.parquet"
+    cursor.register("part", table)
+    options = choose_part_options(cursor, "FROM part")
+    try:
+        cursor.execute(f"COPY part TO {quote_literal(url)} ({options})")
+        return bytes(file_system.cat_file(url))
+    finally:
+        with suppress(FileNotFoundError):
+            file_system.rm_file(url)
 
 
 def _split_batch(batch: pyarrow.RecordBatch) -> Iterator[pyarrow.RecordBatch]:
