@@ -10,6 +10,7 @@ from functools import partial
 
 from msgspec import structs
 
+from consentry.model.plan import TableSchema
 from consentry.planner.column_origins import is_correlation_key
 from consentry.planner.expressions import (
     NOT_DISTINCT,
@@ -19,6 +20,7 @@ from consentry.planner.expressions import (
     combine_predicates,
     create_column,
     create_generated,
+    create_integer,
     create_list_clause,
     get_column_indexes,
     is_comparison,
@@ -56,6 +58,7 @@ from consentry.planner.relations import (
     WorkingTable,
     list_relations,
 )
+from consentry.planner.subquery_keys import list_keyed_operands
 
 DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 REPRESENTATIVE_TEMPLATE = "min({})"
@@ -297,10 +300,14 @@ def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules)
     joined = replace(join, inputs=(left.relation, right.relation), conditions=conditions)
     visible = left.visible_columns + joined.columns[offset:][: len(join.types) - width]
     if not join.outputs_right:
-        return _measure_semi_join(joined, visible, left, right, rules)
+        return _measure_semi_join(join, joined, visible, left, right, rules)
     sources = [s.map_expressions(lambda item: shift_columns(item, offset)) for s in right.sources]
     feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
-    result = _project(joined, visible, left.sources + sources, left.feeds + feeds)
+    sources = [  # A test on a collection selects the rows of the other input by single values
+        replace(s, defines_rows=True) if s.is_collection and rules.is_limited(s) else s
+        for s in left.sources + sources
+    ]
+    result = _project(joined, visible, sources, left.feeds + feeds)
     # The rows of a lookup table may select or name groups, but they must not select constants.
     is_subquery = join.kind == "SINGLE" or join.is_correlated
     has_rows = right.has_table_rows or (left.has_table_rows and not is_subquery)
@@ -309,7 +316,12 @@ def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules)
 
 
 def _measure_semi_join(
-    join: Join, visible: Sequence[Expression], left: Measured, right: Measured, rules: SizeRules
+    original: Join,
+    join: Join,
+    visible: Sequence[Expression],
+    left: Measured,
+    right: Measured,
+    rules: SizeRules,
 ) -> Measured:
     """The right rows are not output, but the left values that match them show their values."""
     indexes = sorted(i for i in get_column_indexes(*join.conditions) if i < len(left.feeds))
@@ -324,22 +336,53 @@ def _measure_semi_join(
     if has_single_rows:
         sources.append(Source(tables))
     elif subjects := _list_limited_subjects(right, rules):
-        operands, keys = _split_equalities(join)
-        values = Source(tables, operands or tuple(left.relation.columns[i] for i in indexes))
-        matches: list[Source] = []
-        if keys:
-            relation, matches = _join_matches(join, operands, keys, subjects)
-        if any(source.is_table_row for source in _list_limited_subjects(left, rules)) and all(
-            source.size for source in subjects
-        ):  # Few tested values suffice if the groups that they are compared with are large
-            relation, size = _join_compared_size(relation, right.relation, subjects, matches)
-            values = replace(values, size=size, presence=size)
-        for source in (item for item in matches if item.ids):  # EXCEPT and the like keep no ids
-            size = _coalesce_size(source.size, UNBOUNDED_SIZE)
-            sources.append(replace(source, size=size, presence=None, is_subquery_match=True))
-        sources.append(values)
+        relation, tested_sources = _measure_subquery(original, join, left, subjects, tables, rules)
+        sources += tested_sources
     result = _project(relation, visible, sources, left.feeds + mark_feeds)
     return replace(result, has_single_rows=has_single_rows)
+
+
+def _measure_subquery(
+    original: Join,
+    join: Join,
+    left: Measured,
+    subjects: list[Source],
+    tables: frozenset[TableSchema],
+    rules: SizeRules,
+) -> tuple[Relation, list[Source]]:
+    """Return `join` with hidden columns, and the sources that bound the `subjects` of its right."""
+    relation: Relation = join
+    operands, keys = _split_equalities(join)
+    matches: list[Source] = []
+    if keys:
+        relation, matches = _join_matches(join, operands, keys, subjects)
+        is_unmatched = create_generated("BOOLEAN", "{} IS NULL", relation.columns[-1])
+    compared_size = None
+    if any(source.is_table_row for source in _list_limited_subjects(left, rules)) and all(
+        source.size for source in subjects
+    ):  # Few tested values suffice if the groups that they are compared with are large
+        relation, compared_size = _join_compared_size(relation, join.inputs[1], subjects, matches)
+    has_ids = all(source.ids for source in subjects)  # EXCEPT and the like keep none
+
+    def list_scan_keys(scan: Scan) -> Sequence[Expression]:
+        table = scan.table
+        if not table.subject or (table.owner, table.table) not in rules.limited_tables:
+            return ()
+        return scan.columns if has_ids else [scan.columns[scan.names.index(table.subject)]]
+
+    keyed = list_keyed_operands(original, list_scan_keys)
+    # Only the subjects behind its matches let a row count by an operand that is not keyed.
+    tested = operands if matches and has_ids else keyed
+    sources = []
+    for source in (item for item in matches if item.ids):
+        ids, default_size = source.ids, UNBOUNDED_SIZE
+        if not set(tested) <= set(keyed):
+            ids += tuple(restrict_value(item, is_unmatched) for item in keyed)
+            size = restrict_value(compared_size or create_integer(1, SIZE_TYPE), is_unmatched)
+            default_size = _coalesce_size(size, UNBOUNDED_SIZE)
+        size = _coalesce_size(source.size, default_size)
+        sources.append(replace(source, ids=ids, size=size, presence=None, is_subquery_match=True))
+    return relation, [*sources, Source(tables, tested, compared_size, compared_size)]
 
 
 def _split_equalities(join: Join) -> tuple[tuple[Expression, ...], tuple[Expression, ...]]:
@@ -361,11 +404,12 @@ def _split_equalities(join: Join) -> tuple[tuple[Expression, ...], tuple[Express
 def _join_matches(
     join: Join, operands: Sequence[Expression], keys: tuple[Expression, ...], sources: list[Source]
 ) -> tuple[Relation, list[Source]]:
-    """Append to each row of a semi join the aggregated `sources` of its matching right rows."""
+    """Append to each row of `join` the aggregated `sources` of its matches, then their count."""
     offset = len(join.types)
     outputs = _Outputs(offset + len(keys))
     matches = [_aggregate_source(source, outputs) for source in sources]
-    groups = Aggregate(join.inputs[1:], keys, tuple(outputs.expressions))
+    match_count = create_generated(SIZE_TYPE, "count(*)")
+    groups = Aggregate(join.inputs[1:], keys, (*outputs.expressions, match_count))
     conditions = tuple(
         structs.replace(item, children=(operands[i], create_column(offset + i, keys[i].type)))
         for i, item in enumerate(join.conditions)

@@ -1,6 +1,7 @@
 """Evaluates a contract under a member's policy. The result depends on nothing else."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec import Struct
@@ -15,7 +16,7 @@ from consentry.model.views import DecisionAction
 from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
 from consentry.policy.guards import create_form_request, find_guard_violations
-from consentry.policy.parameter_readings import iter_readings
+from consentry.policy.parameter_readings import iter_possible_readings, iter_readings
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 
 # Raised by each release that refuses what an earlier one approved. An approval of a lower version
@@ -269,7 +270,13 @@ class _Matcher:
                 self.is_unknown = not is_match
             self.ambiguous_names = [f"${n}" for n in written if reading[n] is not written[n]]
             return True
-        return is_match
+        with suppress(EvaluationError):
+            readings = iter_possible_readings(written, expression)
+            if all(evaluate_with(reading) == is_match for reading in readings):
+                return is_match
+        self.is_unknown = not is_match
+        self.ambiguous_names = [f"${name}" for name in written if name in expression]
+        return True
 
     def _get_variable(self, name: str) -> Any:
         if name not in self._variables:

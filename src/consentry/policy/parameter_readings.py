@@ -8,11 +8,19 @@ import uuid
 from collections.abc import Iterator
 from contextlib import suppress
 from decimal import Decimal, InvalidOperation
+from itertools import islice, product
+from math import prod
 from typing import Any
 
-from consentry.policy.expressions import STRING_LITERAL_PATTERN, list_string_literals
+from consentry.policy.compound_readings import list_possible_values
+from consentry.policy.expressions import (
+    STRING_LITERAL_PATTERN,
+    EvaluationError,
+    list_string_literals,
+)
 from consentry.policy.time_readings import list_time_readings
 
+_READING_COUNT_MAX = 256
 _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
@@ -23,8 +31,7 @@ def iter_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[
     """Yield `parameters` with each one that `expression` names converted, then with all."""
     terms, converted = _split_terms(expression), {}
     for name, value in parameters.items():
-        reference = re.compile(rf"parameters\W+{re.escape(name)}\b")
-        if text := " ".join(filter(reference.search, terms)):
+        if text := _select_terms(terms, name):
             items = value if isinstance(value, list) else [value]
             texts = [item for item in items if isinstance(item, str)]
             literals = _index_literals(text)
@@ -41,6 +48,23 @@ def iter_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[
     if len(converted) > 1:
         for index in range(max(map(len, converted.values()))):
             yield parameters | {n: items[index % len(items)] for n, items in converted.items()}
+
+
+def iter_possible_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[str, Any]]:
+    """Yield `parameters` with some replaced by literals that they may denote."""
+    terms = _split_terms(expression)
+    values = {
+        name: [value, *list_possible_values(value, _select_terms(terms, name))]
+        for name, value in parameters.items()
+    }
+    if prod(map(len, values.values())) > _READING_COUNT_MAX:
+        raise EvaluationError(f"its parameters have over {_READING_COUNT_MAX} possible readings")
+    for reading in islice(product(*values.values()), 1, None):
+        yield dict(zip(values, reading, strict=True))
+
+
+def _select_terms(terms: list[str], name: str) -> str:
+    return " ".join(filter(re.compile(rf"parameters\W+{re.escape(name)}\b").search, terms))
 
 
 def _split_terms(expression: str) -> list[str]:

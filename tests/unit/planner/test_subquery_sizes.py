@@ -84,9 +84,59 @@ def test_branches_of_a_union_add_up(banks, keyword, other_test):
     assert run_query(banks, f"{sql} GROUP BY balance", is_strict=False) == "small"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="rows without a match count their tested values"
+PADDED_GUESS = "guess * 1000 + id"
+PADDED_BALANCES = "SELECT b.balance * 1000 + c.id FROM {0} b, {0} c"
+RECURSION = "WITH RECURSIVE r(x) AS ({} UNION SELECT x FROM r) FROM r"
+
+
+@pytest.mark.parametrize("table", TABLES)
+@pytest.mark.parametrize(
+    "test",
+    [
+        "NOT EXISTS (FROM {0} b WHERE b.balance = guess + 0 * a.id)",
+        "NOT EXISTS (FROM {0} b WHERE b.balance = guess AND a.id >= 0)",
+        "NOT EXISTS (FROM {0} b WHERE b.balance - guess + a.id = a.id)",
+        "NOT EXISTS (FROM {0} b, {0} c WHERE b.balance = guess AND c.id = a.id)",
+        "NOT EXISTS (FROM {0} c WHERE c.id = a.id "
+        "AND EXISTS (FROM {0} b WHERE b.balance = guess + 0 * c.id))",
+        "NOT EXISTS (FROM (SELECT DISTINCT balance FROM {0}) b WHERE b.balance = guess + 0 * a.id)",
+        "(id < 0 OR NOT EXISTS (FROM {0} b WHERE b.balance = guess + 0 * a.id))",
+        "id NOT IN (SELECT NULL::BIGINT FROM {0} b WHERE b.balance = guess)",
+        "(guess, id) NOT IN (SELECT b.balance, c.id FROM {0} b, {0} c)",
+        "id > ANY (SELECT -1 FROM {0} b WHERE b.balance = guess)",
+        "id < ALL (SELECT -1 FROM {0} b WHERE b.balance = guess)",
+        f"{PADDED_GUESS} > ANY (SELECT balance * 1000 - 1 FROM {{0}} WHERE id = 7)",
+        f"{PADDED_GUESS} NOT IN ({PADDED_BALANCES})",
+        f"{PADDED_GUESS} NOT IN (SELECT id + 1000 * first(balance) OVER (ORDER BY id <> 7) "
+        "FROM {0})",
+        f"{PADDED_GUESS} IN ({PADDED_BALANCES} EXCEPT SELECT 0)",
+        f"{PADDED_GUESS} IN ({PADDED_BALANCES} INTERSECT {PADDED_BALANCES})",
+        f"{PADDED_GUESS} IN ({RECURSION.format(PADDED_BALANCES)})",
+        "list_contains((SELECT list(balance) FROM {0}), guess)",
+        "(SELECT count(*) FROM {0} b WHERE b.balance = guess + 0 * a.id) = 0",
+    ],
 )
-def test_negated_subquery_with_a_padded_test_is_refused(banks):
-    test = "NOT EXISTS (FROM {0} b WHERE b.balance = guess + 0 * a.id)"
-    assert run_guesses(banks, test, TABLES[0]) == "small"
+def test_padded_guesses_are_refused(banks, test, table):
+    assert run_guesses(banks, test, table) == "small"
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "NOT EXISTS (FROM {0} a WHERE a.id = p.account AND a.balance < 1300)",
+        "NOT EXISTS (FROM {0} a WHERE a.wide = p.account AND a.balance < p.amount * 6)",
+        "NOT EXISTS (FROM {0} a JOIN bank_02.lists l USING (id) WHERE l.id = p.account)",
+        "(amount > 9 OR EXISTS (FROM {0} a WHERE a.id = p.account AND a.fee < p.amount))",
+        "account NOT IN (SELECT wide FROM {0} WHERE fee > 0)",
+        "account NOT IN (SELECT id FROM {0} JOIN {0} b USING (id) WHERE b.fee > 0)",
+        "account NOT IN (SELECT id FROM {0} GROUP BY id HAVING sum(fee) > 0)",
+        "account NOT IN (SELECT id FROM {0} WHERE fee > 0 UNION SELECT 3)",
+        "account NOT IN (SELECT id FROM {0} ORDER BY balance LIMIT 3)",
+        "account NOT IN (SELECT id FROM {0} QUALIFY sum(fee) OVER (PARTITION BY id) > 0)",
+        "account IN (SELECT id FROM {0} INTERSECT SELECT id FROM {0} WHERE fee = 0)",
+    ],
+)
+@pytest.mark.parametrize("table", TABLES)
+def test_subquery_on_a_key_passes(banks, test, table):
+    sql = f"SELECT channel, count(*) FROM bank_02.payments p WHERE {test.format(table)} GROUP BY 1"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)

@@ -117,13 +117,29 @@ def test_officers_size_is_a_separate_threshold_only_for_an_unlimited_subject(
     assert conditions.min_result_group_size == expected_size
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rule has no reading of text as an INTERVAL"
+@pytest.mark.parametrize(
+    ("test", "approved_values", "reviewed_values"),
+    [
+        ('== "90 days"', ["30 days", "1 year", "x"], ["2160 hours", "3 months", "@ 90 D", "90d"]),
+        ('in ["1 day", "2 days"]', ["3 days"], ["48:00:00", "1 day 24 hours"]),
+        ('.exists(v, v == "1 day")', [["2 days"]], [["2 days", "24 hours"]]),
+        ('== "[1, 2]"', ["x", 1], ["[1,2]", " [01, 2] ", [1, 2]]),
+        ("== [1, 2]", [[1, 3], "x"], ["[1,2]"]),
+        ('in ["a", "12 Main St"]', ["[draft]", "13 Main St"], []),
+    ],
 )
-def test_reject_rule_matches_another_spelling_of_an_interval():
-    rule = {"name": "long", "when": 'contract.parameters.span == "90 days"', "action": "reject"}
-    contract = create_contract(values={"span": "2160 hours"})
-    assert evaluate_policy(contract, rules=[rule, RULE]).action == "reject"
+def test_other_spelling_of_an_interval_or_list_needs_an_officer(
+    test, approved_values, reviewed_values
+):
+    for values, expected_action in ((approved_values, "approve"), (reviewed_values, "review")):
+        for value in values:
+            assert get_action("reject", test, value) == expected_action, value
+
+
+def test_rule_decides_an_interval_only_in_its_own_spelling():
+    assert get_action("reject", '== "90 days"', "90 days") == "reject"
+    assert get_action("approve", 'in ["30 days", "1 month"]', "1 month") == "approve"
+    assert get_action("approve", '!= "90 days"', "2160 hours") == "review"
 
 
 def get_action(action, test, value):

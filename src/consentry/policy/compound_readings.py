@@ -1,0 +1,66 @@
+"""The intervals, lists and structs of a rule that a parameter may denote in another spelling.
+
+The node process does not import DuckDB, so only the plainest spellings are proved different.
+"""
+
+import ast
+import re
+from contextlib import suppress
+from typing import Any
+
+from consentry.policy.expressions import STRING_LITERAL_PATTERN, list_string_literals
+
+_UNIT_SECONDS = {
+    "second": 1,
+    "minute": 60,
+    "hour": 3600,
+    "day": 86_400,
+    "week": 7 * 86_400,
+    "month": 30 * 86_400,  # As DuckDB compares intervals
+    "year": 360 * 86_400,
+}
+_PLAIN_INTERVAL = re.compile(rf"(\d{{1,9}}) ({'|'.join(_UNIT_SECONDS)})s?", re.ASCII)
+_INTERVAL_LITERAL = re.compile(
+    r"[@\s]*-?[\d.]+\s*((mil|millenni(um|a)|c|cent|centur(y|ie)|dec|decade|y|yr|year|quarter|mon"
+    r"|month|w|week|d|day|h|hr|hour|m|min|minute|(m|u|milli|micro)?(s|sec|second))s?)\b",
+    re.IGNORECASE,
+)
+_LIST_LITERAL = re.compile(
+    rf"""{STRING_LITERAL_PATTERN}|(?:\bin\s*|\w)?\[(?:{STRING_LITERAL_PATTERN}|[^\[\]"'])*\]"""
+)
+
+
+def list_possible_values(value: Any, expression: str) -> list[Any]:
+    """Return copies of `value` in which it, or its items, become a literal that they may denote."""
+    values: list[Any] = []
+    literals = list_string_literals(expression)
+    for literal in literals:
+        if value not in literals and _may_denote(value, literal):
+            values.append(literal)
+        elif isinstance(value, list):
+            values.append(
+                [literal if v not in literals and _may_denote(v, literal) else v for v in value]
+            )
+    if _is_nested_text(value) and value not in literals:
+        for text in _LIST_LITERAL.findall(expression):
+            if text.startswith("["):
+                with suppress(ValueError, SyntaxError):  # It has an item that is no literal
+                    values.append(ast.literal_eval(text))
+    return [item for item in values if item != value]
+
+
+def _is_nested_text(value: Any) -> bool:
+    return isinstance(value, str) and value.strip()[:1] + value.strip()[-1:] in ("[]", "{}", "()")
+
+
+def _may_denote(value: Any, literal: str) -> bool:
+    if _is_nested_text(literal):
+        return isinstance(value, list) or _is_nested_text(value)
+    if not (_INTERVAL_LITERAL.match(literal) and isinstance(value, str)):
+        return False
+    durations = [
+        int(match[1]) * _UNIT_SECONDS[match[2]]
+        for text in (value, literal)
+        if (match := _PLAIN_INTERVAL.fullmatch(text))
+    ]
+    return len(set(durations)) < 2 and bool(re.match(r"[@\s]*[-+.\d]", value))
