@@ -13,7 +13,7 @@ import duckdb
 
 from consentry.model.errors import InvalidContractError, RefusedError
 from consentry.planner.database import format_query, parse_statements
-from tests.differential.datasets import describe_tables, write_parts
+from tests.differential.datasets import describe_tables, write_parts, write_stored_parts
 from tests.differential.flows import write_changed_parts
 from tests.differential.queries import QueryGenerator, Statement
 from tests.differential.reference import (
@@ -103,8 +103,11 @@ class Checker:
             for variant in (0, 1)
         )
         self.reference = Reference(self._parts)
-        for name, paths in self._parts.items():
-            self._target.load_table(name, paths)
+        for table in self._tables:
+            self._load_table(table, self._parts[table.name])
+
+    def _load_table(self, table, paths):
+        self._target.load_table(table.name, write_stored_parts(table, paths))
 
     def create_case(self, seed):
         """Return the seed's first query that DuckDB answers. Most have rows."""
@@ -342,13 +345,13 @@ class Checker:
                     statement.parameters,
                     self._directory,
                 )
-                self._target.load_table(table.name, paths)
+                self._load_table(table, paths)
             run = self._run_target("changed cells", statement, self._target.trace_flows, statement)
         except (duckdb.DataError, duckdb.InvalidInputException):
             return  # A term of a flow's filter fails, but the owner did not need to evaluate it
         finally:
             for table in tables:
-                self._target.load_table(table.name, self._parts[table.name])
+                self._load_table(table, self._parts[table.name])
         self._compare("changed cells", statement, run.table, expected)
         if run.releases != original.releases:
             raise _VerdictError("differing", "changed cells: other bytes were released")

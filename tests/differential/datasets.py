@@ -1,7 +1,7 @@
 """Seeded tables: ordinary columns, and the boundary values of every type that Parquet stores."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -14,6 +14,7 @@ OWNERS = ["bank_01", "bank_02", "bank_03"]
 _LARGE_DATASET_PERIOD = 10
 _LARGE_ROW_COUNT = 9000  # Several of DuckDB's vectors, and enough for packed segments
 _BOUNDARY_COLUMN_COUNT = 5
+FIRST_ADDED_COLUMN_DATASET = 2_000_000  # From this index on, tables have added columns
 
 
 class ColumnSpec(NamedTuple):
@@ -108,7 +109,18 @@ BOUNDARY_COLUMNS = {
         "MAP(VARCHAR, DECIMAL(9,2))", "map", "MAP {'k': n}", ("MAP {}", "MAP {'': NULL}")
     ),
 }
+# Their names need quotes, or are those of virtual columns of DuckDB's Parquet reader.
+_ADDED_COLUMNS = {
+    "filename": COMMON_COLUMNS["name"],
+    "file_index": COMMON_COLUMNS["branch"],
+    "file_row_number": COMMON_COLUMNS["account"],
+    "payee's.Name": COMMON_COLUMNS["name"],
+    "order": COMMON_COLUMNS["amount"],
+    "1st day": COMMON_COLUMNS["opened"],
+}
 COLUMNS = {"id": ColumnSpec("BIGINT", "integer", "n")} | COMMON_COLUMNS | BOUNDARY_COLUMNS
+INITIAL_COLUMN_NAMES = list(COLUMNS)
+COLUMNS |= _ADDED_COLUMNS
 
 
 @dataclass(frozen=True)
@@ -117,6 +129,12 @@ class Table:
     column_names: list[str]  # `id` is the first, and unique across the owners
     row_counts: dict[str, list[int]]  # Of each part, by owner
     cardinality: int  # Of the common columns, at most
+    # By owner: how many of the last columns were added after its first part was loaded
+    added_column_counts: dict[str, int] = field(default_factory=dict)
+
+    def list_missing_columns(self, owner, part_index):
+        column_count = 0 if part_index else self.added_column_counts.get(owner, 0)
+        return self.column_names[len(self.column_names) - column_count :]
 
     def count_rows(self, owner=None):
         return sum(sum(counts) for key, counts in self.row_counts.items() if owner in (None, key))
@@ -139,7 +157,33 @@ def describe_tables(dataset_index):
                 2000 if is_large and name == "facts" else 30,
             )
         )
+    if dataset_index >= FIRST_ADDED_COLUMN_DATASET:
+        return [_add_columns(table, random) for table in tables]
     return tables
+
+
+def _add_columns(table, random):
+    return replace(
+        table,
+        column_names=[*table.column_names, *random.sample(list(_ADDED_COLUMNS), 2)],
+        added_column_counts={owner: random.choice([0, 1, 2, 2, 4, 7]) for owner in OWNERS},
+    )
+
+
+def write_stored_parts(table, paths):
+    """Return `paths` as the owners load them: without the columns that were added later."""
+    stored_paths = {owner: list(items) for owner, items in paths.items()}
+    for owner, items in stored_paths.items():
+        if names := ", ".join(map(quote_identifier, table.list_missing_columns(owner, 0))):
+            path = items[0].with_suffix(".stored.parquet")
+            with duckdb.connect(config={"threads": 1}) as connection:
+                # In a dictionary, every NaN gets the sign of the first.
+                connection.execute(
+                    f"COPY (SELECT * EXCLUDE ({names}) FROM '{items[0]}') TO '{path}' "
+                    "(DICTIONARY_SIZE_LIMIT 0)"
+                )
+            items[0] = path
+    return stored_paths
 
 
 def write_parts(table: Table, directory: Path, variant=0, has_one_spelling=False):
@@ -152,10 +196,13 @@ def write_parts(table: Table, directory: Path, variant=0, has_one_spelling=False
     with duckdb.connect(config={"threads": 1}) as connection:
         connection.execute("SET TimeZone = 'UTC'")
         for owner, row_counts in table.row_counts.items():
-            for row_count in row_counts:
+            for part_index, row_count in enumerate(row_counts):
                 path = directory / f"{table.name}_{variant}_{owner}_{first_id}_{row_count}.parquet"
                 items = (
-                    _format_column(n, random, table, row_count) for n in table.column_names[1:]
+                    f"NULL::{COLUMNS[name].type} AS {quote_identifier(name)}"
+                    if name in table.list_missing_columns(owner, part_index)
+                    else _format_column(name, random, table, row_count)
+                    for name in table.column_names[1:]
                 )
                 source = f"range({row_count}) AS _(id)"
                 sql = f"SELECT id + {first_id} AS id, {', '.join(items)} FROM {source}"

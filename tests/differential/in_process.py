@@ -62,7 +62,7 @@ class InProcessTarget:
 
     def load_table(self, table, paths):
         self._parts[table] = {owner: create_part_files(*paths[owner]) for owner in OWNERS}
-        self._columns[table] = describe_part(str(paths[OWNERS[0]][0]))
+        self._columns[table] = describe_table(paths)
 
     def drop_table(self, table):
         del self._parts[table], self._columns[table]
@@ -155,10 +155,11 @@ class InProcessTarget:
             job = _create_job(plan.create_key_plan(flow), parameters, inputs)
             try:
                 keys = compute.collect_keys(job)
-            except RefusedError:
-                if flow.first_hop_sql is not None:
+            except RefusedError as error:
+                if not _is_repeated_as_one_job(error):
                     raise
                 target = plan.get_fragment(flow.target_fragment)  # Released whole, as by a node
+                inputs[:] = [item for item in inputs if item.fragment_name != target.name]
                 inputs += self._release_fragments([target], parameters)[0]
                 return
             added = sorted(set(json.loads(keys.data)) - sent)
@@ -199,7 +200,10 @@ class InProcessTarget:
         scan = Scan(source, parameters, self._columns[source.table], parts)
         try:
             key_filter = KeyFilter(join.source_key.type, collect_keys(scan, join.keys_sql, owner))
-        except RefusedError:  # Released whole, as by a node
+        except RefusedError as error:
+            if not _is_repeated_as_one_job(error):
+                raise
+            # Released whole, as by a node
             return self._release_fragments([replace(target, owner=owner)], parameters)[0]
         sql = format_filtered_sql(target.sql, join.condition_sql)
         fragment = replace(target, owner=owner, sql=sql)
@@ -324,6 +328,11 @@ class InProcessTarget:
 
     def _create_object(self):
         return ObjectFile(self._create_file(), os.urandom(32))
+
+
+def describe_table(paths):
+    """Return the columns of the widest part. The others predate some of them."""
+    return max((describe_part(str(path)) for items in paths.values() for path in items), key=len)
 
 
 def _is_repeated_as_one_job(error):

@@ -15,8 +15,9 @@ from consentry.model.errors import RefusedError
 from consentry.node.config import CONFIG_FILE_NAME
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
-from tests.differential.in_process import InProcessTarget
+from tests.differential.in_process import InProcessTarget, describe_table
 from tests.integration.consent.helpers import create_policy, list_releases, wait_until
+from tests.integration.engine.harness import describe_part
 
 _ESCROW = "bank_04"
 # Escrows that divide most inputs from small and from large tables into buckets
@@ -82,13 +83,19 @@ class AllianceTarget:
 
     def load_table(self, table, paths):
         self._in_process.load_table(table, paths)
+        columns = describe_table(paths)
         for owner in OWNERS:
             if any(path.stat().st_size > _LARGE_PART_BYTES for path in paths[owner]):
                 self._large_tables.add(table)
             part_paths = _split_files(paths[owner]) if self.is_scaled else paths[owner]
+            admin, missing_columns = self._alliance.connect(owner, "admin"), ()
             for index, path in enumerate(part_paths):
-                mode = "append" if index else "replace"
-                self._alliance.connect(owner, "admin").load_table(table, path, mode)
+                column_count = len(describe_part(str(path)))
+                if column_count == len(columns):
+                    _add_columns(admin, table, missing_columns)
+                admin.load_table(table, path, "append" if index else "replace")
+                missing_columns = columns[column_count:]
+            _add_columns(admin, table, missing_columns)
 
     def drop_table(self, table):
         self._in_process.drop_table(table)
@@ -164,6 +171,11 @@ class AllianceTarget:
             if error.reason == "execution_failed":
                 self._in_process.run_plain(statement)  # Its error has the engine's message
             raise
+
+
+def _add_columns(admin, table, columns):
+    for column in columns:
+        admin.add_column(table, column.name, column.type)
 
 
 def _split_files(paths):

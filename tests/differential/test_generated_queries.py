@@ -7,7 +7,7 @@ import pyarrow
 import pytest
 
 from tests.differential.checker import SEEDS_PER_DATASET, Checker
-from tests.differential.datasets import COLUMNS, OWNERS, Table, write_parts
+from tests.differential.datasets import INITIAL_COLUMN_NAMES, OWNERS, Table, write_parts
 from tests.differential.functions import list_calls
 from tests.differential.queries import Statement
 from tests.differential.reference import Reference, find_difference
@@ -77,7 +77,9 @@ def test_every_stored_type_is_delivered_after_each_change_of_its_table(alliance,
     row_counts = dict(zip(OWNERS, [[9000], [20, 30], [0]], strict=True))
     statement = Statement(sql, sql, {})
     for variant in range(3):
-        paths = write_parts(Table("everything", list(COLUMNS), row_counts, 30), tmp_path, variant)
+        paths = write_parts(
+            Table("everything", INITIAL_COLUMN_NAMES, row_counts, 30), tmp_path, variant
+        )
         if variant == 2:
             target.drop_table("everything")
         target.load_table("everything", paths)
@@ -88,7 +90,9 @@ def test_every_stored_type_is_delivered_after_each_change_of_its_table(alliance,
 
 
 def test_every_stored_type_passes_through_a_function(alliance, tmp_path):
-    paths = write_parts(Table("inputs", list(COLUMNS), {o: [60] for o in OWNERS}, 30), tmp_path)
+    paths = write_parts(
+        Table("inputs", INITIAL_COLUMN_NAMES, {o: [60] for o in OWNERS}, 30), tmp_path
+    )
     AllianceTarget(alliance, tmp_path).load_table("inputs", paths)
     sql = "FROM bank_01.inputs ORDER BY id"
     function = {"name": "return_input", "source": FUNCTION_SOURCE}
