@@ -137,8 +137,8 @@ class InProcessTarget:
         pieces = runner.step_pieces | {name: [stripes] for name, stripes in steps.items()}
         return self._compute_result(job), pieces
 
-    def run_with_keys(self, statement, key_name):
-        request, parameters = self._create_request(statement, shared_join_keys=(key_name,))
+    def run_with_keys(self, statement, *key_names):
+        request, parameters = self._create_request(statement, shared_join_keys=key_names)
         plan = api.create_plan(request)
         flows = {flow.target_fragment: flow for flow in plan.key_flows}
         with self._files:

@@ -7,7 +7,13 @@ import pyarrow
 import pytest
 
 from tests.differential.checker import SEEDS_PER_DATASET, Checker
-from tests.differential.datasets import INITIAL_COLUMN_NAMES, OWNERS, Table, write_parts
+from tests.differential.datasets import (
+    FIRST_ADDED_COLUMN_DATASET,
+    INITIAL_COLUMN_NAMES,
+    OWNERS,
+    Table,
+    write_parts,
+)
 from tests.differential.functions import list_calls
 from tests.differential.queries import Statement
 from tests.differential.reference import Reference, find_difference
@@ -58,6 +64,14 @@ def test_running_alliance_matches_the_pooled_database(alliance, tmp_path):
     with closing(Checker(target, list_calls(), tmp_path)) as checker:
         seeds = range(SEEDS_PER_DATASET, 3 * SEEDS_PER_DATASET)
         assert_no_difference(lambda seed: checker.check_case(checker.create_case(seed)), seeds, 25)
+
+
+def test_tables_with_added_columns_match_the_pooled_database(alliance, tmp_path):
+    first_seed = FIRST_ADDED_COLUMN_DATASET * SEEDS_PER_DATASET
+    with closing(Checker(AllianceTarget(alliance, tmp_path), list_calls(), tmp_path)) as checker:
+        for seed in range(first_seed, first_seed + 12):
+            outcome = checker.check_case(checker.create_case(seed))
+            assert outcome.verdict == "compared", outcome
 
 
 def test_paths_of_large_tables_match_the_pooled_database(tmp_path):

@@ -13,7 +13,7 @@ from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.flows import Flows
 from consentry.model.plan import ColumnUsage, ContainedPlan, Plan
 from consentry.model.version import VERSION
-from consentry.protocol.containment import add_shared_uses, find_excess, find_new_uses
+from consentry.protocol.containment import add_new_uses, find_excess, find_new_uses
 from consentry.runtime.cache import LruCache
 from consentry.runtime.priority import attribute_work
 
@@ -34,7 +34,7 @@ class Plans:
         """Return the plan for a new run. Raises `InvalidContractError` if it exceeds the flows."""
         if (contained := self._cache.get(contract_id)) is None:
             plan = await self._derive_plan(contract)
-            self._check_containment(contract, add_shared_uses(contract.plan, plan), plan)
+            self._check_containment(contract, add_new_uses(contract.plan, plan), plan)
             names = plan.checked_parameters
             if checked := tuple(p for p in contract.parameters if p.name.lower() in names):
                 await self._resources.engine.check_parameter_values(contract.computation, checked)
@@ -66,7 +66,7 @@ class Plans:
             return contract
         with suppress(InvalidContractError):
             plan = (await self.get_plan(contract_id, contract)).plan
-            flows = add_shared_uses(contract.plan, plan)
+            flows = add_new_uses(contract.plan, plan)
             return contract if flows is contract.plan else replace(contract, plan=flows)
         flows = contract.plan
         try:

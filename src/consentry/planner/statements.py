@@ -145,7 +145,7 @@ def create_statement(
     rewrite_nulls_last_calls(root)
     reads = find_table_reads(root)
     qualified_columns = _find_qualified_columns(root, reads)
-    system_calls = [] if "system" in column_names else _find_system_date_calls(root)
+    system_calls = _find_system_date_calls(root)
     renamed_ids = set(map(id, qualified_columns + system_calls))
     _pin_column_names(root, _find_renamable_ids(root, reads) | renamed_ids)
     for call in system_calls:
@@ -163,7 +163,7 @@ def _find_system_date_calls(root: Json) -> list[Json]:
         node
         for node in iter_nodes(root)
         if node.get("function_name", "").lower().startswith("date")
-        and node["qualified_name"]["path"][0].lower() == "system"
+        and ".".join(node["qualified_name"]["path"][:-1]).lower() in ("system", "system.main")
     ]
 
 

@@ -44,19 +44,13 @@ def find_new_uses(flows: Flows, plan: Plan) -> list[ColumnUsage]:
     ]
 
 
-def add_shared_uses(flows: Flows, plan: Plan) -> Flows:
-    """Return `flows` with the `group` and `aggregate` uses that a listed join passes on.
+def add_new_uses(flows: Flows, plan: Plan) -> Flows:
+    """Return `flows` with the column uses of `plan` that an earlier planner did not list.
 
-    Releases up to 0.4.0 did not list these. An approval that they gave holds if the policy allows
-    the uses, which each permit checks. No contract is newly approved without them.
+    The SQL is the approved one, so an earlier approval holds if the policy allows these uses,
+    which each permit checks. No contract is newly approved without them.
     """
-    joined = {(u.owner, u.table, u.column) for u in flows.column_usage if "join" in u.uses}
-    added = [
-        usage
-        for usage in find_new_uses(flows, plan)
-        if (usage.owner, usage.table, usage.column) in joined
-        and {"group", "aggregate"}.issuperset(usage.uses)
-    ]
+    added = find_new_uses(flows, plan)
     return replace(flows, column_usage=(*flows.column_usage, *added)) if added else flows
 
 

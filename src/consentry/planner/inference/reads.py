@@ -18,6 +18,7 @@ from consentry.planner.inference.memberships import KeySource, is_membership, is
 from consentry.planner.inference.restrictions import Restrictions
 from consentry.planner.partial_aggregation import find_key_column
 from consentry.planner.relations import Relation, Scan
+from consentry.planner.total_expressions import can_reveal_by_failure
 
 _KEY_TYPES = (*INTEGER_TYPES[:-2], "VARCHAR", "BLOB", "UUID", "DATE")
 _EQUALITY_WEIGHT = 3  # Of a filter that names values, against 1 for any other
@@ -57,9 +58,16 @@ class Key(NamedTuple):
         )
 
     def format_condition(self) -> str:
-        """Return the predicate with which an owner keeps the rows of the given join keys."""
+        """Return the predicate with which an owner keeps the rows of the given join keys.
+
+        A row whose key fails is kept too, so that the job decides the outcome.
+        """
         key = format_at_owner(self.scan, guard_key(self.expression))
-        return f"({key}) IN (SELECT {JOIN_KEYS_RELATION}.key FROM {JOIN_KEYS_RELATION})"
+        condition = f"({key}) IN (SELECT {JOIN_KEYS_RELATION}.key FROM {JOIN_KEYS_RELATION})"
+        if not can_reveal_by_failure(self.expression):
+            return condition
+        unguarded_key = format_at_owner(self.scan, self.expression)
+        return f"({condition} OR TRY(({unguarded_key}) IS NULL) IS NULL)"
 
 
 class Match(NamedTuple):

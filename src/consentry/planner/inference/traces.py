@@ -150,7 +150,8 @@ class _Tracer:
         if key is None or not self._is_shared(key):
             return None
         rows = self._rows.get(relation) if key.fragment == self._target.fragment else relation
-        return _Frontier(Project((rows,), (guard_key(expression),)), (key,)) if rows else None
+        # Not under TRY: a key that fails releases the whole target, so that the job sees the error.
+        return _Frontier(Project((rows,), (expression,)), (key,)) if rows else None
 
     def _create_recursive_frontier(self, table: WorkingTable, key: Expression) -> _Frontier | None:
         """Every row of a working table is a row of its recursion's output."""
