@@ -6,6 +6,7 @@ import duckdb
 import pytest
 
 from consentry.engine.worker import compute
+from consentry.engine.worker.session import open_session
 from consentry.model.errors import RefusedError
 from tests.differential.datasets import OWNERS
 from tests.differential.in_process import InProcessTarget
@@ -76,3 +77,11 @@ def test_shared_keys_do_not_hide_a_failing_key(target, condition, key_names):
     sql = sql.replace("CAST", "TRY_CAST").replace("2000000000", "2")
     (run,) = target.run_with_keys(Statement(sql, sql, {}), *key_names)
     assert run.table.to_pylist() == [{"n": 0}]
+
+
+@pytest.mark.parametrize("name", ["system.date_trunc", '"SYSTEM" . main./* x */"datetrunc"'])
+def test_condition_that_runs_as_written_selects_its_day(name):
+    with open_session({}, 1, 128 << 20) as session:
+        session.create_table("result", TABLES["days"])
+        reader = session.open_reader(f"FROM result WHERE {name}('hour', day) = '2026-03-02'")
+        assert reader.read_all().num_rows == 17

@@ -46,6 +46,10 @@ _MACROS = {
         '(part, "timestamp") AS coalesce(system.main.date_trunc(part, "timestamp"), NULL)'
     ),
 }
+# Such a call bypasses its macro. The planner removes the qualifier, except from conditions.
+_SYSTEM_CALL_PATTERN = re.compile(
+    r'\bsystem(?:["\s.]|main|/\*.*?\*/|--[^\n]*)++date_?(?:sub|trunc)\b', re.IGNORECASE | re.DOTALL
+)
 _COLLATE_PATTERN = re.compile(r"\bCOLLATE\b", re.IGNORECASE)
 # DuckDB also derives semi and anti joins from subqueries, and from outer joins under IS NULL.
 _SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI|EXISTS|LEFT|RIGHT|FULL)\b", re.IGNORECASE)
@@ -210,7 +214,8 @@ def submit_query(
     # A DISTINCT aggregate applies the collation of its argument only in that rewrite.
     enabled_names = [_SLOW_REWRITE] if _COLLATE_PATTERN.search(sql) else []
     enabled_names += ["top_n_window_elimination"] if TOP_N_COMMENT in sql else []
-    with disable_optimizers("", enabled_names):
+    names = "expression_rewriter,filter_pushdown" if _SYSTEM_CALL_PATTERN.search(sql) else ""
+    with disable_optimizers(names, enabled_names):
         try:
             with _preserve_nulls(cursor, sql, values):
                 return execute()
