@@ -31,6 +31,7 @@ from consentry.model.audit_export import (
 from consentry.model.consent import Permit
 from consentry.model.encoding import decode
 from consentry.model.environment import Environment
+from consentry.model.errors import UnavailableError
 from consentry.model.identity import User
 from consentry.model.records import (
     ANY_RECIPIENT_TERM,
@@ -262,7 +263,10 @@ class AuditLog:
 
     async def _read_records(self, keys: Iterable[str]) -> dict[str, Record]:
         """Records are immutable, so only a key that the local replica lacks needs a majority."""
-        local = {key: self._ledger.get_local(key) for key in dict.fromkeys(keys)}
+        local: dict[str, Record | None] = dict.fromkeys(keys)
+        for key in local:
+            with suppress(UnavailableError):  # Peers may have an intact copy.
+                local[key] = self._ledger.get_local(key)
         records = {key: record for key, record in local.items() if record is not None}
         if missing_keys := [key for key in local if key not in records]:
             records |= await self._ledger.read(missing_keys)

@@ -360,11 +360,12 @@ class Reviews:
 
     async def _close_expired_reviews(self) -> None:
         resources = self._resources
-        now = resources.environment.get_time()
         closures: list[Record] = [
             resources.create_closure(record.key)
             for record in resources.ledger.list_open_local(REVIEW_GROUP)
-            if decode(record.value, ReviewRecord).expires_at <= now
+            if await resources.confirmed_time.has_passed(
+                decode(record.value, ReviewRecord).expires_at
+            )
         ]
         if closures:
             await resources.ledger.append(closures, is_urgent=False)

@@ -1,6 +1,7 @@
 """Deletes the parts of old snapshots, and uploads that no load used."""
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -8,7 +9,7 @@ from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
-from consentry.tables.records import CatalogVersion, Snapshot, Upload
+from consentry.tables.records import CatalogVersion, Upload
 
 # A run pins a snapshot that is current, under a contract that is valid for at most 30 days.
 SNAPSHOT_RETENTION_SECONDS = 31 * 86400.0
@@ -37,7 +38,7 @@ async def delete_expired_parts(
 
     Such a snapshot consists of parts that were current when the period began, of parts that
     were uploaded at most `UPLOAD_LIFETIME_SECONDS` before then, and of parts that undoing a
-    replacement restored. No other manifest has to be read.
+    replacement restored. No other manifest has to be read, unless one of those is lost.
     """
     now = environment.get_time()
     period_start = now - SNAPSHOT_RETENTION_SECONDS
@@ -47,17 +48,35 @@ async def delete_expired_parts(
         if upload.uploaded_at < period_start - UPLOAD_LIFETIME_SECONDS
     ]
 
-    async def list_restored(version: CatalogVersion) -> list[Snapshot]:
-        snapshots = await catalog.read_snapshots(version.restored_snapshot_ids)
+    async def list_restored(version: CatalogVersion) -> tuple[str, ...]:
         # A snapshot's time slightly precedes that of its version.
         start = period_start - UPLOAD_LIFETIME_SECONDS
-        return [snapshot for snapshot in snapshots if snapshot.table.loaded_at > start]
+
+        async def is_recent(snapshot_id: str) -> bool:
+            if (snapshot := await catalog.find_snapshot(snapshot_id)) is not None:
+                return snapshot.table.loaded_at > start
+            return snapshot_id not in (await catalog.read_version_at(start)).restored_snapshot_ids
+
+        return tuple([item for item in version.restored_snapshot_ids if await is_recent(item)])
+
+    async def exclude_snapshots(snapshot_ids: Iterable[str]) -> bool:
+        """Return False if one of the snapshots is lost."""
+        is_complete = True
+        for snapshot_id in dict.fromkeys(snapshot_ids):
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop
+            if (snapshot := await catalog.find_snapshot(snapshot_id)) is None:
+                is_complete = False
+            else:
+                referenced_parts = set(snapshot.parts)
+                uploads[:] = [upload for upload in uploads if upload.part not in referenced_parts]
+        return is_complete
 
     async def exclude_referenced(version: CatalogVersion) -> None:
-        current_snapshots = await catalog.read_snapshots(version.snapshot_ids.values())
-        for snapshot in [*current_snapshots, *await list_restored(version)]:
-            referenced_parts = set(snapshot.parts)
-            uploads[:] = [upload for upload in uploads if upload.part not in referenced_parts]
+        snapshot_ids = [*version.snapshot_ids.values(), *await list_restored(version)]
+        if not await exclude_snapshots(snapshot_ids) and uploads:
+            # Any snapshot of the period may have inherited parts from the lost one.
+            versions = await catalog.list_versions_since(period_start)
+            await exclude_snapshots(key for item in versions for key in item.snapshot_ids.values())
 
     async def create_successor(current: CatalogVersion) -> CatalogVersion:
         await exclude_referenced(current)
@@ -66,7 +85,7 @@ async def delete_expired_parts(
             current,
             collected_until=max(times),
             retained_since=max(current.retained_since, period_start),
-            restored_snapshot_ids=tuple(s.table.snapshot_id for s in await list_restored(current)),
+            restored_snapshot_ids=await list_restored(current),
             event=None,
         )
 

@@ -289,3 +289,21 @@ def test_removed_rule_is_detected(name):
             except Exception:  # It shows only that the mutation breaks something.
                 continue
     pytest.fail(f"no schedule detected the mutation {name}")
+
+
+def test_archiving_continues_if_the_oldest_contract_precedes_its_archived_version():
+    async def run_scenario():
+        async with start_member(0) as (_, history, machines):
+            await asyncio.sleep(SETTLING_SECONDS)
+            key = f"contract/{history.contract_ids[0]}"
+            old = history.records[key]
+            history.records[key] = Record(
+                key, old.value, old.time - 1, old.group, old.topic, old.subject
+            )
+            await machines[0].ledger.append([history.records[key]])
+            await history.add_contract(machines[0].ledger, OLD_TIME)
+            await asyncio.sleep(SETTLING_SECONDS)
+            archive = machines[0].ledger._store.archive
+            assert archive.find_record(f"contract/{history.contract_ids[-1]}")
+
+    run_simulation(run_scenario())

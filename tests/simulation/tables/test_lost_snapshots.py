@@ -8,6 +8,7 @@ from consentry.model.errors import NotFoundError, StaleRequestError
 from consentry.model.tables import DeletionRequest
 from consentry.tables.records import SNAPSHOT_PREFIX
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
+from tests.simulation.tables.test_store import advance_clocks
 
 
 async def lose_snapshot(machines, change_table):
@@ -74,3 +75,50 @@ def test_drop_without_a_snapshot_id_learns_that_of_a_lost_snapshot(simulate):
         assert (await first.load({"id": [5]})).row_count == 1
 
     simulate(run_scenario, node_count=3)
+
+
+@pytest.mark.parametrize("lost_change", ["load", "undo"])
+def test_retention_continues_despite_a_lost_snapshot(simulate, lost_change):
+    async def run_scenario(machines):
+        first, old_files = machines[0], set()
+
+        async def change_table():
+            old_files.update(first.list_files())
+            table = await first.load({"id": [3]}, "replace")
+            if lost_change == "load":
+                return table
+            return (await first.tables.upkeep.undo_load(ADMIN, NAME, table.snapshot_id)).table
+
+        await lose_snapshot(machines, change_table)
+        advance_clocks(machines, 20)
+        retained = await first.load({"id": [4]}, "replace")
+        await first.load({"id": [5]}, "replace")
+        advance_clocks(machines, 20)
+        assert old_files <= set(machines[2].list_files())
+        await first.tables.apply_retention()
+        await asyncio.sleep(30)
+        assert all(old_files.isdisjoint(machine.list_files()) for machine in machines)
+        assert await first.read_values(retained.snapshot_id) == [4]
+
+    simulate(run_scenario, node_count=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part does not name its table")
+def test_purge_deletes_a_part_whose_columns_only_a_lost_snapshot_had(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        lost_id = (await machine.load({"id": [1], "extra": [1]})).snapshot_id
+        old_files = set(machine.list_files())
+        await machine.load({"id": [1, 2]}, "replace")
+        catalog = machine.tables._catalog
+        find_snapshot = catalog.find_snapshot
+
+        async def find_surviving_snapshot(snapshot_id):
+            return None if snapshot_id == lost_id else await find_snapshot(snapshot_id)
+
+        catalog.find_snapshot = find_surviving_snapshot
+        await machine.tables.upkeep.delete_purged_parts((await commit_purge(machine, "id = 1"))[1])
+        await asyncio.sleep(30)
+        assert old_files.isdisjoint(machine.list_files())
+
+    simulate(run_scenario, node_count=1)

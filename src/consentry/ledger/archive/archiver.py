@@ -114,8 +114,7 @@ class Archiver:
         return self._store.index.find_topic_rows(query)
 
     def _is_oldest_contract_archived(self) -> bool:
-        find_record = self._store.archive.find_record
-        return any(find_record(entry.key) for entry in self._find_oldest_contract())
+        return any(map(self._is_archived, self._find_oldest_contract()))
 
     def _is_segment_due(self) -> bool:
         due_time = self._environment.get_time() - AGE_SECONDS_MIN - SEGMENT_PERIOD_SECONDS
