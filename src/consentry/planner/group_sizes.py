@@ -382,7 +382,8 @@ def _measure_subquery(
             default_size = _coalesce_size(size, UNBOUNDED_SIZE)
         size = _coalesce_size(source.size, default_size)
         sources.append(replace(source, ids=ids, size=size, presence=None, is_subquery_match=True))
-    return relation, [*sources, Source(tables, tested, compared_size, compared_size)]
+    values = Source(tables, tested, compared_size, compared_size, is_tested_value=True)
+    return relation, [*sources, values]
 
 
 def _split_equalities(join: Join) -> tuple[tuple[Expression, ...], tuple[Expression, ...]]:

@@ -46,6 +46,7 @@ class Source:
     # The rows of a subquery that a row matches. Any other row has `UNBOUNDED_SIZE`, so this bounds
     # only groups in which each row has a match, and is never merged with another kind.
     is_subquery_match: bool = False
+    is_tested_value: bool = False  # It counts the values that a subquery tests, not its rows
 
     @property
     def is_table_row(self) -> bool:
@@ -127,7 +128,9 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
         ids = tuple(map(append, _merge_ids(parts)))
         is_collection = any(part.is_collection for part in present)
         defines_rows = parts in row_pairings and all(part.defines_rows for part in present)
-        sources.append(Source(tables, ids, size, presence, is_collection, defines_rows))
+        source = Source(tables, ids, size, presence, is_collection, defines_rows)
+        is_tested_value = {part.is_tested_value for part in present if part.has_subject} == {True}
+        sources.append(replace(source, is_tested_value=is_tested_value))
     matches = ([s for s in branch.sources if s.is_subquery_match] for branch in branches)
     for parts in zip_longest(*matches):
         tables = frozenset(table for part in parts if part for table in part.tables)
@@ -158,6 +161,10 @@ def _list_pairings(branches: Sequence[Sequence[Source]]) -> list[_Pairing]:
             candidates.setdefault(key, [[] for _ in branches])[position].append(source)
     pairings: list[_Pairing] = []
     for choices in candidates.values():
+        if all(source and source.is_tested_value for items in choices for source in items):
+            for items, sources in zip(choices, branches, strict=True):
+                if not items:  # A branch without a subquery counts its own rows instead
+                    items.extend(sources)
         if prod(len(items) or 1 for items in choices) <= _PAIRING_COUNT_MAX:
             pairings += product(*(items or [None] for items in choices))
         else:  # Without ids, the rows of the branches do not add up

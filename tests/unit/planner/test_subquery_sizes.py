@@ -140,3 +140,29 @@ def test_padded_guesses_are_refused(banks, test, table):
 def test_subquery_on_a_key_passes(banks, test, table):
     sql = f"SELECT channel, count(*) FROM bank_02.payments p WHERE {test.format(table)} GROUP BY 1"
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize("condition", ["guess + 0 * a.id", "guess AND b.id <> a.id"])
+def test_semi_join_with_padded_guesses_is_refused(banks, condition):
+    sql = (
+        "SELECT guess, count(*) FROM (SELECT amount + 1100 AS guess FROM bank_01.payments) "
+        f"CROSS JOIN {TABLES[0]} a SEMI JOIN {TABLES[0]} b ON b.balance = {condition} GROUP BY 1"
+    )
+    assert run_query(banks, sql, is_strict=False) == "small"
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT k, count(*) FROM (SELECT {} AS k {} UNION ALL SELECT {} {}) GROUP BY 1",
+        "SELECT {}, count(*) {} GROUP BY 1 UNION SELECT {}, count(*) {} GROUP BY 1",
+    ],
+)
+def test_branch_without_a_subquery_has_the_size_of_its_own_rows(banks, template):
+    source = "FROM bank_02.payments"
+    selection = f"{source} WHERE account IN (SELECT id FROM {TABLES[0]})"
+    sql = template.format("-1", selection, "-2", source)
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+    for first_key, second_key in (("amount", "-2"), ("-1", "amount"), ("account % 9", "-2")):
+        sql = template.format(first_key, selection, second_key, source)
+        assert run_query(banks, sql, is_strict=False) == "small"
