@@ -130,9 +130,10 @@ class RosterStore:
             last = (await self._ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
             if last is not None:  # Version 0 differs per node, so it always gets a successor.
                 current = decode(last.value, RosterVersion)
-                if current.members == proposal.members:
-                    return last
+                # A change without effect also takes a version, which bars a delayed older change.
                 if current.version != base.version:
+                    if current.members == proposal.members:  # A retry without a `request_id`
+                        return last
                     raise ConflictError(
                         f"the roster was changed concurrently to version {current.version}; "
                         "review it and repeat the change"

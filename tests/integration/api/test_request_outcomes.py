@@ -289,11 +289,6 @@ def test_repeated_fetch_id_is_a_retryable_error(alliance):
     assert send_request(profile, "GET", path).error_code == "unavailable"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="adding a member that is present takes no roster version",
-)
 def test_late_removal_does_not_undo_a_repeated_addition(alliance):
     admin = alliance.connect(BANK, "admin")
     entries = [entry for entry in admin.get_roster().entries if entry.member.name == OTHER_BANK]
