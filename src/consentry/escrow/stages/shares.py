@@ -14,6 +14,7 @@ from consentry.consent.resources import Resources
 from consentry.engine.interface import StagedInput, StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
 from consentry.escrow.cell_pulls import CellPuller
+from consentry.escrow.encrypted_requests import encrypt_request
 from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.stages.pieces import PieceParts
 from consentry.escrow.stages.scheme import Scheme, Source
@@ -64,9 +65,10 @@ class ShareLoader:
         nodes = sorted(nodes, key=lambda node: (node.index - source.node_index) % len(nodes))
 
         async def pull_inputs(inputs: Sequence[InputRequest], _: int | None) -> StagedStream:
-            payload = encode(ReleaseRequest(encode(execution.held.permit_set), tuple(inputs)))
+            request = ReleaseRequest(encode(execution.held.permit_set), tuple(inputs))
 
             async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
+                payload = await encrypt_request(resources.transport, node, request, stalled)
                 stream = await execution.workspace.pull(node, payload, 1, True, stalled)
                 if stream.estimates:
                     raise UnavailableError(f"{node} sent an estimate instead of a share")
