@@ -123,7 +123,11 @@ def create_reuse_plan(request: ReuseRequest) -> Plan | None:
     targets = {flow.target_fragment for flow in base.key_flows}
     if any(fragment.name in targets for fragment in plan.fragments):
         return None  # Without the keys, its owners would release the whole fragment
-    return structs.replace(plan, fragments=tuple(base.get_fragment(f.name) for f in plan.fragments))
+    names = [fragment.name for fragment in plan.fragments]
+    # A key check reads the source's rows, which a step that replaces the source does not have.
+    joins = (j for j in base.local_joins if {j.source_fragment, j.target_fragment}.issubset(names))
+    fragments = tuple(map(base.get_fragment, names))
+    return structs.replace(plan, fragments=fragments, local_joins=tuple(joins))
 
 
 def match_steps(

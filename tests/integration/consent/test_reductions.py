@@ -160,6 +160,30 @@ def test_export_of_an_escrow_verifies_after_a_run_without_result(alliance, tmp_p
     assert_export_verifies(alliance, ESCROW, tmp_path)
 
 
+@pytest.mark.parametrize("ids", [IDS, [FOREIGN_ID]])
+def test_run_that_reuses_a_step_checks_the_keys_of_its_other_joins(alliance, ids):
+    step = (
+        "WITH known AS "
+        "(SELECT id FROM alliance.payments_iban JOIN alliance.accounts_iban USING (account))"
+    )
+    fields = {"purpose": f"fraud_reuse_{len(ids)}"}
+    sql = f"{step} SELECT count(*) FROM known"
+    run_contract(
+        alliance, create_contract(sql=sql, parameters={}, reuse={"save": ["known"]}, **fields)
+    )
+    lookup = LOOKUP_SQL.format(form="integer", condition="")
+    sql = step + lookup.replace("a.name", "a.name, (SELECT max(id) FROM known)")
+    rows, run, releases = run_contract(
+        alliance, create_contract(sql=sql, parameters={"ids": ids}, **fields)
+    )
+
+    assert rows == [(item, get_name(get_account(item)), ALL_IDS[-1]) for item in ids]
+    assert run.get_status().reused_intermediates
+    assert list_flows(alliance, ESCROW, run, "key_check")
+    name_bytes = sum(item.byte_count for item in releases if "name" in item.columns and item.table)
+    assert (name_bytes < 10 * ROW_COUNT) == (FOREIGN_ID not in ids)
+
+
 def test_join_on_the_owner_needs_no_proof(alliance):
     name_bytes, has_proof = run_lookup(
         alliance, "uuid", [*IDS, FOREIGN_ID], "AND a._owner = p._owner"
