@@ -57,7 +57,6 @@ class Database(Protocol):
     connection: sqlite3.Connection  # For reads. It sees each checkpoint atomically
     checkpoint_bytes: int  # The size of a log file at which a checkpoint starts
     archive_files: ArchiveFiles
-    is_only_replica: bool  # It then has two copies of each frame and of each index
     corruption: str | None  # Describes a corrupt record that was found at the start
 
     def read_log(self) -> RedoLog: ...
@@ -112,7 +111,6 @@ class FileDatabase:
     checkpoint_bytes = 1 << 20
 
     def __init__(self, path: Path, node_count: int) -> None:
-        self.is_only_replica = node_count == 1
         with ExitStack() as stack:
             # Its statements differ in their row counts, so they are not cached.
             self._writer = stack.enter_context(closing(_connect(path, _WRITER_CACHE_KIB, 0)))
@@ -257,8 +255,6 @@ def _connect(path: Path, cache_kib: int, cached_statements: int) -> sqlite3.Conn
         check_same_thread=False,
         cached_statements=cached_statements,
     )
-    # Invalid UTF-8 must fail the checksum of its row, and not the whole statement.
-    connection.text_factory = partial(str, errors="replace")
     connection.execute(f"PRAGMA cache_size = -{cache_kib}")
     return connection
 
