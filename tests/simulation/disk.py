@@ -137,6 +137,7 @@ class SimulatedDatabase:
         self.connection = disk.image.connect()
         self.checkpoint_bytes = disk.checkpoint_bytes
         self.archive_files = SimulatedArchiveFiles(disk)
+        self.is_only_replica = disk._node_count == 1
         self._disk = disk
 
     def read_log(self):

@@ -128,6 +128,18 @@ def delete_corrupt_rows(connection: sqlite3.Connection) -> None:
         store_state_checksum(connection)
 
 
+def delete_dangling_open_rows(connection: sqlite3.Connection) -> None:
+    """Delete each row of `open_records` whose record is absent. Must follow `verify_database`.
+
+    Every index then agrees that the record is absent, so the replica has a gap and is not corrupt.
+    """
+    with connection:
+        connection.execute("BEGIN")
+        statement = "DELETE FROM open_records WHERE sequence NOT IN (SELECT sequence FROM records)"
+        if connection.execute(statement).rowcount:
+            store_state_checksum(connection)
+
+
 def describe_corrupt_row(sequence: int) -> str:
     return describe_corruption(f"the record with sequence={sequence} has a wrong checksum")
 

@@ -16,7 +16,11 @@ from pathlib import Path
 from typing import Protocol
 
 from consentry.ledger.archive.files import DIRECTORY_NAME, ArchiveDirectory, ArchiveFiles
-from consentry.ledger.checksums import delete_corrupt_rows, verify_database
+from consentry.ledger.checksums import (
+    delete_corrupt_rows,
+    delete_dangling_open_rows,
+    verify_database,
+)
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import (
     REPLICA_ROW_KEY,
@@ -57,6 +61,7 @@ class Database(Protocol):
     connection: sqlite3.Connection  # For reads. It sees each checkpoint atomically
     checkpoint_bytes: int  # The size of a log file at which a checkpoint starts
     archive_files: ArchiveFiles
+    is_only_replica: bool  # It then has two copies of each frame and of each index
     corruption: str | None  # Describes a corrupt record that was found at the start
 
     def read_log(self) -> RedoLog: ...
@@ -111,6 +116,7 @@ class FileDatabase:
     checkpoint_bytes = 1 << 20
 
     def __init__(self, path: Path, node_count: int) -> None:
+        self.is_only_replica = node_count == 1
         with ExitStack() as stack:
             # Its statements differ in their row counts, so they are not cached.
             self._writer = stack.enter_context(closing(_connect(path, _WRITER_CACHE_KIB, 0)))
@@ -128,6 +134,7 @@ class FileDatabase:
             self.corruption = verify_database(self._writer)
             if self.corruption is not None:
                 _logger.error("%s", self.corruption)
+            delete_dangling_open_rows(self._writer)
             self._writer.execute("PRAGMA shrink_memory")
             self.connection = stack.enter_context(closing(_connect(path, _READER_CACHE_KIB, 128)))
             self._log_paths = [Path(f"{path}-redo{index}") for index in range(FILE_COUNT)]
@@ -255,6 +262,8 @@ def _connect(path: Path, cache_kib: int, cached_statements: int) -> sqlite3.Conn
         check_same_thread=False,
         cached_statements=cached_statements,
     )
+    # Invalid UTF-8 must fail the checksum of its row, and not the whole statement.
+    connection.text_factory = partial(str, errors="replace")
     connection.execute(f"PRAGMA cache_size = -{cache_kib}")
     return connection
 

@@ -7,9 +7,10 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
+from consentry.ledger.checksums import describe_corruption
 from consentry.ledger.database import Database, SyncError
 from consentry.ledger.redo_log import encode_frame
-from consentry.ledger.schema import TABLE_LAYOUTS, Change, Row, RowKey, Table
+from consentry.ledger.schema import INDEX_COPY_PREFIX, TABLE_LAYOUTS, Change, Row, RowKey, Table
 from consentry.model.errors import UnavailableError
 
 # Writes that no reply depends on are synced after this delay, or once they are this many.
@@ -85,6 +86,18 @@ class GroupCommit:
                 _logger.error("cannot read the ledger: %s", error)
             self._read_error = str(error)
             raise UnavailableError(f"ledger storage failed: {error}") from error
+
+    def read_indexed(self, statement: str, parameters: Sequence[object]) -> list[Any]:
+        """Like `read`, and compare with the copy of the index that follows `INDEXED BY`, if any."""
+        if not self._database.is_only_replica or "INDEXED BY " not in statement:
+            return self.read(statement, parameters)
+        copy_statement = statement.replace("INDEXED BY ", f"INDEXED BY {INDEX_COPY_PREFIX}")
+        self.read("BEGIN")  # A checkpoint may commit between the two statements.
+        with self._connection:
+            rows = self.read(statement, parameters)
+            if rows != self.read(copy_statement, parameters):
+                raise self.report_corruption(describe_corruption("an index differs from its copy"))
+        return rows
 
     def read_table(self, table: Table) -> list[Row]:
         """Return all rows of a small table whose first column is its key."""
@@ -204,6 +217,8 @@ class GroupCommit:
         self._syncing_callbacks, self._callbacks = self._callbacks, []
         self._sync_start_time = self._loop.time()
         frame, next_frame_id = encode_frame(log.frame_id, changes)
+        if self._database.is_only_replica:
+            frame *= 2
         finish = partial(self._finish_sync, changes, len(frame), next_frame_id, self.last_sequence)
         self._database.write_log(log.file_index, log.offset, frame, finish)
 

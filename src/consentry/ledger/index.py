@@ -22,16 +22,27 @@ from consentry.ledger.checksums import (
 )
 from consentry.ledger.group_commit import GroupCommit
 from consentry.ledger.interface import Record
-from consentry.ledger.locators import compute_locator, compute_locator_range
+from consentry.ledger.locators import compute_locator, compute_locator_range, decode_locator
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION, Row, Table
+from consentry.ledger.schema import (
+    KIND_EXPRESSION,
+    OPEN_RECORDS_INDEX,
+    SHORT_SUBJECT_EXPRESSION,
+    Row,
+    Table,
+)
 from consentry.model.errors import UnavailableError
 
 CACHE_SIZE_MAX = 1024
 _LOOKUP_SIZE_MAX = 32
 _LAST_ENTRY_STATEMENT = (
-    f"SELECT {HEADER_COLUMNS} FROM records WHERE locator >= ? AND locator < ?"
-    " ORDER BY locator DESC LIMIT 1"
+    f"SELECT {HEADER_COLUMNS} FROM records INDEXED BY records_by_locator"
+    " WHERE locator >= ? AND locator < ? ORDER BY locator DESC LIMIT 1"
+)
+# Has a result only if the key index confirms the row's sequence and locator.
+_CONFIRMED_ROW_STATEMENT = (
+    "SELECT locator, value FROM records AS item WHERE sequence = ?1"
+    " AND ?1 = (SELECT sequence FROM records WHERE locator = item.locator)"
 )
 _LAST_CHARACTER = "\U0010ffff"
 _MANIFEST_COUNT_MAX = 1 << 30
@@ -68,7 +79,10 @@ def create_record_row(sequence: int, record: Record, checksum: int) -> Row:
 def _get_lookup_statement(key_count: int) -> str:
     # A join needs no temporary index, unlike `IN`.
     values = ",".join(["(?)"] * key_count)
-    return f"SELECT {HEADER_COLUMNS} FROM (VALUES {values}) CROSS JOIN records ON locator = column1"
+    return (
+        f"SELECT {HEADER_COLUMNS} FROM (VALUES {values})"
+        " CROSS JOIN records INDEXED BY records_by_locator ON locator = column1"
+    )
 
 
 @cache
@@ -105,13 +119,31 @@ class RecordIndex:
         self._manifest_sequence = self._commits.last_sequence
         self.clear_caches()
 
-    def _read_rows(self, statement: str, parameters: Sequence[object]) -> list[Row]:
+    def _read_rows(
+        self, statement: str, parameters: Sequence[object], includes_corrupt_rows: bool = False
+    ) -> list[Row]:
         """Verify the `HEADER_COLUMNS` that `statement` selects, and return those of an `Entry`."""
-        rows = self._read(statement, parameters)
-        for row in rows:
+        rows = self._commits.read_indexed(statement, parameters)
+        for index, row in enumerate(rows):
             if not is_intact_header(row):
-                raise self._commits.report_corruption(describe_corrupt_row(row[0]))
+                error = self._commits.report_corruption(describe_corrupt_row(row[0]))
+                if not includes_corrupt_rows or (header := self._reconstruct_header(row)) is None:
+                    raise error
+                rows[index] = header
         return [(row[0], row[1], row[2] & RECORD_CHECKSUM_MASK, row[3], row[4]) for row in rows]
+
+    def _reconstruct_header(self, row: Row) -> Row | None:
+        """Restore the key and checksum in the corrupt header `row` from its locator and value."""
+        confirmed_rows = self._read(_CONFIRMED_ROW_STATEMENT, (row[0],))
+        if not confirmed_rows or not isinstance(row[2], int):
+            return None
+        ((locator, value),) = confirmed_rows
+        key = decode_locator(locator)
+        if isinstance(value, bytes) and isinstance(row[3], float):
+            checksum = row[2] & ~RECORD_CHECKSUM_MASK | compute_checksum(Record(key, value, row[3]))
+            if is_intact_header(header := (row[0], key, checksum, *row[3:])):
+                return header
+        return (row[0], key, *row[2:])
 
     def _verify_absence(self, locators: list[bytes]) -> None:
         """A search that a corrupt entry of the key index has misled ends next to that entry."""
@@ -212,7 +244,8 @@ class RecordIndex:
     def find_open_entries(self, *groups: str) -> list[Entry]:
         changes = self._commits.pending_rows[Table.OPEN_RECORDS]
         rows = self._read_rows(
-            f"SELECT {HEADER_COLUMNS} FROM open_records JOIN records USING (sequence)"
+            f"SELECT {HEADER_COLUMNS} FROM open_records INDEXED BY {OPEN_RECORDS_INDEX}"
+            " LEFT JOIN records USING (sequence)"  # A row lost since the start fails its checksum.
             f" WHERE open_records.group_name IN ({','.join('?' * len(groups))}) ORDER BY sequence",
             groups,
         )
@@ -264,11 +297,17 @@ class RecordIndex:
         rows.sort(key=itemgetter(3, 1), reverse=query.is_descending)
         return [Entry(*row[:5]) for row in rows[: query.limit]]
 
-    def list_log(self, start_sequence: int, limit: int) -> list[Entry]:
-        """Return the entries after `start_sequence`. One may precede its replacement."""
+    def list_log(
+        self, start_sequence: int, limit: int, *, includes_corrupt_rows: bool = False
+    ) -> list[Entry]:
+        """Return the entries after `start_sequence`. One may precede its replacement.
+
+        The entry of a corrupt row serves only to compare its key and checksum with an intact copy.
+        """
         rows = self._read_rows(
             f"SELECT {HEADER_COLUMNS} FROM records WHERE sequence > ? ORDER BY sequence LIMIT ?",
             (start_sequence, limit),
+            includes_corrupt_rows,
         )
         end_sequence = rows[-1][0] if rows else start_sequence
         rows += sorted(row for row in self._pending_rows.values() if row[0] > end_sequence)

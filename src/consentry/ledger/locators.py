@@ -9,6 +9,7 @@ import re
 TAG_BITS = 32
 
 _search_digest = re.compile(r"/([0-9a-f]{64})(?![^/])").search
+_DIGEST_BYTES = 32
 _SEPARATOR = b"\xfe"  # Neither this byte nor the next occurs in UTF-8.
 _LAST_BYTE = b"\xff"
 
@@ -20,6 +21,15 @@ def compute_locator(key: str) -> bytes:
         return key.encode()
     head, tail = key[: match.start()].encode(), key[match.end() :].encode()
     return b"".join((_SEPARATOR, bytes.fromhex(match[1]), head, _SEPARATOR, tail))
+
+
+def decode_locator(locator: bytes) -> str:
+    """Return the key for which `compute_locator` returns `locator`."""
+    if not locator.startswith(_SEPARATOR):
+        return locator.decode()
+    digest, remainder = locator[1 : 1 + _DIGEST_BYTES], locator[1 + _DIGEST_BYTES :]
+    head, tail = remainder.split(_SEPARATOR)
+    return f"{head.decode()}/{digest.hex()}{tail.decode()}"
 
 
 def compute_locator_range(prefix: str) -> tuple[bytes, bytes]:

@@ -70,7 +70,9 @@ class LogServer:
         store = self._store
         if request.boot is not None:
             store.store_records((request.boot,))
-        entries = store.index.list_log(self._resolve_cursor(request.cursor), PAGE_SIZE)
+        start_sequence = self._resolve_cursor(request.cursor)
+        # A fetch of a corrupt row fails, so the caller passes it only with a copy from elsewhere.
+        entries = store.index.list_log(start_sequence, PAGE_SIZE, includes_corrupt_rows=True)
         checksums = {entry.key: entry.checksum for entry in entries}
         history = self._history.get_state()
         is_continuation = self._history.is_continuation(request.history)

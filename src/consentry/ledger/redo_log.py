@@ -4,6 +4,9 @@ The log alternates between two files, and overwrites a file once a checkpoint ha
 into SQLite. Each frame holds the changes of one sync. Its id follows from the id and checksum of
 its predecessor, so replay stops at a torn frame, and never continues with an old one. The first id
 is random, so that a record's value cannot imitate a frame.
+
+A corrupt last frame cannot be told from a torn one. A replica without peers therefore writes each
+frame twice, in consecutive blocks, and replay uses the first intact copy.
 """
 
 import sqlite3
@@ -57,9 +60,9 @@ class RedoLog:
         self.pending_rows: list[dict[Any, Row | None]] = [{} for _ in Table]
         self.checkpoint: Checkpoint | None = None  # Until it has been committed
         self.offset = 0
-        self.file_index = 1 if self._read_frame(files[1], 0) is not None else 0
+        self.file_index = 1 if self._find_frame(files[1], 0) is not None else 0
         self._replay_file(files[self.file_index])
-        if self.offset and self._read_frame(files[1 - self.file_index], 0) is not None:
+        if self.offset and self._find_frame(files[1 - self.file_index], 0) is not None:
             self.switch_file()
             self._replay_file(files[self.file_index])
 
@@ -93,22 +96,24 @@ class RedoLog:
                 rows.clear()  # Frees the hash table
         self.checkpoint = None
 
-    def _read_frame(self, data: bytes, offset: int) -> tuple[bytes, int] | None:
-        """Return the payload and checksum at `offset`, if the next frame is there and complete."""
-        start = offset + _HEADER.size
-        if start > len(data):
-            return None
-        frame_id, size, checksum = _HEADER.unpack_from(data, offset)
-        if frame_id != self.frame_id or size == 0:
-            return None
-        payload = data[start : start + size]
-        return (payload, checksum) if zlib.crc32(payload) == checksum else None
+    def _find_frame(self, data: bytes, start_offset: int) -> tuple[int, bytes, int] | None:
+        """Return the offset, payload and checksum of the first intact copy of the next frame."""
+        for offset in range(start_offset, len(data) - _HEADER.size, BLOCK_BYTES):
+            frame_id, size, checksum = _HEADER.unpack_from(data, offset)
+            if frame_id == self.frame_id and size:
+                start = offset + _HEADER.size
+                if zlib.crc32(payload := data[start : start + size]) == checksum:
+                    return offset, payload, checksum
+        return None
 
     def _replay_file(self, data: bytes) -> None:
-        while (frame := self._read_frame(data, self.offset)) is not None:
-            payload, checksum = frame
+        while (frame := self._find_frame(data, self.offset)) is not None:
+            offset, payload, checksum = frame
             for table, key, row in _decode_changes(payload):
                 self.pending_rows[table][key] = row
             self.frame_id = _get_next_frame_id(self.frame_id, checksum)
-            self.offset += _HEADER.size + len(payload)
-            self.offset += -self.offset % BLOCK_BYTES
+            frame_bytes = _HEADER.size + len(payload)
+            frame_bytes += -frame_bytes % BLOCK_BYTES
+            self.offset = offset + frame_bytes
+            if data.startswith(data[offset : offset + _HEADER.size], self.offset):
+                self.offset += frame_bytes  # The next write must not overwrite the second copy.

@@ -92,7 +92,7 @@ def test_revocation_that_ends_at_a_partial_reply_is_detected():
         test_query_returns_more_missed_records_than_fit_one_reply("revoke")
 
 
-async def restart_beside_corrupt_row_header():
+async def restart_beside_corrupt_row_header(assignment="topic = 'tonic'"):
     """Node 2 has missed a record, whose header is corrupt at node 1."""
     scenario = await Scenario.start(0, 3)
     intact, damaged, lagging = scenario.machines
@@ -101,19 +101,57 @@ async def restart_beside_corrupt_row_header():
         await append(intact, [record])
     await asyncio.sleep(HOLD_SECONDS)
     connection = damaged.ledger._store.commits._connection
-    connection.execute("UPDATE records SET topic = 'tonic' WHERE key = ?", KEYS[:1])
+    connection.execute(f"UPDATE records SET {assignment} WHERE key = ?", KEYS[:1])
     lagging.boot()
     await asyncio.sleep(HOLD_SECONDS)
     return scenario
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer cannot list its log")
-def test_node_recovers_beside_a_corrupt_row_header():
+@pytest.mark.parametrize(
+    "assignment",
+    [
+        "topic = 'tonic'",
+        "key = 'other'",
+        "time = time + 1",
+        "checksum = checksum + 1",
+        "checksum = checksum + (1 << 40)",
+    ],
+)
+def test_node_recovers_beside_a_corrupt_row_header(assignment):
     async def run_scenario():
-        scenario = await restart_beside_corrupt_row_header()
-        assert scenario.machines[2].ledger.is_active
+        ledger = (await restart_beside_corrupt_row_header(assignment)).machines[2].ledger
+        assert ledger.is_active
+        assert list(map(ledger.get_local, [*KEYS[:4], "other"])) == [*RECORDS[:4], None]
 
     run_simulation(run_scenario())
+
+
+def test_replacement_waits_if_the_only_copy_of_a_record_has_a_corrupt_header():
+    async def run_scenario():
+        scenario = await Scenario.start(0, 3)
+        lagging, damaged, replaced = scenario.machines
+        await append(damaged, RECORDS[:1])
+        await append(damaged, RECORDS[1:2])
+        await asyncio.sleep(4 * HOLD_SECONDS)
+        for machine, change in [
+            (lagging, "DELETE FROM records"),
+            (damaged, "UPDATE records SET topic = 'tonic'"),
+        ]:
+            store = machine.ledger._store
+            assert store.commits._connection.execute(f"{change} WHERE key = ?", KEYS[:1]).rowcount
+            store.index.clear_caches()
+        replaced.restore()
+        replaced.boot()
+        await asyncio.sleep(HOLD_SECONDS)
+        assert not replaced.ledger.is_active, "recovered without the record"
+
+    run_simulation(run_scenario())
+
+
+def test_listing_that_skips_a_corrupt_row_is_detected():
+    edit = Edit("ledger.index:RecordIndex._read_rows", "rows[index] = header", "del rows[index]")
+    with apply_mutation([edit]), pytest.raises(AssertionError, match="without the record"):
+        test_replacement_waits_if_the_only_copy_of_a_record_has_a_corrupt_header()
 
 
 def test_replacement_of_the_node_with_a_corrupt_row_header_ends_the_wait():

@@ -1,0 +1,140 @@
+"""A replica without peers has two copies of each redo frame and of each index."""
+
+import asyncio
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from consentry.ledger.database import initialize_database, open_database
+from consentry.ledger.interface import Record
+from consentry.ledger.locators import compute_locator, decode_locator
+from consentry.ledger.messages import ListTopic
+from consentry.ledger.redo_log import BLOCK_BYTES
+from consentry.ledger.store import Store
+from consentry.model.errors import UnavailableError
+from tests.unit.ledger.test_corruption import flip_bit, list_offsets
+from tests.unit.ledger.test_database import copy_files, list_keys, store_record
+
+RECORDS = [
+    Record(f"policy/{number}", b"value", 1.5, "permits", "audits", "contracts")
+    for number in range(5)
+]
+CELL_COUNT_OFFSET = 4  # Its low byte, in the header of a SQLite page
+
+
+def run_with_store(path, function):
+    async def run_function():
+        store = Store(open_database(path, 1))
+        try:
+            return await function(store)
+        finally:
+            await store.commits.close()
+
+    return asyncio.run(run_function())
+
+
+@pytest.fixture
+def path(tmp_path):
+    initialize_database(tmp_path / "ledger.db", 1)
+    return tmp_path / "ledger.db"
+
+
+async def write_records(store):
+    store.store_records(RECORDS)
+
+
+@pytest.mark.parametrize("offset", [0, 9, 17, 30, None])
+def test_damage_to_any_block_of_the_redo_log_loses_no_write(path, tmp_path, offset):
+    async def write_first_frame(store):
+        await store_record(store, "a")
+        return copy_files(path, tmp_path / "restarted")
+
+    async def write_frames(store):
+        await store_record(store, "b")
+        await store_record(store, "c", b"x" * 5000)
+        return [copy_files(restarted_path, tmp_path / str(index)) for index in range(8)]
+
+    async def get_state(store):
+        return await list_keys(store), store.is_initialized
+
+    restarted_path = run_with_store(path, write_first_frame)
+    for block_index, copy_path in enumerate(run_with_store(restarted_path, write_frames)):
+        if offset is None:
+            with open(f"{copy_path}-redo0", "r+b") as file:
+                file.seek(block_index * BLOCK_BYTES)
+                file.write(bytes(BLOCK_BYTES))
+        else:
+            flip_bit(f"{copy_path}-redo0", block_index * BLOCK_BYTES + offset)
+        assert run_with_store(copy_path, get_state) == (["a", "b", "c"], True)
+
+
+QUERIES = {
+    "topic": lambda index: index.find_topic_entries(create_query(None, "")),
+    "kind": lambda index: index.find_topic_entries(create_query(None, "policy/")),
+    "subject": lambda index: index.find_topic_entries(create_query("contracts", "")),
+    "group": lambda index: index.find_open_entries("permits"),
+    "key": lambda index: index.find_entries([record.key for record in RECORDS]),
+}
+
+
+def create_query(subject, key_prefix):
+    return ListTopic({}, "audits", subject, key_prefix, None, 9, False)
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_running_replica_omits_no_record_from_a_corrupt_index(path, name):
+    run_with_store(path, write_records)
+    with closing(sqlite3.connect(path)) as connection:
+        statement = "SELECT rootpage FROM sqlite_schema WHERE tbl_name LIKE '%records'"
+        page_offsets = [(page - 1) * 4096 for (page,) in connection.execute(statement)]
+    data = path.read_bytes()
+    offsets = [offset + CELL_COUNT_OFFSET for offset in page_offsets]
+    for offset in [*offsets, *list_offsets(data, b"audits"), *list_offsets(data, b"permits")]:
+
+        async def verify_query(store, offset=offset):
+            flip_bit(path, offset)
+            store.commits.read("PRAGMA shrink_memory")
+            try:
+                assert len(QUERIES[name](store.index)) == len(RECORDS)
+            except UnavailableError:
+                assert store.commits.error
+
+        path.write_bytes(data)
+        run_with_store(path, verify_query)
+
+
+def test_gap_in_an_intact_database_is_no_corruption(path):
+    async def count_entries(store):
+        return {len(query(store.index)) for query in QUERIES.values()}, store.commits.error
+
+    run_with_store(path, write_records)
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("DELETE FROM records WHERE key = 'policy/2'")
+    assert run_with_store(path, count_entries) == ({len(RECORDS) - 1}, None)
+    run_with_store(path, write_records)
+    assert run_with_store(path, count_entries) == ({len(RECORDS)}, None)
+
+
+def test_checkpoint_between_the_reads_of_both_indexes_is_no_corruption(path):
+    async def count_entries(store):
+        def delete_records(statement):
+            if "copy_of_" in statement:
+                store.commits._database._writer.execute("DELETE FROM records")
+
+        store.commits._connection.set_trace_callback(delete_records)
+        return [len(QUERIES["topic"](store.index)) for _ in range(2)]
+
+    run_with_store(path, write_records)
+    assert run_with_store(path, count_entries) == [len(RECORDS), 0]
+
+
+@pytest.mark.parametrize("key", ["policy/é", f"a/{'fe' * 32}", f"closed/a/{'fe' * 32}/{'0' * 64}"])
+def test_key_with_invalid_utf8_is_restored_from_its_locator(path, key):
+    async def list_entries(store):
+        store.commits._database._writer.execute("UPDATE records SET key = CAST(x'ff' AS TEXT)")
+        return store.index.list_log(0, 9, includes_corrupt_rows=True)
+
+    assert decode_locator(compute_locator(key)) == key
+    run_with_store(path, lambda store: store_record(store, key))
+    assert [entry.key for entry in run_with_store(path, list_entries)] == [key]
