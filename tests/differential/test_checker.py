@@ -99,6 +99,17 @@ def test_failure_is_accepted_only_if_a_plan_has_its_kind(tmp_path, message, expe
         assert checker.check_case(Case(0, Statement(sql, sql, {}))).verdict == expected_verdict
 
 
+@pytest.mark.parametrize(
+    ("bin_sql", "expected_verdict"), [("nullif(id, id)", "undefined"), ("id", "differing")]
+)
+def test_null_histogram_bin_is_accepted_only_if_a_row_has_it(tmp_path, bin_sql, expected_verdict):
+    target = StubTarget(None, "Binder Error: Histogram bin entry cannot be NULL")
+    call = f"histogram_exact(id, [{bin_sql}])"
+    sql = f"SELECT id FROM (SELECT id, {call} FROM alliance.facts_0 GROUP BY id)"
+    with closing(Checker(target, {}, tmp_path)) as checker:
+        assert checker.check_case(Case(0, Statement(sql, sql, {}))).verdict == expected_verdict
+
+
 def test_unordered_rows_are_matched_by_all_digits():
     table = pyarrow.table({"x": [16777216.0, 16777216.25]})
     assert find_difference(table, table.take([1, 0]), is_ordered=False) is None
