@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
+from msgspec import structs
+
 from consentry.model.contract import MIN_RESULT_GROUP_SIZE_PARAMETER, STRICT_GROUPS_PARAMETER
 from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
 from consentry.model.sql import quote_literal
@@ -20,6 +22,7 @@ from consentry.planner.expressions import (
     UnsupportedError,
     combine_predicates,
     create_generated,
+    create_integer,
     create_list_clause,
     create_null,
     get_column_indexes,
@@ -38,6 +41,7 @@ from consentry.planner.relations import (
     ROW_ID_COLUMN,
     Aggregate,
     Filter,
+    Limit,
     Project,
     Relation,
     Saved,
@@ -45,6 +49,7 @@ from consentry.planner.relations import (
     Values,
     Window,
     list_relations,
+    list_scans,
     replace_relations,
     rewrite_relations,
 )
@@ -57,6 +62,7 @@ _THRESHOLD = f"CAST(${MIN_GROUP_SIZE_PARAMETER} AS BIGINT)"
 _RESULT_THRESHOLD = f"CAST(${MIN_RESULT_GROUP_SIZE_PARAMETER} AS BIGINT)"
 _IS_STRICT = f"CAST(${STRICT_GROUPS_PARAMETER} AS BOOLEAN)"
 _ZERO = create_generated(SIZE_TYPE, "0")
+_ONE = create_integer(1, "BIGINT")
 FAILING_CHECK: Relation = Values((), (SIZE_TYPE,) * 3, ((_ZERO,) * 3,))
 
 # Whether an aggregate call, given by its index in the aggregate's output, counts a group's size.
@@ -292,6 +298,7 @@ def _count_scan(
 def _create_general_checks(root: Relation, guard: GroupGuard) -> list[Relation]:
     """Check each outermost aggregate of a query that an officer or a template has to approve."""
     root = rewrite_relations(root, _inline_step)
+    root = rewrite_relations(root, _remove_exists_limit)
     rules = SizeRules(limited_tables=guard.tables)
     if measure_groups(root, shares_ties=False, rules=rules)[1] is None:
         return [FAILING_CHECK]
@@ -319,6 +326,24 @@ def list_outer_relations(root: Relation) -> list[Relation]:
 
 def _inline_step(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
     return inputs[0] if isinstance(relation, Saved) else replace(relation, inputs=inputs)
+
+
+def _remove_exists_limit(relation: Relation, inputs: tuple[Relation, ...]) -> Relation:
+    """DuckDB binds an uncorrelated EXISTS as `count(*) = 1` over LIMIT 1, which hides subjects."""
+    match relation, inputs:
+        case Project(expressions=[test]), [
+            Aggregate(inputs=[Limit() as limit], keys=(), aggregates=[call]) as aggregate
+        ] if (
+            call.name == "count_star"
+            and not call.children[CallClause.FILTER].children
+            and limit.clauses == (create_list_clause("LIMIT ", [_ONE]),)
+            and is_comparison(test, ("=",))
+            and test.children == (*aggregate.columns, _ONE)
+            and any(scan.table.subject for scan in list_scans(limit))
+        ):
+            unlimited = replace(aggregate, inputs=limit.inputs)
+            return Project((unlimited,), (structs.replace(test, name=">="),))
+    return replace(relation, inputs=inputs)
 
 
 def _check_aggregate(

@@ -4,7 +4,7 @@ A size counts distinct subjects or distinct table rows, never joined rows, so a 
 that repeats a row does not enlarge a group. docs/sql.md states the rules.
 """
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -48,6 +48,7 @@ from consentry.planner.relations import (
     Join,
     Limit,
     Project,
+    Recursion,
     Relation,
     Saved,
     Scan,
@@ -62,6 +63,8 @@ from consentry.planner.subquery_keys import list_keyed_operands
 
 DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 REPRESENTATIVE_TEMPLATE = "min({})"
+
+_SINGLE_SIZE = create_integer(1, SIZE_TYPE)
 
 # Calls that return one input value or one figure, with their greatest number of arguments.
 # With more, as in `min(x, 3)`, they return several values, as any unlisted aggregate may.
@@ -107,6 +110,8 @@ class SizeRules:
 
 _DEFAULT_RULES = SizeRules()
 
+_Results = Mapping[Relation, Measured]  # By original relation
+
 
 def restrict_value(value: Expression, condition: Expression) -> Expression:
     return create_generated(value.type, "CASE WHEN {} THEN {} END", condition, value)
@@ -128,7 +133,7 @@ def measure_groups(
         inputs = [results[child] for child in relation.inputs]
         if shares_ties and (relation in truncated or isinstance(relation, DistinctOn)):
             inputs = [_share_sizes(inputs[0], _get_tie_keys(relation))]
-        result = _measure_relation(relation, inputs, rules)
+        result = _measure_relation(relation, inputs, rules, results)
         if result is None or len(result.sources) > SOURCE_COUNT_MAX:
             result = _skip_relation(relation, inputs)
         if isinstance(relation, Join) and not relation.outputs_right:
@@ -167,7 +172,7 @@ def _get_tie_keys(relation: Relation) -> Sequence[Expression]:
 
 
 def _measure_relation(
-    relation: Relation, inputs: list[Measured], rules: SizeRules
+    relation: Relation, inputs: list[Measured], rules: SizeRules, results: _Results
 ) -> Measured | None:
     match relation, inputs:
         case Scan(table=table), []:
@@ -176,6 +181,8 @@ def _measure_relation(
             if (is_counted := rules.test_row(relation)) is not None:
                 source = replace(source, presence=ALWAYS_PRESENT)
                 source = source.map_expressions(lambda item: restrict_value(item, is_counted))
+            if rules.is_limited(source):
+                source = replace(source, row_marker=ALWAYS_PRESENT)
             return Measured(relation, [source], [frozenset([0])] * len(relation.types))
         case Domain(), _:
             return None
@@ -186,8 +193,8 @@ def _measure_relation(
             return replace(child, relation=replace(relation, inputs=(child.relation,)))
         case Extend(), [child]:
             return _measure_extension(relation, child, rules)
-        case Join(), [left, right]:
-            return _measure_join(relation, left, right, rules)
+        case Join(), _:
+            return _measure_join(relation, results, rules)
         case Aggregate(), [child]:
             return _measure_aggregate(relation, child, rules)
         case SetOperation(keyword="UNION ALL"), _:
@@ -291,7 +298,8 @@ def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> M
     return replace(result, has_single_rows=result.has_table_rows)
 
 
-def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules) -> Measured:
+def _measure_join(join: Join, results: _Results, rules: SizeRules) -> Measured:
+    left, right = (results[child] for child in join.inputs)
     width, offset = len(left.feeds), len(left.relation.types)
     conditions = tuple(
         renumber_columns(item, lambda index: index if index < width else index - width + offset)
@@ -300,8 +308,8 @@ def _measure_join(join: Join, left: Measured, right: Measured, rules: SizeRules)
     joined = replace(join, inputs=(left.relation, right.relation), conditions=conditions)
     visible = left.visible_columns + joined.columns[offset:][: len(join.types) - width]
     if not join.outputs_right:
-        return _measure_semi_join(join, joined, visible, left, right, rules)
-    sources = [s.map_expressions(lambda item: shift_columns(item, offset)) for s in right.sources]
+        return _measure_semi_join(join, joined, visible, results, rules)
+    sources = _shift_sources(right.sources, offset)
     feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
     sources = [  # A test on a collection selects the rows of the other input by single values
         replace(s, defines_rows=True) if s.is_collection and rules.is_limited(s) else s
@@ -319,11 +327,11 @@ def _measure_semi_join(
     original: Join,
     join: Join,
     visible: Sequence[Expression],
-    left: Measured,
-    right: Measured,
+    results: _Results,
     rules: SizeRules,
 ) -> Measured:
     """The right rows are not output, but the left values that match them show their values."""
+    left, right = (results[child] for child in original.inputs)
     indexes = sorted(i for i in get_column_indexes(*join.conditions) if i < len(left.feeds))
     tested = [left.feeds[index] for index in indexes]
     mark_feeds = [frozenset[int]().union(*tested)] if join.kind == "MARK" else []
@@ -335,33 +343,18 @@ def _measure_semi_join(
     relation: Relation = join
     if has_single_rows:
         sources.append(Source(tables))
-    elif subjects := _list_limited_subjects(right, rules):
-        relation, tested_sources = _measure_subquery(original, join, left, subjects, tables, rules)
+    elif _list_limited_subjects(right, rules):
+        relation, tested_sources = _measure_subquery(original, join, results, tables, rules)
         sources += tested_sources
     result = _project(relation, visible, sources, left.feeds + mark_feeds)
     return replace(result, has_single_rows=has_single_rows)
 
 
 def _measure_subquery(
-    original: Join,
-    join: Join,
-    left: Measured,
-    subjects: list[Source],
-    tables: frozenset[TableSchema],
-    rules: SizeRules,
+    original: Join, join: Join, results: _Results, tables: frozenset[TableSchema], rules: SizeRules
 ) -> tuple[Relation, list[Source]]:
-    """Return `join` with hidden columns, and the sources that bound the `subjects` of its right."""
-    relation: Relation = join
-    operands, keys = _split_equalities(join)
-    matches: list[Source] = []
-    if keys:
-        relation, matches = _join_matches(join, operands, keys, subjects)
-        is_unmatched = create_generated("BOOLEAN", "{} IS NULL", relation.columns[-1])
-    compared_size = None
-    if any(source.is_table_row for source in _list_limited_subjects(left, rules)) and all(
-        source.size for source in subjects
-    ):  # Few tested values suffice if the groups that they are compared with are large
-        relation, compared_size = _join_compared_size(relation, join.inputs[1], subjects, matches)
+    """Return `join` with hidden columns, and the sources that bound the subjects of its right."""
+    outer_subjects, subjects = (_list_limited_subjects(results[c], rules) for c in original.inputs)
     has_ids = all(source.ids for source in subjects)  # EXCEPT and the like keep none
 
     def list_scan_keys(scan: Scan) -> Sequence[Expression]:
@@ -370,20 +363,90 @@ def _measure_subquery(
             return ()
         return scan.columns if has_ids else [scan.columns[scan.names.index(table.subject)]]
 
-    keyed = list_keyed_operands(original, list_scan_keys)
+    scalars: list[Relation] = []
+    if not (keyed := list_keyed_operands(original, list_scan_keys)):
+        scalars = _list_scalar_aggregates(original.inputs[1])
+        keyed = list_keyed_operands(original, list_scan_keys, scalars)
+    if keyed is None:
+        return _join_scalars(join, [results[item] for item in scalars], rules)
+    relation: Relation = join
+    matches: list[Source] = []
+    operands, keys = _split_equalities(join)
+    if keys:
+        relation, matches = _join_matches(join, join.inputs[1], join.conditions, keys, subjects)
+    elif keyed and has_ids and join.kind != "ANTI":  # One subject may have many keyed values
+        relation, matches = _join_residual_matches(join, subjects)
+    is_unmatched = create_generated("BOOLEAN", "{} IS NULL", relation.columns[-1])
+    compared_size = None
+    # Few tested values suffice if the groups that they are compared with are large.
+    if all(source.size for source in subjects):
+        relation, compared_size = _join_compared_size(relation, join.inputs[1], subjects, matches)
+        if not any(source.is_table_row for source in outer_subjects):
+            compared_size = _coalesce_size(compared_size, _SINGLE_SIZE)
+    sources = [_count_matches(s, keyed, is_unmatched, compared_size) for s in matches if s.ids]
+    if keyed:
+        relation, scalar_sources = _join_scalars(relation, [results[s] for s in scalars], rules)
+        sources += scalar_sources
+    presence = compared_size
+    if matches and has_ids and all(source.defines_rows for source in subjects):
+        # As in an inner join, `sources` suffice for a group in which each row has a match.
+        presence = restrict_value(presence or ALWAYS_PRESENT, is_unmatched)
     # Only the subjects behind its matches let a row count by an operand that is not keyed.
-    tested = operands if matches and has_ids else keyed
-    sources = []
-    for source in (item for item in matches if item.ids):
-        ids, default_size = source.ids, UNBOUNDED_SIZE
-        if not set(tested) <= set(keyed):
-            ids += tuple(restrict_value(item, is_unmatched) for item in keyed)
-            size = restrict_value(compared_size or create_integer(1, SIZE_TYPE), is_unmatched)
-            default_size = _coalesce_size(size, UNBOUNDED_SIZE)
-        size = _coalesce_size(source.size, default_size)
-        sources.append(replace(source, ids=ids, size=size, presence=None, is_subquery_match=True))
-    values = Source(tables, tested, compared_size, compared_size, is_tested_value=True)
+    tested = operands if keys and has_ids else keyed
+    values = Source(tables, tested, compared_size, presence, is_tested_value=True)
     return relation, [*sources, values]
+
+
+def _list_scalar_aggregates(root: Relation) -> list[Relation]:
+    """Return the outermost aggregates under `root` that have one row in the whole query."""
+    pending, scalars = [root], list[Relation]()
+    for relation in pending:
+        if isinstance(relation, Aggregate) and not (relation.keys or relation.grouping_sets):
+            scalars.append(relation)
+        elif not isinstance(relation, Domain | Recursion):
+            pending += [child for child in relation.inputs if child not in pending]
+    return scalars
+
+
+def _join_scalars(
+    relation: Relation, scalars: Iterable[Measured], rules: SizeRules
+) -> tuple[Relation, list[Source]]:
+    """Bound each row of `relation` by the subjects behind every call of `scalars`."""
+    sources: list[Source] = []
+    for scalar in scalars:
+        if subjects := _list_limited_subjects(scalar, rules):
+            sources += (
+                replace(s, size=s.size or _SINGLE_SIZE, defines_rows=True, is_subquery_match=True)
+                for s in _shift_sources(subjects, len(relation.types))
+            )
+            relation = Join((relation, scalar.relation), "INNER")
+    return relation, sources
+
+
+def _count_matches(
+    source: Source,
+    keyed: Sequence[Expression],
+    is_unmatched: Expression,
+    compared_size: Expression | None,
+) -> Source:
+    """Identify a row by a subject of `source` that it matches, or else by its `keyed` values."""
+    ids = tuple(create_generated("VARCHAR", "CAST({} AS VARCHAR)", item) for item in source.ids)
+    if keyed:
+        marker = source.row_marker
+        is_absent = create_generated("BOOLEAN", "{} IS NULL", marker) if marker else is_unmatched
+        template = "CASE WHEN {} THEN CAST(hash({}) AS VARCHAR) ELSE {} END"
+        values = create_list_clause("", keyed)
+        ids = tuple(create_generated("VARCHAR", template, is_absent, values, item) for item in ids)
+    size = source.size
+    if compared_size:
+        default_size = _coalesce_size(compared_size, UNBOUNDED_SIZE)
+        size = _coalesce_size(size, restrict_value(default_size, is_unmatched))
+    size = _coalesce_size(size, create_integer(0, SIZE_TYPE))
+    return replace(source, ids=ids, size=size, row_marker=ALWAYS_PRESENT, is_subquery_match=True)
+
+
+def _shift_sources(sources: Iterable[Source], offset: int) -> list[Source]:
+    return [source.map_expressions(partial(shift_columns, offset=offset)) for source in sources]
 
 
 def _split_equalities(join: Join) -> tuple[tuple[Expression, ...], tuple[Expression, ...]]:
@@ -403,19 +466,42 @@ def _split_equalities(join: Join) -> tuple[tuple[Expression, ...], tuple[Express
 
 
 def _join_matches(
-    join: Join, operands: Sequence[Expression], keys: tuple[Expression, ...], sources: list[Source]
+    join: Join,
+    rows: Relation,
+    equalities: Sequence[Expression],
+    keys: tuple[Expression, ...],
+    sources: list[Source],
 ) -> tuple[Relation, list[Source]]:
-    """Append to each row of `join` the aggregated `sources` of its matches, then their count."""
+    """Append to each row of `join` the aggregated `sources` of its matches, then their count.
+
+    A match is one of `rows` whose `keys` equal the left operands of `equalities`.
+    """
     offset = len(join.types)
     outputs = _Outputs(offset + len(keys))
     matches = [_aggregate_source(source, outputs) for source in sources]
     match_count = create_generated(SIZE_TYPE, "count(*)")
-    groups = Aggregate(join.inputs[1:], keys, (*outputs.expressions, match_count))
+    groups = Aggregate((rows,), keys, (*outputs.expressions, match_count))
     conditions = tuple(
-        structs.replace(item, children=(operands[i], create_column(offset + i, keys[i].type)))
-        for i, item in enumerate(join.conditions)
+        structs.replace(item, children=(item.children[0], create_column(offset + i, keys[i].type)))
+        for i, item in enumerate(equalities)
     )
     return Join((join, groups), "LEFT", conditions), matches
+
+
+def _join_residual_matches(join: Join, sources: list[Source]) -> tuple[Relation, list[Source]]:
+    """Like `_join_matches` for any conditions, by the distinct left values that they read."""
+    left, right = join.inputs
+    width = len(left.types)
+    indexes = sorted(i for i in get_column_indexes(*join.conditions) if i < width)
+    domain = Aggregate((left,), tuple(left.columns[i] for i in indexes), ())
+    offset = len(indexes)
+    conditions = tuple(
+        renumber_columns(item, lambda i: indexes.index(i) if i < width else i - width + offset)
+        for item in join.conditions
+    )
+    pairs = Join((domain, right), "INNER", conditions)
+    equalities = [Expression("function", "BOOLEAN", NOT_DISTINCT, (k, k)) for k in domain.keys]
+    return _join_matches(join, pairs, equalities, domain.columns, _shift_sources(sources, offset))
 
 
 def _join_compared_size(
@@ -450,13 +536,14 @@ def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -
         return frozenset([sources.index(source)])
 
     group_sources = _find_group_sources(relation, child)
-    if len(group_sources) > 1 and not any(sources[i].has_subject for i in group_sources):
-        tables = frozenset(table for i in group_sources for table in sources[i].tables)
-        sizes = [size for i in sorted(group_sources) if (size := sources[i].size)]
-        ids = tuple(item for i in sorted(group_sources) for item in sources[i].ids)
-        marks = [mark for i in sorted(group_sources) if (mark := sources[i].presence)]
-        presence = _combine_sizes("coalesce", marks) if len(marks) == len(group_sources) else None
-        group_sources = add_source(Source(tables, ids, _combine_sizes("greatest", sizes), presence))
+    if len(merged := [i for i in sorted(group_sources) if not sources[i].has_subject]) > 1:
+        tables = frozenset(table for i in merged for table in sources[i].tables)
+        sizes = [size for i in merged if (size := sources[i].size)]
+        ids = tuple(item for i in merged for item in sources[i].ids)
+        marks = [mark for i in merged if (mark := sources[i].presence)]
+        presence = _combine_sizes("coalesce", marks) if len(marks) == len(merged) else None
+        largest = Source(tables, ids, _combine_sizes("greatest", sizes), presence)
+        group_sources = group_sources.difference(merged) | add_source(largest)
     key_sources = child.find_sources(*relation.keys)
     group_sources |= {index for index in key_sources if sources[index].is_collection}
     feeds = [
@@ -481,6 +568,8 @@ def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -
                 passing = source.map_expressions(partial(restrict_value, condition=condition))
                 indexes |= add_source(_aggregate_source(passing, outputs))
         feeds.append(indexes | group_sources)
+    if not relation.keys:
+        sources = [replace(source, is_scalar=True) for source in sources]
     grouped = replace(relation, inputs=(child.relation,), aggregates=tuple(outputs.expressions))
     return _drop_unused_sources(
         grouped, grouped.columns[: len(relation.types)], sources, feeds, group_sources
@@ -528,31 +617,32 @@ def _aggregate_source(source: Source, outputs: _Outputs) -> Source:
     if source.size:
         bounds.append(create_generated(SIZE_TYPE, "max({})", source.size))
     bounds = bounds or [create_generated(SIZE_TYPE, "least(count(*), 1)")]
-    ids = (create_generated(item.type, REPRESENTATIVE_TEMPLATE, item) for item in source.ids)
     size = _combine_sizes("greatest", list(map(outputs.append, bounds)))
-    presence = source.presence
-    if presence is not None:
-        presence = outputs.append(
-            create_generated(presence.type, REPRESENTATIVE_TEMPLATE, presence)
-        )
-        size = restrict_value(size, create_generated("BOOLEAN", "{} IS NOT NULL", presence))
-    return replace(source, ids=tuple(map(outputs.append, ids)), size=size, presence=presence)
+
+    def append_representative(item: Expression) -> Expression:
+        return outputs.append(create_generated(item.type, REPRESENTATIVE_TEMPLATE, item))
+
+    source = replace(source, size=None).map_expressions(append_representative)
+    if source.presence is not None:
+        size = restrict_value(size, create_generated("BOOLEAN", "{} IS NOT NULL", source.presence))
+    return replace(source, size=size)
 
 
 def _find_group_sources(relation: Aggregate, child: Measured) -> frozenset[int]:
     """Return the sources that measure the keys and `count(*)`: those with a subject, if any."""
     key_sources = child.find_sources(*relation.keys)
     read_sources = key_sources | child.find_sources(*relation.aggregates)
-    if subjects := frozenset(
+    subjects = frozenset(
         index
         for index, source in enumerate(child.sources)
         if source.has_subject
         and (source.is_table_row or source.defines_rows or index in read_sources)
-    ):
+    )
+    if any(index in read_sources or not child.sources[index].is_filter_only for index in subjects):
         return subjects
     # A second read of the table that supplies a key must not enlarge the group.
     key_tables = {table.table for index in key_sources for table in child.sources[index].tables}
-    return key_sources | {
+    return subjects | key_sources | {
         index
         for index, source in enumerate(child.sources)
         if not source.has_subject and key_tables.isdisjoint(t.table for t in source.tables)

@@ -43,14 +43,25 @@ class Source:
     presence: Expression | None = None
     is_collection: bool = False  # One value holds those of many rows, like that of `list`
     defines_rows: bool = True  # It is behind the rows themselves, and not only behind some columns
-    # The rows of a subquery that a row matches. Any other row has `UNBOUNDED_SIZE`, so this bounds
-    # only groups in which each row has a match, and is never merged with another kind.
+    # The subjects of a subquery that decide a row. A union's branch without the subquery has
+    # `UNBOUNDED_SIZE`, so this is never merged with another kind.
     is_subquery_match: bool = False
     is_tested_value: bool = False  # It counts the values that a subquery tests, not its rows
+    # It is behind the row of an aggregate without keys, or is a union of filter-only sources.
+    is_scalar: bool = False
+    # NULL in a row that lacks this source, as after an outer join or a union. Unlike `presence`, it
+    # is not NULL for a row that exists but does not count.
+    row_marker: Expression | None = None
 
     @property
     def is_table_row(self) -> bool:
         return bool(self.tables) and self.size is None and not self.is_collection
+
+    @property
+    def is_filter_only(self) -> bool:
+        """Whether its subjects only select rows, and so do not bound the number of those."""
+        is_subquery = self.is_subquery_match or self.is_tested_value or self.is_scalar
+        return is_subquery and self.has_subject
 
     def map_expressions(self, function: Callable[[Expression], Expression]) -> "Source":
         return replace(
@@ -58,6 +69,7 @@ class Source:
             ids=tuple(map(function, self.ids)),
             size=self.size and function(self.size),
             presence=self.presence and function(self.presence),
+            row_marker=self.row_marker and function(self.row_marker),
         )
 
     @property
@@ -101,6 +113,11 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
             branch_outputs.append(value or create_null(type_name))
         return create_column(len(outputs[0]) - 1, type_name)
 
+    def merge_markers(parts: _Pairing, name: str, is_needed: bool = False) -> Expression | None:
+        if not is_needed and not any(part and getattr(part, name) for part in parts):
+            return None
+        return append([(getattr(part, name) or ALWAYS_PRESENT) if part else None for part in parts])
+
     row_pairings = _list_pairings(
         [[s for s in b.sources if not s.is_subquery_match] for b in branches]
     )
@@ -114,29 +131,34 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
     sources = []
     for parts in positions:
         present = [part for part in parts if part]
-        size = presence = None
+        size = None
         if any(part.size for part in present):
             size = append(
                 [(part.size or create_integer(1, SIZE_TYPE)) if part else None for part in parts]
             )
         # A column that is a constant in one branch needs no size in a group of that branch's rows.
-        if any(part.presence for part in present) or (None in parts and parts not in row_pairings):
-            presence = append(
-                [(part.presence or ALWAYS_PRESENT) if part else None for part in parts]
-            )
+        presence = merge_markers(parts, "presence", None in parts and parts not in row_pairings)
         tables = frozenset(table for part in present for table in part.tables)
         ids = tuple(map(append, _merge_ids(parts)))
         is_collection = any(part.is_collection for part in present)
         defines_rows = parts in row_pairings and all(part.defines_rows for part in present)
         source = Source(tables, ids, size, presence, is_collection, defines_rows)
-        is_tested_value = {part.is_tested_value for part in present if part.has_subject} == {True}
-        sources.append(replace(source, is_tested_value=is_tested_value))
+        subjects = [part for part in present if part.has_subject]
+        sources.append(
+            replace(
+                source,
+                is_tested_value={part.is_tested_value for part in subjects} == {True},
+                is_scalar={part.is_filter_only for part in subjects} == {True},
+                row_marker=merge_markers(parts, "row_marker"),
+            )
+        )
     matches = ([s for s in branch.sources if s.is_subquery_match] for branch in branches)
     for parts in zip_longest(*matches):
         tables = frozenset(table for part in parts if part for table in part.tables)
         ids = tuple(map(append, _merge_ids(parts)))
         size = append([part.size if part else UNBOUNDED_SIZE for part in parts])
-        sources.append(Source(tables, ids, size, is_subquery_match=True))
+        presence = merge_markers(parts, "presence")
+        sources.append(Source(tables, ids, size, presence, is_subquery_match=True))
     children = (
         Project((b.relation,), tuple(items)) for b, items in zip(branches, outputs, strict=True)
     )
@@ -161,7 +183,7 @@ def _list_pairings(branches: Sequence[Sequence[Source]]) -> list[_Pairing]:
             candidates.setdefault(key, [[] for _ in branches])[position].append(source)
     pairings: list[_Pairing] = []
     for choices in candidates.values():
-        if all(source and source.is_tested_value for items in choices for source in items):
+        if all(source and source.is_filter_only for items in choices for source in items):
             for items, sources in zip(choices, branches, strict=True):
                 if not items:  # A branch without a subquery counts its own rows instead
                     items.extend(sources)

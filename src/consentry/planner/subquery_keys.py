@@ -4,7 +4,7 @@ A group with many distinct such values cannot owe its presence to one row of the
 tested value proves nothing: in `b.balance = guess + 0 * a.id`, one row of `b` matches every `a.id`.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from consentry.planner.expressions import (
     NOT_DISTINCT,
@@ -38,18 +38,22 @@ _Keys = frozenset[Expression]
 
 
 def list_keyed_operands(
-    join: Join, list_scan_keys: Callable[[Scan], Sequence[Expression]]
-) -> tuple[Expression, ...]:
+    join: Join,
+    list_scan_keys: Callable[[Scan], Sequence[Expression]],
+    measured_relations: Collection[Relation] = (),
+) -> tuple[Expression, ...] | None:
     """Return the expressions over the left input that each protected right row determines.
 
     `list_scan_keys` returns the columns that a row or subject determines, or none if unprotected.
+    `measured_relations` count as constants, so the caller must check their sizes. The result
+    is None if the right input has no other protected row.
     """
     reads: dict[Relation, set[_Keys]] = {}  # One item per read of a protected table
     for relation in list_relations(join.inputs[1:]):
         if isinstance(relation, Scan):
             reads[relation] = {frozenset(keys)} if (keys := list_scan_keys(relation)) else set()
-        elif isinstance(relation, Domain):  # The outer query measures those rows
-            reads[relation] = set()
+        elif isinstance(relation, Domain) or relation in measured_relations:
+            reads[relation] = set()  # The outer query measures those rows
         else:
             reads[relation] = {
                 _derive_keys(relation, index, item)
@@ -57,7 +61,7 @@ def list_keyed_operands(
                 for item in reads[child]
             }
     operands = [_derive_keys(join, 1, item) for item in reads[join.inputs[1]]]
-    return tuple(sorted(frozenset.intersection(*operands), key=repr)) if operands else ()
+    return tuple(sorted(frozenset.intersection(*operands), key=repr)) if operands else None
 
 
 def _derive_keys(relation: Relation, input_index: int, keys: _Keys) -> _Keys:

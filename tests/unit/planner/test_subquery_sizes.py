@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.unit.planner.test_group_guards import banks, list_rows, run_query
+from tests.unit.planner.test_group_guards import SIZE_MIN, banks, list_rows, run_query
 
 __all__ = ["banks"]
 
@@ -166,3 +166,142 @@ def test_branch_without_a_subquery_has_the_size_of_its_own_rows(banks, template)
     for first_key, second_key in (("amount", "-2"), ("-1", "amount"), ("account % 9", "-2")):
         sql = template.format(first_key, selection, second_key, source)
         assert run_query(banks, sql, is_strict=False) == "small"
+
+
+ACCOUNTS, PAYMENTS = "bank_02.accounts", "bank_02.payments"
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "SEMI JOIN {0} a ON a.id = p.account AND a.balance > p.amount",
+        "SEMI JOIN {0} a ON a.id = p.account AND a.balance + p.amount > 0",
+        "SEMI JOIN {0} a ON a.id = p.account AND a.region <> p.channel",
+        "WHERE amount < ANY (SELECT balance FROM {0} WHERE id = account)",
+        "WHERE EXISTS (FROM {0} WHERE id = account AND balance > amount)",
+        "WHERE account = 0 OR account IN (SELECT id FROM {0} WHERE id > 0)",
+        "WHERE account IN (SELECT id FROM {0} WHERE id > 0 UNION SELECT 0)",
+    ],
+)
+@pytest.mark.parametrize("table", TABLES)
+def test_many_matched_keys_of_few_subjects_are_refused(banks, clause, table):
+    sql = f"SELECT channel, sum(amount) FROM {PAYMENTS} p {clause.format(table)} GROUP BY 1"
+    assert run_query(banks, sql, is_strict=False, subject="region") == "small"
+    assert run_query(banks, sql, is_strict=False, subject="name") == list_rows(banks.pooled, sql)
+
+
+def test_matched_subjects_of_the_requester_do_not_complete_a_group(banks):
+    sql = (
+        "SELECT count(*) FROM bank_02.payments WHERE payment_id IN "
+        "(SELECT id FROM alliance.accounts WHERE _owner = 'bank_01' OR id < {})"
+    )
+    assert run_query(banks, sql.format(SIZE_MIN - 1), is_strict=False) == "small"
+    for passing_sql in map(sql.format, (0, SIZE_MIN)):
+        assert run_query(banks, passing_sql, False) == list_rows(banks.pooled, passing_sql)
+
+
+AVERAGE = "(SELECT avg(balance) FROM {0})"
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "EXISTS (FROM {0} WHERE balance > 1100)",
+        "account IN (SELECT a.id FROM {0} a LEFT JOIN {0} b ON a.id = b.id AND b.fee > 0)",
+        "account IN (SELECT id FROM bank_02.lists LEFT JOIN (FROM {0} WHERE fee > 0) USING (id))",
+        "account IN (SELECT id FROM {0} WHERE fee > 0 UNION SELECT unnest(range(20)))",
+        "account IN (SELECT id FROM {0} WHERE id < 5 UNION ALL SELECT unnest(range(5, 10)))",
+        f"account NOT IN (SELECT id FROM {{0}} WHERE balance > {AVERAGE})",
+        f"NOT EXISTS (FROM {{0}} WHERE id = account AND balance > {AVERAGE})",
+        f"payment_id NOT IN (SELECT payment_id FROM {PAYMENTS} WHERE amount * 9 > {AVERAGE})",
+    ],
+)
+@pytest.mark.parametrize("table", TABLES)
+def test_subquery_that_no_single_subject_decides_passes(banks, test, table):
+    sql = f"SELECT channel, count(*) FROM {PAYMENTS} WHERE {test.format(table)} GROUP BY 1"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+    sql = (
+        f"SELECT k, count(*) FROM (SELECT 1 AS k FROM {PAYMENTS} WHERE {test.format(table)} "
+        f"UNION ALL SELECT 2 FROM {PAYMENTS}) GROUP BY 1"
+    )
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "EXISTS (FROM {0} WHERE id = 7 AND balance > 1100)",
+        "EXISTS (FROM {0} a, {0} b WHERE a.id = 7)",
+        "NOT EXISTS (FROM {0} WHERE id = 7 AND balance < 1100)",
+        "account IN (SELECT id FROM {0} WHERE id < 5 UNION ALL SELECT unnest(range(9)))",
+        *(
+            f"account NOT IN (SELECT id FROM {{0}} WHERE balance < ({scalar}))"
+            for scalar in (
+                "SELECT avg(balance) FROM {0} WHERE id = 7",
+                "SELECT avg(balance) FILTER (id = 7) FROM {0}",
+                "SELECT list(balance ORDER BY id)[8] FROM {0}",
+                "SELECT min(balance) FROM alliance.accounts WHERE id = 7 OR _owner = 'bank_01'",
+                "SELECT max(balance) FROM (SELECT balance FROM {0} WHERE id = 7 EXCEPT SELECT 0)",
+            )
+        ),
+    ],
+)
+@pytest.mark.parametrize("table", TABLES)
+def test_subquery_that_few_subjects_decide_is_refused(banks, test, table):
+    sql = f"SELECT count(*) FROM {PAYMENTS} WHERE {test.format(table)}"
+    assert run_query(banks, sql, is_strict=False) == "small"
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE region IN (SELECT region FROM {0} WHERE id > 7)",
+        "WHERE region IN (SELECT DISTINCT region FROM {0} WHERE id > 7)",
+        "WHERE region IN (SELECT region FROM {0} GROUP BY 1 HAVING sum(balance) > 9000)",
+        "WHERE EXISTS (FROM {0} b WHERE b.id > 7 AND b.region = a.region)",
+        "SEMI JOIN {0} b ON b.id <> a.id AND b.region = a.region",
+    ],
+)
+@pytest.mark.parametrize("outer_table", [ACCOUNTS, "bank_03.accounts"])
+@pytest.mark.parametrize("table", TABLES)
+def test_grouping_by_a_tested_value_of_many_subjects_passes(banks, clause, outer_table, table):
+    sql = f"SELECT region, count(*) FROM {outer_table} a {clause.format(table)} GROUP BY 1"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        f"amount < {AVERAGE}",
+        "EXISTS (FROM {0})",
+        "if(amount > 0, 'north', '') IN (SELECT region FROM {0})",
+        "channel NOT IN (SELECT DISTINCT region FROM {0} WHERE id > 7)",
+    ],
+)
+def test_subjects_of_a_subquery_do_not_enlarge_a_group_of_one_row(banks, test):
+    rows = f"FROM {PAYMENTS} WHERE {test.format(ACCOUNTS)}"
+    for branch in ("", f"UNION ALL FROM {PAYMENTS} WHERE EXISTS (FROM {ACCOUNTS})"):
+        sql = f"SELECT amount, count(*) FROM ({rows} {branch}) GROUP BY 1"
+        assert run_query(banks, sql, is_strict=False) == "small"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size is not proved")
+@pytest.mark.parametrize(
+    "test",
+    [
+        "region IN (SELECT region FROM {0} WHERE id % 2 = 0 UNION SELECT 'south')",
+        "id NOT IN (SELECT id FROM bank_02.lists FULL JOIN (FROM {0} WHERE fee > 0) USING (id))",
+    ],
+)
+def test_safe_subquery_without_a_proof_passes(banks, test):
+    sql = f"SELECT region, count(*) FROM {ACCOUNTS} WHERE {test.format(ACCOUNTS)} GROUP BY 1"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unmatched keys count as subjects")
+def test_many_unmatched_keys_of_one_subject_are_refused(banks):
+    sql = (
+        f"SELECT sum(amount) FROM {PAYMENTS} "
+        f"WHERE account NOT IN (SELECT id FROM {ACCOUNTS} WHERE region <> 'north')"
+    )
+    assert run_query(banks, sql, is_strict=False, subject="region") == "small"
