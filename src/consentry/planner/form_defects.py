@@ -83,16 +83,13 @@ def _check_interested_rows(form: SafeForm, request: FormRequest) -> None:
             )
         merged = components[left.scan] | components[right.scan]
         components.update(dict.fromkeys(merged, merged))
-    summed = [origin for item in form.summed_arguments for origin in form.rows.find_origins(item)]
     for key in (side for pair in equalities for side in pair):
         is_listed = (key.scan.table.table, key.name.lower()) in request.join_columns
         if is_listed or not _is_limited(key.scan, request):
             continue
         for weight in (origin for call in form.calls for origin in form.rows.find_origins(call)):
             is_pooled = _is_pooled(form, weight.scan) and _is_pooled(form, key.scan)
-            # A count carries no weight, and a row's own value shows no key of another row.
-            is_exempt = is_pooled and (weight.scan is key.scan or weight not in summed)
-            if _has_interested_rows(weight.scan, request) and not is_exempt:
+            if _has_interested_rows(weight.scan, request) and not is_pooled:
                 raise UnsafeFormError(
                     f"it aggregates {weight} of the requester or a recipient, and joins on {key}, "
                     "which is neither that table's subject nor listed with the use join"

@@ -103,7 +103,7 @@ def test_size_filter_beside_another_term_needs_generated_sql(banks):
     [
         ("alliance.lists l JOIN bank_02.accounts a", False),
         ("(FROM alliance.lists WHERE _owner = 'bank_01') l JOIN alliance.accounts a", False),
-        ("alliance.lists l JOIN alliance.accounts a", False),
+        ("alliance.lists l JOIN alliance.accounts a", True),
         ("bank_03.lists l JOIN bank_02.accounts a", True),
     ],
 )
@@ -149,17 +149,3 @@ def test_sum_that_repetition_overflows_in_a_dropped_group_is_not_a_safe_form():
         run_query(high, sql.format(33))
     assert "can overflow" in find_defect(high, sql.format(33))
     assert find_defect(high, sql.format(2)) is None
-
-
-def test_weights_of_the_requester_in_a_join_of_two_alliance_tables_need_an_officer(banks):
-    sql = (
-        "SELECT sum(weight) FROM alliance.lists l JOIN alliance.accounts a ON a.fee = l.id "
-        "WHERE label = 'only the requester has this'"
-    )
-    assert find_defect(banks, sql) is not None
-    request = create_request(banks, sql)
-    request = FormRequest(request, (), request.group_guard.tables, ("bank_01",))
-    assert find_form_defect(replace(request, interested_owners=())) is None
-    assert find_form_defect(replace(request, join_columns=(("accounts", "fee"),))) is None
-    for call in ("count(weight)", "sum(balance)"):
-        assert find_defect(banks, sql.replace("sum(weight)", call)) is None

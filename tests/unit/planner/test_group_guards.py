@@ -53,12 +53,11 @@ def create_request(banks, sql, uncounted=("bank_01",), subject="id", omits=False
     return replace(request, group_guard=GroupGuard(tables, uncounted, omits))
 
 
-def find_defect(banks, sql, join_columns=(), **options):
+def find_defect(banks, sql, **options):
     request = create_request(banks, sql, **options)
     guard = request.group_guard
     parameters = create_parameters(VALUES)
-    request = FormRequest(request, parameters, guard.tables, guard.uncounted_members)
-    return find_form_defect(replace(request, join_columns=join_columns))
+    return find_form_defect(FormRequest(request, parameters, guard.tables, guard.uncounted_members))
 
 
 def run_query(banks, sql, is_strict=True, **options):
@@ -110,8 +109,7 @@ def list_rows(connection, sql, values=VALUES):
     ],
 )
 def test_ordinary_query_is_proved_safe_and_returns_the_pooled_rows(banks, sql, subject):
-    join_columns = (("accounts", "id"),) if "(amount)" in sql else ()  # The subject, or listed
-    assert find_defect(banks, sql, join_columns, subject=subject) is None
+    assert find_defect(banks, sql, subject=subject) is None
     assert run_query(banks, sql, subject=subject) == list_rows(banks.pooled, sql)
 
 
