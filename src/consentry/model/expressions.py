@@ -1,23 +1,37 @@
 """Checks a user's SQL expression over one row. The node process must not import this module."""
 
 import json
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.model.errors import InvalidRequestError
 
+_SELECT_PREFIX = "SELECT "
 _REFUSED_CLASSES = {"SUBQUERY": "a subquery", "WINDOW": "a window", "STAR": "* or COLUMNS"}
+
+
+class ColumnReference(NamedTuple):
+    start: int  # `start` and `end` are byte offsets in the expression.
+    end: int
+    name: str  # In lower case
+
+
+class ZoneConversion(NamedTuple):
+    """A call of `timezone(zone, time)`, or `time AT TIME ZONE zone`."""
+
+    zone: str | None  # In lower case, or None unless it is a literal
+    references: list[ColumnReference]  # Within `time`
 
 
 def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql: str) -> set[str]:
     """Return the lower-case names that `sql` mentions. `format_expression` can then embed it."""
     # Only one complete expression parses both without and within parentheses.
-    for statement in (f"SELECT {sql}", f"SELECT {format_expression(sql)}"):
-        [(text,)] = connection.execute("SELECT json_serialize_sql(?)", [statement]).fetchall()
-        tree = json.loads(text)
+    for selection in (sql, format_expression(sql)):
+        tree = _parse_selection(connection, selection)
         if tree["error"]:
             raise InvalidRequestError(f"{parameter} is not one expression: {tree['error_message']}")
     nodes = list(_iter_nodes(tree))
@@ -31,14 +45,70 @@ def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql:
 
 def list_parsed_names(connection: duckdb.DuckDBPyConnection, sql: str) -> set[str]:
     """Return the lower-case names that the expression `sql` casts to a type other than text."""
-    [(text,)] = connection.execute("SELECT json_serialize_sql(?)", [f"SELECT {sql}"]).fetchall()
     return {
         name.lower()
-        for node in _iter_nodes(json.loads(text))
+        for node in _iter_nodes(_parse_selection(connection, sql))
         if node.get("class") == "CAST"
         and node["type_expr"].get("type_name", "").upper() not in ("VARCHAR", "TEXT", "STRING")
         for name in node["child"].get("column_names", ())
     }
+
+
+def list_zone_conversions(connection: duckdb.DuckDBPyConnection, sql: str) -> list[ZoneConversion]:
+    """Return the outermost conversions in the expression `sql`."""
+
+    def is_conversion(node: dict[str, Any]) -> bool:
+        return node.get("function_name", "").lower() == "timezone" and len(node["arguments"]) == 2
+
+    conversions = []
+    for call in filter(
+        is_conversion, _iter_nodes(_parse_selection(connection, sql), is_conversion)
+    ):
+        zone, time = (argument["expression"] for argument in call["arguments"])
+        references = []
+        for node in _iter_nodes(time):
+            if len(names := node.get("column_names", ())) == 1:
+                start = node["query_location"] - len(_SELECT_PREFIX)
+                end = start + node["query_location_length"]
+                references.append(ColumnReference(start, end, names[0].lower()))
+        literal = zone.get("literal", {}).get("text")
+        conversions.append(ZoneConversion(literal and literal.lower(), references))
+    return conversions
+
+
+def list_text_operands(
+    connection: duckdb.DuckDBPyConnection, relation: str, sql: str
+) -> dict[str, str]:
+    """Return the SQL and the type of each value from which the expression `sql` builds its text."""
+    tree = _parse_selection(connection, sql)
+    select_list = tree["statements"][0]["node"]["select_list"]
+    operands = {}
+
+    def record_operand(node: dict[str, Any]) -> bool:
+        if "class" in node:
+            select_list[:] = [node]
+            with suppress(duckdb.Error):  # A lambda and its parameters have no type of their own.
+                [(text,)] = connection.execute(
+                    "SELECT json_deserialize_sql(?)", [json.dumps(tree)]
+                ).fetchall()
+                operand = text.removeprefix(_SELECT_PREFIX)
+                sql_type = str(bind_expression(connection, relation, operand))
+                if "VARCHAR" not in sql_type or node["class"] in ("COLUMN_REF", "CONSTANT"):
+                    operands[operand] = sql_type
+                    return True
+        return False
+
+    for node in _iter_nodes(select_list[0], record_operand):
+        if node.get("class") == "FUNCTION" and node.get("schema"):  # As in `amount.concat('')`
+            record_operand(
+                {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [node["schema"]]}
+            )
+    return operands
+
+
+def bind_expression(connection: duckdb.DuckDBPyConnection, relation: str, sql: str) -> DuckDBPyType:
+    """Return the type of the expression `sql` over `relation`. Raises `duckdb.Error`."""
+    return connection.sql(f"SELECT {format_expression(sql)} FROM {relation}").types[0]
 
 
 def parse_type(connection: duckdb.DuckDBPyConnection, type_name: str) -> DuckDBPyType:
@@ -56,12 +126,21 @@ def describe_error(error: duckdb.Error) -> str:
     return " ".join(str(error).partition("\n\nLINE ")[0].split())
 
 
-def _iter_nodes(tree: Any) -> Iterator[dict[str, Any]]:
+def _parse_selection(connection: duckdb.DuckDBPyConnection, sql: str) -> Any:
+    [(text,)] = connection.execute(
+        "SELECT json_serialize_sql(?)", [_SELECT_PREFIX + sql]
+    ).fetchall()
+    return json.loads(text)
+
+
+def _iter_nodes(
+    tree: Any, is_leaf: Callable[[dict[str, Any]], bool] = lambda _: False
+) -> Iterator[dict[str, Any]]:
     stack = [tree]
     while stack:
         item = stack.pop()
         if isinstance(item, dict):
             yield item
-            stack += item.values()
+            stack += () if is_leaf(item) else item.values()
         elif isinstance(item, list):
             stack += item

@@ -328,3 +328,55 @@ def test_lower_case_text_may_have_no_header():
         convert(content)
     assert convert(content, column_names=["name", "city"])["name"][1] == ["anna", "bert"]
     assert convert(content, skip_lines=0)["anna"][1] == ["bert"]
+
+
+PAYMENTS = "name,currency,side,amount\nA,EUR,D,5\nB,USD,D,7\nC,EUR,C,-6.5\nD,USD,C,20\n"
+TOTAL_ROWS = {
+    "currency": "Total EUR,EUR,x,-1.5\nTotal USD,USD,x,27\n",
+    "side": "Total debits,,,12\nTotal credits,,,13.5\n",
+    "sign": "Total in,,,32\nTotal out,,,6.5\n",
+    "tax": "Total net,,,25.5\nTotal tax,,,5\nTotal gross,,,30.5\n",
+    "count": "Total records,,,4\nTotal value,,,25.5\n",
+    "interleaved": "Total EUR,,,-1.5\nCount,,,2\nTotal USD,,,27\n",
+}
+
+
+@pytest.mark.parametrize("name", TOTAL_ROWS)
+def test_several_total_rows_are_refused_unless_skipped_or_kept(name):
+    content, line_count = (PAYMENTS + TOTAL_ROWS[name]).encode(), TOTAL_ROWS[name].count("\n")
+    with pytest.raises(InvalidRequestError, match=r"line 6 .*total.*skip_footer_lines"):
+        convert(content)
+    assert convert(content, skip_footer_lines=line_count)["name"][1] == list("ABCD")
+    assert len(convert(content, skip_footer_lines=0)["name"][1]) == 4 + line_count
+    content += b"E,EUR,D,1\n"
+    for options in ({}, {"skip_footer_lines": 1}):
+        with pytest.raises(InvalidRequestError, match=r"line 6 .*keep_subtotals"):
+            convert(content, **options)
+    assert len(convert(content, keep_subtotals=True)["name"][1]) == 5 + line_count
+
+
+def test_total_row_above_the_skipped_footer_is_refused():
+    with pytest.raises(InvalidRequestError, match="line 4 looks like a subtotal"):
+        convert(b"name,amount\nA,5\nB,6\nSubtotal,11\nTotal,11\n", skip_footer_lines=1)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        PAYMENTS + "Total Oil,EUR,D,27\nTotal Gas,EUR,D,5\n",
+        "name,amount\nAral,50\nEsso,50\nTotal Oil,50\nTotal Gas,50\n",
+        "name,amount\nTotal Oil,50\nTotal Gas,60\n",
+    ],
+)
+def test_adjacent_rows_with_a_word_for_a_total_are_data(content):
+    assert len(convert(content.encode())["name"][1]) == content.count("\n") - 1
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("chunk_size", [7, 1 << 20])
+def test_concatenated_files_lose_their_byte_order_marks(monkeypatch, encoding, chunk_size):
+    monkeypatch.setattr(csv_source, "_COPY_CHARACTER_COUNT", chunk_size)
+    files = ["A1,1\r\n", "", '"B,2",2\n', '"C\n\ufeff3",3\n', "D\ufeff4,4\n"] * 40
+    content = b"".join(text.encode(encoding) for text in files)
+    actual = convert(content, column_names=["id", "n"], encoding=encoding)
+    assert actual["id"][1] == ["A1", "B,2", "C\n\ufeff3", "D\ufeff4"] * 40

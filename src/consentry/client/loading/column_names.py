@@ -1,6 +1,6 @@
 """Finds the source column that an option names. A name that fits several is an error."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from consentry.client.loading.source import Source, normalize_header
 from consentry.model.conversion import suggest_name
@@ -39,6 +39,16 @@ class ColumnNames:
                 "in the source"
             )
         return indexes[0]
+
+    def resolve_name(self, parameter: str, name: str, derived_names: Collection[str]) -> str:
+        """Return the name of the source's or derived column that `name` refers to."""
+        if _find_equal(name, list(derived_names), str.lower):
+            return name
+        by_header = {normalize_header(item): item for item in derived_names}
+        is_header_cell = _find_equal(name, self.header_cells, str.lower)
+        if not is_header_cell and normalize_header(name) in by_header:
+            return by_header[normalize_header(name)]
+        return self.names[self.find_index(parameter, name)]
 
     def check_order_independence(self, indexes: Sequence[int]) -> None:
         """Refuse a column whose name would belong to another one if the header were reordered."""

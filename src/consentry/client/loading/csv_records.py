@@ -54,9 +54,15 @@ def normalize_lines(chunks: Iterable[str], delimiter: str) -> Iterator[str]:
         rf'((?:[^"]++|{single_line_field}|(?!{opening})")*+)(?:"(?:[^"]++|"")*+"|(".*)|\Z)', re.S
     )
     padded_field_pattern = re.compile(rf'(?<![^{separators}]) *+("(?:[^"]++|"")*+"?)')
+    # Each of several concatenated files may start with a byte-order mark.
+    mark_pattern = re.compile(
+        rf'(?:(?<![^\r\n])\ufeff++|(?<![^{separators}]))( *+"(?:[^"]++|"")*+"?)?'
+    )
     unclosed_field = ""
     for chunk in chunks:
         text, unclosed_field = unclosed_field + chunk, ""
+        if "\ufeff" in text:
+            text = mark_pattern.sub(r"\1", text)
         if '"' not in text:
             yield _normalize_unquoted_lines(text)
             continue

@@ -21,6 +21,7 @@ from consentry.client.loading.csv_records import (
 )
 from consentry.client.loading.csv_totals import (
     check_subtotal_rows,
+    check_total_blocks,
     check_total_row,
     format_total_word_test,
 )
@@ -150,8 +151,16 @@ class _RowFile:
             f"WHERE CASE WHEN trim(f0) <> '' THEN true ELSE {has_value} END"
         )
         counts = [value_counts[index] for index in indexes]
+        if has_total_word:
+            check_total_blocks(connection, len(counts), options, self.describe_position)
         if not options.keep_subtotals:
-            check_subtotal_rows(connection, counts, has_total_word, self.describe_position)
+            check_subtotal_rows(
+                connection,
+                counts,
+                has_total_word,
+                self.describe_position,
+                has_skipped_footer=bool(options.skip_footer_lines),
+            )
         if len(last_cells) >= len(names):
             cells = [last_cells[index] for index in indexes]
             check_total_row(connection, cells, counts, self.describe_position)

@@ -7,12 +7,20 @@ from duckdb import DuckDBPyConnection
 
 from consentry.client.loading.csv_footer import FOOTER_HINT, TOTAL_WORDS
 from consentry.client.loading.csv_records import NUMBER_PATTERN
+from consentry.client.loading.options import CsvOptions
 from consentry.client.loading.source import SOURCE_VIEW
 from consentry.client.loading.text_forms import normalize_number
 from consentry.model.errors import InvalidRequestError
 
 _TOTAL_WORD_PATTERN = re.compile(rf"\b{TOTAL_WORDS}\b", re.IGNORECASE)
 _CANDIDATE_COUNT_MAX = 20  # The check reads the file up to this candidate for a subtotal
+_BLOCK_ROW_COUNT_MAX = 10_000
+_BLOCK_ROW_DISTANCE_MAX = 3
+_NUMBERED_ROWS = f"(SELECT *, row_number() OVER () - 1 AS row_index FROM {SOURCE_VIEW})"
+_SUBTOTAL_PROBLEM = (
+    "looks like a subtotal row: it has the sum of the rows above it. Export the file without "
+    "subtotals, include it in skip_footer_lines, or set keep_subtotals if it is data"
+)
 
 
 def format_total_word_test(columns: Sequence[str]) -> str:
@@ -53,29 +61,118 @@ def check_subtotal_rows(
     value_counts: Sequence[int],
     has_total_word: bool,
     describe_row: Callable[[int], str],
+    *,
+    has_skipped_footer: bool,
 ) -> None:
     """Refuse rows that have a word for a total or an empty first cell, and the sum of a group."""
     columns = [f"c{index}" for index in range(len(value_counts))]
-    conditions = [format_total_word_test(columns)] if has_total_word else []
+    conditions = [(format_total_word_test(columns), has_skipped_footer)] if has_total_word else []
     if 0 < value_counts[0] < max(value_counts):
-        conditions.append("c0 IS NULL")
-    for condition in conditions:
-        if (row_index := _find_subtotal_row(connection, columns, condition)) is not None:
+        conditions.append(("c0 IS NULL", False))
+    for condition, includes_last_row in conditions:
+        row_index = _find_subtotal_row(connection, columns, condition, includes_last_row)
+        if row_index is not None:
+            raise InvalidRequestError(f"{describe_row(row_index)} {_SUBTOTAL_PROBLEM}")
+
+
+def check_total_blocks(
+    connection: DuckDBPyConnection,
+    column_count: int,
+    options: CsvOptions,
+    describe_row: Callable[[int], str],
+) -> None:
+    """Refuse a block of several labelled total rows, such as one for each currency."""
+    columns = [f"c{index}" for index in range(column_count)]
+    # A block's rows are adjacent, or alternate with others, such as counts. Only the first and the
+    # last block of each kind are compared with the rows above them.
+    blocks = connection.sql(f"""
+        WITH candidates AS (
+            SELECT row_index, row_index - lag(row_index) OVER (ORDER BY row_index) AS distance,
+                distance IS NULL AS is_first
+            FROM {_NUMBERED_ROWS} WHERE {format_total_word_test(columns)}),
+        members AS (
+            SELECT *, count(*) FILTER (distance > distance_max)
+                OVER (PARTITION BY distance_max ORDER BY row_index) AS block_index
+            FROM candidates, unnest([1, {_BLOCK_ROW_DISTANCE_MAX}]) AS _(distance_max))
+        SELECT DISTINCT min(row_index), max(row_index), bool_or(is_first) FROM members
+        GROUP BY distance_max, block_index HAVING count(*) BETWEEN 2 AND {_BLOCK_ROW_COUNT_MAX}
+        WINDOW kind AS (PARTITION BY distance_max)
+        QUALIFY block_index IN (min(block_index) OVER kind, max(block_index) OVER kind)
+        ORDER BY 1, 2 DESC
+    """).fetchall()
+    if not blocks:
+        return
+    [(row_count,)] = connection.sql(f"SELECT count(*) FROM {SOURCE_VIEW}").fetchall()
+    for first_index, last_index, has_first_candidate in blocks:
+        is_footer = last_index == row_count - 1
+        may_be_data = not is_footer and not has_first_candidate
+        if not _has_sums(connection, columns, first_index, last_index, may_be_data):
+            continue
+        if is_footer and options.skip_footer_lines == 0:
+            return
+        if is_footer and options.skip_footer_lines is None:
             raise InvalidRequestError(
-                f"{describe_row(row_index)} looks like a subtotal row: it has the sum of the rows "
-                "above it. Export the file without subtotals, or set keep_subtotals if it is data"
+                f"{describe_row(first_index)} looks like the first of several total rows: they "
+                f"have the sums of the rows above them. {FOOTER_HINT}"
             )
+        if not options.keep_subtotals:
+            raise InvalidRequestError(f"{describe_row(first_index)} {_SUBTOTAL_PROBLEM}")
+
+
+def _has_sums(
+    connection: DuckDBPyConnection,
+    columns: Sequence[str],
+    first_index: int,
+    last_index: int,
+    may_be_data: bool,
+) -> bool:
+    """Return whether a block has, in one column, the sum of every group of the rows above it.
+
+    The rows are grouped by sign, by the values of one column, or not at all.
+    """
+    numbers = [_parse_number(f"trim({column})", mark) for column in columns for mark in ".,"]
+    rows = connection.sql(f"""
+        SELECT {", ".join(f"abs({number})" for number in numbers)}
+        FROM (FROM {SOURCE_VIEW} LIMIT {last_index - first_index + 1} OFFSET {first_index})
+        WHERE {format_total_word_test(columns)}
+    """).fetchall()
+    totals = {
+        number: set(values) for number, *values in zip(numbers, *rows, strict=True) if any(values)
+    }
+    if not totals or first_index < 2:
+        return False
+    summands = f"(FROM {SOURCE_VIEW} LIMIT {first_index})"
+    keys = [f"trim({column})" for column in columns]
+    [key_counts] = connection.sql(
+        f"SELECT {', '.join(f'approx_count_distinct({key})' for key in keys)} FROM {summands}"
+    ).fetchall()
+    keys = [key for key, count in zip(keys, key_counts, strict=True) if count <= 2 * len(rows)]
+    # A single sum is a coincidence if the labelled rows are not adjacent, or `may_be_data`.
+    sum_count_min = 2 if may_be_data or len(rows) <= last_index - first_index else 1
+    for number, values in totals.items():
+        groupings = connection.sql(f"""
+            SELECT list(DISTINCT abs(total)), max(summand_count) FROM (
+                SELECT key_index, sum(number) AS total, count(number) AS summand_count
+                FROM (SELECT number, unnest(range({len(keys) + 2})) AS key_index,
+                          unnest([{", ".join(["''", "sign(number)::VARCHAR", *keys])}]) AS key
+                      FROM (SELECT *, {number} AS number FROM {summands}))
+                GROUP BY key_index, key HAVING total <> 0)
+            GROUP BY key_index
+        """).fetchall()
+        for sums, summand_count in groupings:
+            if values.issuperset(sums) and len(sums) >= (sum_count_min if summand_count > 1 else 2):
+                return True
+    return False
 
 
 def _find_subtotal_row(
-    connection: DuckDBPyConnection, columns: Sequence[str], condition: str
+    connection: DuckDBPyConnection, columns: Sequence[str], condition: str, includes_last_row: bool
 ) -> int | None:
     """Each row that meets `condition` is a candidate, and ends a group of the rows above it.
 
     One sum can be a coincidence, so at least half of the candidates must have their group's.
     """
-    rows = f"(SELECT *, row_number() OVER () - 1 AS row_index FROM {SOURCE_VIEW})"
-    sql = f"SELECT row_index FROM {rows} WHERE {condition} LIMIT {_CANDIDATE_COUNT_MAX}"
+    sql = f"SELECT row_index FROM {_NUMBERED_ROWS} WHERE {condition} LIMIT {_CANDIDATE_COUNT_MAX}"
     indexes = [index for (index,) in connection.sql(sql).fetchall()]
     if not indexes:
         return None
@@ -85,7 +182,7 @@ def _find_subtotal_row(
             SELECT row_index, unnest(range({len(columns)})) AS column_index,
                 unnest([{", ".join(f"trim({column})" for column in columns)}]) AS cell,
                 (SELECT min(i) FROM unnest({indexes}) AS _(i) WHERE i >= row_index) AS end_index
-            FROM (FROM {rows} LIMIT {indexes[-1] + 2})),
+            FROM (FROM {_NUMBERED_ROWS} LIMIT {indexes[-1] + 2})),
         numbers AS (
             SELECT *, unnest(['.', ',']) AS separator,
                 unnest([{_parse_number("cell", ".")}, {_parse_number("cell", ",")}]) AS number
@@ -96,7 +193,7 @@ def _find_subtotal_row(
             HAVING sum(number) = 2 * nullif(max(number) FILTER (row_index = end_index), 0))
         SELECT min(end_index) AS row_index FROM groups GROUP BY column_index, separator
         HAVING 2 * count(*) >= {len(indexes)} AND max(summand_count) > 1
-            AND min(end_index) < (SELECT max(row_index) FROM cells)
+            AND ({includes_last_row} OR min(end_index) < (SELECT max(row_index) FROM cells))
         ORDER BY row_index LIMIT 1
     """).fetchall()
     return int(matches[0][0]) if matches else None

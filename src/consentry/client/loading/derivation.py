@@ -2,13 +2,20 @@
 
 from collections.abc import Collection, Mapping
 from dataclasses import replace
+from functools import partial
 
 import duckdb
 
 from consentry.client.loading.column_names import ColumnNames
+from consentry.client.loading.derived_text import adapt_derived_text
+from consentry.client.loading.derived_times import (
+    LOCAL_TIME_SUFFIX,
+    check_local_results,
+    substitute_local_times,
+)
 from consentry.client.loading.options import ColumnMapping
 from consentry.client.loading.projection import Projection
-from consentry.client.loading.source import Source, normalize_header
+from consentry.client.loading.source import Source
 from consentry.client.loading.time_zones import check_time_zone
 from consentry.model.errors import InvalidRequestError
 from consentry.model.expressions import (
@@ -28,6 +35,7 @@ def derive_columns(
     source: Source,
     mapping: ColumnMapping,
     table_columns: Collection[Column],
+    type_ids: Mapping[str, str],
 ) -> tuple[Source, ColumnMapping]:
     """Return `source` with the derived columns, and the mapping that remains to be applied.
 
@@ -37,15 +45,7 @@ def derive_columns(
     """
     column_names = ColumnNames(source, mapping.rename)
     names, header_cells = column_names.names, column_names.header_cells
-    derived_names = {normalize_header(name): name for name in mapping.derive}
-
-    def resolve_name(parameter: str, name: str) -> str:
-        if _is_among(name, mapping.derive):
-            return name
-        if not _is_among(name, header_cells) and normalize_header(name) in derived_names:
-            return derived_names[normalize_header(name)]
-        return names[column_names.find_index(parameter, name)]
-
+    resolve_name = partial(column_names.resolve_name, derived_names=mapping.derive)
     mapping = replace(
         mapping,
         columns=[resolve_name("columns", name) for name in mapping.columns],
@@ -78,8 +78,8 @@ def derive_columns(
     if mapping.time_zone is not None:
         check_time_zone(connection, mapping.time_zone)
         connection.execute(f"SET SESSION TimeZone = {quote_literal(mapping.time_zone)}")
+    inputs = None
     while True:
-        selections = [f'c{index} AS "#{index}"' for index in range(len(names))]
         if input_names:
             schema = input_schema | dict.fromkeys(text_names, "VARCHAR")
             inputs = Projection(
@@ -88,9 +88,8 @@ def derive_columns(
                 replace(mapping, columns=input_names, schema=schema),
                 [column for column in table_columns if column.name.lower() not in expressions],
             )
-            selections += inputs.list_expressions()
             source = replace(source, check_inputs=inputs.check_values)
-        relation = f"(SELECT {', '.join(selections)} FROM {source.view})"
+        relation = _format_relation(source, inputs)
         if (failure := _find_binding_failure(connection, relation, expressions)) is None:
             break
         name, cause = failure
@@ -100,13 +99,29 @@ def derive_columns(
                 f"derive {name!r}: {cause}. The data has the columns {known_names}"
             )
         text_names.remove(name)
+    if mapping.time_zone is not None and inputs is not None:
+        expressions = substitute_local_times(
+            connection, relation, expressions, type_ids, inputs.list_local_time_names()
+        )
+        name_sets = (parse_expression(connection, "derive", sql) for sql in expressions.values())
+        inputs.select_expressions(set().union(*name_sets), LOCAL_TIME_SUFFIX)
+        relation = _format_relation(source, inputs)
 
     values = [f'"#{index}"' for index in range(len(names))]
     indexes = {name.lower(): index for index, name in enumerate(names)}
-    for name, sql in mapping.derive.items():
-        index = indexes.get(name.lower(), len(names))
-        names[index : index + 1], values[index : index + 1] = [name], [format_expression(sql)]
-        header_cells[index : index + 1] = [name]
+    try:
+        if mapping.time_zone is not None:
+            check_local_results(connection, relation, expressions, type_ids, mapping.time_zone)
+        for name in mapping.derive:
+            sql = expressions[name.lower()]
+            type_id = type_ids.get(name.lower()) if name.lower() in types else None
+            value = adapt_derived_text(connection, source, relation, name, sql, type_id)
+            index = indexes.get(name.lower(), len(names))
+            names[index : index + 1], values[index : index + 1] = [name], [value]
+            header_cells[index : index + 1] = [name]
+    except duckdb.Error:
+        source.check_inputs()
+        raise
     aliased_values = ", ".join(f"{value} AS c{index}" for index, value in enumerate(values))
     connection.execute(f"CREATE VIEW {_DERIVED_VIEW} AS SELECT {aliased_values} FROM {relation}")
     kept_indexes = {index for name, index in indexes.items() if name not in expressions}
@@ -121,6 +136,8 @@ def derive_columns(
             i: item for i, item in source.decimal_lengths.items() if i in kept_indexes
         },
         valueless_indexes=source.valueless_indexes & kept_indexes,
+        non_date_indexes=source.non_date_indexes & kept_indexes,
+        ambiguous_date_indexes=source.ambiguous_date_indexes & kept_indexes,
         problems={i: problem for i, problem in source.problems.items() if i in kept_indexes},
     )
     columns = list(mapping.columns)
@@ -132,6 +149,13 @@ def derive_columns(
         if name not in input_schema or not columns or _is_among(name, columns)
     }
     return derived_source, replace(mapping, rename={}, columns=columns, schema=schema, derive={})
+
+
+def _format_relation(source: Source, inputs: Projection | None) -> str:
+    """Return SQL for the unconverted columns of `source`, named by index, and for `inputs`."""
+    selections = [f'c{index} AS "#{index}"' for index in range(len(source.names))]
+    selections += inputs.list_expressions() if inputs else []
+    return f"(SELECT {', '.join(selections)} FROM {source.view})"
 
 
 def _find_binding_failure(

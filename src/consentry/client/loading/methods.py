@@ -46,6 +46,12 @@ STALE_RETRY_COUNT_MAX = 100
 ResultT = TypeVar("ResultT")
 
 
+def get_latest_load(name: str, loads: Sequence[LoadInfo]) -> LoadInfo:
+    if not loads:
+        raise NotFoundError(f"table {name!r} has no load that can be undone")
+    return loads[0]
+
+
 class TableMethods(ClientBase):
     async def list_tables(self) -> list[TableInfo]:
         """Return the member's own tables, with their columns and row counts."""
@@ -122,9 +128,7 @@ class TableMethods(ClientBase):
         `load_id` is the `snapshot_id` that `load_table` returned, and defaults to the latest load.
         """
         if load_id is None:
-            if not (loads := await self.list_loads(name)):
-                raise NotFoundError(f"table {name!r} has no load that can be undone")
-            load_id = loads[0].load_id
+            load_id = get_latest_load(name, await self.list_loads(name)).load_id
         path = f"/v1/tables/{normalize_table_name(name)}/loads/{quote(load_id)}"
         return await self._change_table(
             name,

@@ -16,7 +16,9 @@ import pyarrow.parquet
 from fsspec.implementations.memory import MemoryFileSystem
 
 from consentry.client.loading.arrow_source import needs_conversion, open_parquet, open_table
+from consentry.client.loading.column_names import ColumnNames
 from consentry.client.loading.csv_source import open_csv
+from consentry.client.loading.date_columns import restrict_date_format
 from consentry.client.loading.derivation import derive_columns
 from consentry.client.loading.frame_source import open_frame
 from consentry.client.loading.options import (
@@ -28,6 +30,7 @@ from consentry.client.loading.options import (
 )
 from consentry.client.loading.projection import Projection
 from consentry.client.loading.source import Source, Workspace, check_unchanged, normalize_header
+from consentry.client.loading.target_types import resolve_type_ids
 from consentry.model.errors import InvalidRequestError
 from consentry.model.part_options import choose_part_options
 from consentry.model.sql import quote_literal
@@ -83,8 +86,13 @@ def _encode_parts(
             source = _open_source(workspace, data, csv_options, _list_known_names(mapping, table))
             report_progress(LoadProgress("checking"))
             table_columns = table.columns if table else ()
+            names = ColumnNames(source, mapping.rename)
+            type_ids = resolve_type_ids(connection, names, mapping, table_columns)
+            source = restrict_date_format(connection, source, names, type_ids)
             if mapping.derive:
-                source, mapping = derive_columns(connection, source, mapping, table_columns)
+                source, mapping = derive_columns(
+                    connection, source, mapping, table_columns, type_ids
+                )
             try:
                 projection = Projection(connection, source, mapping, table_columns)
                 projection.check_columns(table)

@@ -1,8 +1,8 @@
 """Maps a source's columns to the table's names and types. No value is rounded or dropped."""
 
 import re
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NoReturn
 
@@ -10,6 +10,7 @@ import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.column_names import ColumnNames
+from consentry.client.loading.date_columns import DATE_NAME_PATTERN
 from consentry.client.loading.exact_casts import (
     INTEGER_TYPE_IDS,
     NUMBER_TYPE_IDS,
@@ -45,7 +46,6 @@ _UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index unde
 _LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only some values.
 _ZONED_TYPE_PATTERN = re.compile("WITH TIME ZONE|TIMESTAMPTZ")
 _TIME_TYPE_PATTERN = re.compile("TIME|DATE")
-_DATE_NAME_PATTERN = re.compile(r"(^|_)(date|datetime|timestamp|dob|fecha)(_|$)|datum$|_(at|on)$")
 _DATE_SERIAL_RANGE_SQL = "BETWEEN 10000 AND 73051"  # The years 1927 to 2099
 
 
@@ -112,6 +112,19 @@ class Projection:
             types = {column.name.lower(): column.type for column in table.columns}
             stored = [Column(c.name, types.get(c.name.lower(), c.type)) for c in self.columns]
             unite_columns(table.name, table.columns, stored)
+
+    def list_local_time_names(self) -> set[str]:
+        """Return the lower-case names of the columns whose every value `time_zone` converts."""
+        return {o.name.lower() for o in self._outputs if o.conversion and o.conversion.local_time}
+
+    def select_expressions(self, names: Collection[str], local_time_suffix: str) -> None:
+        """Restrict `list_expressions` to `names`. With the suffix, a name omits `time_zone`."""
+        self._outputs += [
+            replace(output, name=output.name + local_time_suffix, conversion=local_time)
+            for output in self._outputs
+            if output.conversion and (local_time := output.conversion.local_time)
+        ]
+        self._outputs = [output for output in self._outputs if output.name.lower() in names]
 
     def get_sql(self) -> str:
         """Return the query of the table's rows. It fails on a value that cannot be converted."""
@@ -221,6 +234,13 @@ class Projection:
                 output.conversion = Conversion(str(source_type), sql, output.column)
             if output.index in self._source.valueless_indexes:
                 output.conversion = self._convert_typed_column(output, target_type or source_type)
+            if target_type is None and output.index in self._source.ambiguous_date_indexes:
+                self._reject(
+                    output,
+                    f"{clean_text(output.column, self._source.text_options)} IS NOT NULL",
+                    "may be a date, or a code or number that fits the date_format of another "
+                    "column. Declare the column as DATE, VARCHAR or DECIMAL in schema",
+                )
             is_text = output.index in self._source.text_indexes
             if target_type == source_type:
                 if is_text and not output.is_declared:
@@ -257,7 +277,7 @@ class Projection:
             or output.target_type is not None
             or output.index in self._source.decimal_indexes
             or not conversion.type.startswith(("BIGINT", "DECIMAL"))
-            or not _DATE_NAME_PATTERN.search(output.name.lower())
+            or not DATE_NAME_PATTERN.search(output.name.lower())
         ):
             return
         sql = f"SELECT 1 FROM {view} WHERE {conversion.sql} NOT {_DATE_SERIAL_RANGE_SQL} LIMIT 1"
@@ -284,12 +304,10 @@ class Projection:
         if is_local and target_type.id in ZONED_TYPE_IDS:
             if self._time_zone is None:
                 self._reject(output, f"{column} IS NOT NULL", MISSING_ZONE_PROBLEM)
-            instant = convert_local_time(
-                cast_exactly(column, str(source_type), "TIMESTAMP"), quote_literal(self._time_zone)
-            )
-            return Conversion(
-                str(target_type), f"{instant}::{target_type}", column, LOCAL_TIME_PROBLEM
-            )
+            timestamp = cast_exactly(column, str(source_type), "TIMESTAMP")
+            sql = f"{convert_local_time(timestamp, quote_literal(self._time_zone))}::{target_type}"
+            local_time = Conversion("TIMESTAMP", timestamp, column)
+            return Conversion(str(target_type), sql, column, LOCAL_TIME_PROBLEM, local_time)
         if source_type.id in ZONED_TYPE_IDS and target_type.id in LOCAL_TYPE_IDS | {"date"}:
             self._reject(
                 output,

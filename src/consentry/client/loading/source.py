@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import duckdb
@@ -52,9 +52,13 @@ class Source:
     decimal_lengths: Mapping[int, tuple[int, int]] = field(default_factory=dict)
     valueless_indexes: frozenset[int] = frozenset()  # Their type is only a default of the source.
     is_stream: bool = False  # A data frame or an Arrow stream
+    non_date_indexes: frozenset[int] = frozenset()  # `date_format` does not describe them.
+    ambiguous_date_indexes: frozenset[int] = frozenset()  # They may fit `date_format` by chance.
 
     def get_text_options(self, index: int) -> CsvOptions:
         """The user's options describe text, and not the numbers that are transported as text."""
+        if index in self.non_date_indexes:
+            return replace(self.text_options, date_format=None)
         return CsvOptions() if index in self.decimal_indexes else self.text_options
 
 

@@ -61,6 +61,7 @@ class Conversion:
     sql: str
     value: str
     problem: str | None = None  # Describes such a value
+    local_time: "Conversion | None" = None  # The value as written, if `sql` applies `time_zone`
 
 
 @dataclass(frozen=True)
@@ -303,7 +304,8 @@ class TextColumn:
             if zoned_forms:
                 is_local = self._format_form_test(local_forms)
                 instant = f"CASE WHEN {is_local} THEN {instant} ELSE {sql} END"
-            return Conversion(sql_type, instant, self.value, LOCAL_TIME_PROBLEM)
+            local_time = None if zoned_forms else Conversion("TIMESTAMP", timestamp, self.value)
+            return Conversion(sql_type, instant, self.value, LOCAL_TIME_PROBLEM, local_time)
         if sql_type == "DATE" and has_time:
             sql = f"CASE WHEN {timestamp} = {timestamp}::DATE THEN {timestamp}::DATE END"
         has_zone_name = Form.DATE_FORMAT in forms and "%Z" in (self.options.date_format or "")

@@ -127,13 +127,18 @@ def classify_text(value: str, options: CsvOptions, is_date: str) -> str:
         for form, pattern in _PATTERNS
     ]
     if options.date_format is not None:
-        # A fraction that is too long is reported by the conversion.
-        truncated = rf"regexp_replace({value}, '(:\d\d[.,]\d{{6}})\d+', '\1')"
-        parsed = _parse_formats(truncated, [options.date_format])
+        year = parse_year(value, options.date_format)
         # `%Y` also accepts one or two digits, which would be a year of the first century.
         is_candidate = rf"({is_date} OR NOT regexp_full_match({value}, '\d+'))"
-        cases.insert(0, f"WHEN {is_candidate} AND year({parsed}) >= 1000 THEN {Form.DATE_FORMAT:d}")
+        cases.insert(0, f"WHEN {is_candidate} AND {year} >= 1000 THEN {Form.DATE_FORMAT:d}")
     return f"CASE WHEN {value} IS NULL THEN NULL {' '.join(cases)} ELSE {Form.TEXT.value} END"
+
+
+def parse_year(value: str, date_format: str) -> str:
+    """Return SQL for the year of `value`, or NULL unless it fits `date_format`."""
+    # A fraction that is too long is reported by the conversion.
+    truncated = rf"regexp_replace({value}, '(:\d\d[.,]\d{{6}})\d+', '\1')"
+    return f"year({_parse_formats(truncated, [date_format])})"
 
 
 def normalize_number(value: str, decimal_separator: str) -> str:
