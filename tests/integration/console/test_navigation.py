@@ -2,6 +2,7 @@ import json
 from datetime import timedelta
 from pathlib import Path
 
+import pytest
 from click.testing import CliRunner
 from cryptography import x509
 from playwright.sync_api import expect
@@ -74,7 +75,8 @@ def test_entered_token_survives_sign_out(open_console, save_screenshot):
     expect(open_console("bank_01", "analyst").locator(".account strong")).to_have_text("analyst")
 
 
-def test_single_sign_on(alliance, create_page, tmp_path):
+@pytest.mark.parametrize("is_delivered", [False, True], ids=["lost_request", "lost_response"])
+def test_single_sign_on(alliance, create_page, tmp_path, is_delivered):
     node = alliance.get_node("bank_01", 2)
     config_path = Path(node.data_directory) / "node.toml"
     config_text = config_path.read_text()
@@ -106,6 +108,16 @@ def test_single_sign_on(alliance, create_page, tmp_path):
     expect(page.locator("h1")).to_have_text("Policy")
     assert "token" not in page.url
     headers = {"Authorization": f"Bearer {page.evaluate('sessionStorage.token')}"}
+
+    def drop_request(route):
+        if is_delivered:
+            route.fetch()
+        route.abort()
+
+    page.route("**/v1/sign-out", drop_request, times=1)
+    click(page, "Sign out")
+    expect(page.get_by_role("dialog")).to_contain_text("did not answer")
+    page.keyboard.press("Escape")
     click(page, "Sign out")
     expect(page.locator("h1")).to_have_text("Sign in")
     assert page.request.get(f"{node.api_url}/v1/user", headers=headers).status == 401

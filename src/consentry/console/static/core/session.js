@@ -82,10 +82,19 @@ export async function loadUser() {
 
 export async function signOut() {
   // Only a token that the sign-in created is revoked. A profile's token has other uses.
-  const isFromOidc = sessionStorage.getItem("isFromOidc") === "true";
-  const token = getToken();
+  if (sessionStorage.getItem("isFromOidc") === "true") {
+    const { name } = session;
+    session.name = ""; // Otherwise a 401 for another request reloads the page and cancels this one
+    try {
+      await callApi("POST", "sign-out");
+    } catch (error) {
+      // The tab keeps a token that may still be valid, so that a repetition revokes it.
+      if (error.code !== "unauthenticated") {
+        session.name = name;
+        throw error;
+      }
+    }
+  }
   sessionStorage.clear();
-  session.name = ""; // Otherwise a 401 for another request reloads the page and cancels this one
-  if (isFromOidc) await sendRequest(token, "POST", "sign-out");
   location.replace("/");
 }
