@@ -42,6 +42,15 @@ def timeout_option(default: float | None) -> Callable[[Callable[..., None]], Cal
     )
 
 
+def collect_assignments(pairs: Iterable[Sequence[str]]) -> dict[str, str]:
+    """Return the values of a repeatable NAME=VALUE option. Two for one name are an error."""
+    values: dict[str, str] = {}
+    for name, value in pairs:
+        if values.setdefault(name, value) != value:
+            raise click.BadParameter(f"{name!r} is given twice: {values[name]!r} and {value!r}")
+    return values
+
+
 def _store_option(context: click.Context, parameter: click.Parameter, value: object) -> None:
     if value:
         context.meta[f"consentry.{parameter.name}"] = value

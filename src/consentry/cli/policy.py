@@ -62,10 +62,16 @@ def apply(file: Path, is_confirmed: bool) -> None:
     """Replace the policy with FILE. Exit code 4 means that it waits for a second officer.
 
     It first prints the contracts that FILE decides or ends, and on a terminal asks to continue.
+    A FILE whose `# Version` line is outdated is refused, unless you confirm it at the prompt.
     """
-    client = connect()
-    base_version = None if is_confirmed else _confirm_effects(client, file)
-    _print_version(client.apply_policy(file, base_version))
+    from consentry.client.documents import encode_policy
+
+    client, content = connect(), encode_policy(file)
+    base_version = None
+    if not is_confirmed:
+        base_version = _confirm_base_version(client, content)
+        _confirm_effects(client, content)
+    _print_version(client.apply_policy(content, base_version))
 
 
 @policy.command()
@@ -94,14 +100,28 @@ def approve(proposal_id: str, is_confirmed: bool) -> None:
     _print_version(client.approve_policy(proposal_id))
 
 
-def _confirm_effects(client: "Client", document: "Document") -> int:
-    """Return the version that the preview is based on, unless the officer aborts."""
+def _confirm_base_version(client: "Client", content: bytes) -> int:
+    """Return the current version, unless `content` would undo later changes unconfirmed."""
+    from consentry.client.documents import check_policy_base
+    from consentry.model.errors import ConflictError
+
+    current = client.get_policy()
+    try:
+        check_policy_base(content, current)
+    except ConflictError as error:
+        if not sys.stdin.isatty():
+            raise
+        print_line(error, stderr=True)
+        click.confirm(f"Replace version {current.version} anyway?", abort=True, err=True)
+    return current.version
+
+
+def _confirm_effects(client: "Client", document: "Document | bytes") -> None:
     effects = client.preview_policy(document)
     if text := _describe_effects(effects):
         print_line(text, stderr=True)
         if sys.stdin.isatty():
             click.confirm("Apply the policy?", abort=True, err=True)
-    return effects.base_version
 
 
 def _describe_effects(effects: "PolicyPreview") -> str:

@@ -12,6 +12,7 @@ from consentry.cli.common import (
     EXIT_PENDING,
     EXIT_REFUSED,
     Command,
+    collect_assignments,
     connect,
     create_text,
     format_time,
@@ -54,7 +55,7 @@ def _check_output(_context: click.Context, _parameter: object, path: Path | None
 def _parse_parameters(_context: click.Context, _option: object, texts: tuple[str, ...]) -> Any:
     if not all("=" in text for text in texts):
         raise click.BadParameter("expected NAME=VALUE")
-    return dict(text.split("=", 1) for text in texts)
+    return collect_assignments(text.split("=", 1) for text in texts)
 
 
 def _load_values(texts: dict[str, str]) -> dict[str, Any]:

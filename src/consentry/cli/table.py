@@ -10,6 +10,7 @@ import click
 from consentry.cli.common import (
     EXIT_PENDING,
     Group,
+    collect_assignments,
     connect,
     format_bytes,
     format_time,
@@ -29,7 +30,7 @@ if TYPE_CHECKING:
 def _parse_assignments(
     context: click.Context, parameter: click.Parameter, values: tuple[str, ...]
 ) -> dict[str, str]:
-    assignments = {}
+    pairs = []
     for value in values:
         # An expression may contain "=", and so may a name in a file's header.
         left, _, right = (
@@ -37,8 +38,8 @@ def _parse_assignments(
         )
         if not left or not right:
             raise click.BadParameter(f"{value!r} does not have the form {parameter.metavar}")
-        assignments[left] = right
-    return assignments
+        pairs.append((left, right))
+    return collect_assignments(pairs)
 
 
 @click.group(cls=Group)
@@ -132,7 +133,7 @@ def load_table(
             name,
             data,
             mode,
-            schema=schema | types,
+            schema=_override_types(schema, types),
             rename=rename,
             columns=columns or list(schema),
             derive=derive,
@@ -187,10 +188,22 @@ def list_loads(name: str) -> None:
 @table.command("undo")
 @click.argument("name")
 @click.argument("load_id", required=False)
-@click.confirmation_option(prompt="Undo the load?")
-def undo_load(name: str, load_id: str | None) -> None:
+@click.option("--yes", "is_confirmed", is_flag=True, help="Confirm the action without prompting.")
+def undo_load(name: str, load_id: str | None, is_confirmed: bool) -> None:
     """Undo the load LOAD_ID of the table NAME, by default the latest one."""
-    change = connect().undo_load(name, load_id)
+    from consentry.client.loading.methods import get_latest_load
+
+    client, details = connect(), ""
+    if load_id is None:  # Another load may complete during the prompt.
+        load = get_latest_load(name, client.list_loads(name))
+        load_id = load.load_id
+        details = (
+            f" ({load.mode} of {load.row_count:,} rows by {load.loaded_by!r} at "
+            f"{format_time(load.loaded_at)})"
+        )
+    if not is_confirmed:
+        click.confirm(f"Undo the load {load_id}{details}?", abort=True, err=True)
+    change = client.undo_load(name, load_id)
     print_result(change, lambda: _print_change(change))
 
 
@@ -249,6 +262,22 @@ def _read_schema(path: Path) -> dict[str, str]:
     if not isinstance(schema, dict) or not all(isinstance(item, str) for item in schema.values()):
         raise click.BadParameter(f"{path} must map column names to types", param_hint="--schema")
     return schema
+
+
+def _override_types(schema: dict[str, str], types: dict[str, str]) -> dict[str, str]:
+    """Return `schema` with `types`, which may spell its names as a CSV file's header does."""
+    from consentry.client.loading.source import normalize_header
+
+    remaining = dict(schema)
+    for name in types:
+        spellings = [item for item in schema if normalize_header(item) == normalize_header(name)]
+        # `Fee (%)` and `Fee ($)` are two columns.
+        if (
+            len(spellings) == 1
+            and len({name.lower(), spellings[0].lower(), normalize_header(name)}) < 3
+        ):
+            remaining.pop(spellings[0], None)
+    return remaining | types
 
 
 def _print_columns(info: "TableInfo") -> None:

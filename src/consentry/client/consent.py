@@ -4,7 +4,7 @@ import secrets
 from collections.abc import Mapping
 from typing import Any, TypedDict, Unpack
 
-from consentry.client.documents import Document, encode_policy
+from consentry.client.documents import Document, check_policy_base, encode_policy
 from consentry.client.endpoint import Endpoint
 from consentry.client.session import ClientBase, Deadline, Listing, quote
 from consentry.model.api import (
@@ -197,22 +197,28 @@ class ConsentMethods(ClientBase):
             f"no proposal {proposal_id!r} waits; it lapses once a version is applied"
         )
 
-    async def preview_policy(self, policy: Document) -> PolicyPreview:
+    async def preview_policy(self, policy: Document | bytes) -> PolicyPreview:
         """Return the contracts that `policy` would approve, reject and end. Applies nothing."""
         return await self._session.request(
             "POST", "/v1/policy/preview", PolicyPreview, content=encode_policy(policy)
         )
 
-    async def apply_policy(self, policy: Document, expected_version: int | None = None) -> int:
+    async def apply_policy(
+        self, policy: Document | bytes, expected_version: int | None = None
+    ) -> int:
         """Replace the policy and return its version.
 
         Raises `ConflictError` if another policy replaced `expected_version`, by default the current
         one. A delayed copy of the request therefore cannot overwrite a later policy. Raises
         `PolicyPendingError` if the policy is looser and needs a second officer.
+
+        Without `expected_version`, a file whose `# Version` line is outdated is a conflict too.
         """
         content = encode_policy(policy)
         if expected_version is None:
-            expected_version = (await self.get_policy()).version
+            current = await self.get_policy()
+            check_policy_base(content, current)
+            expected_version = current.version
         return await self._put_policy(content, expected_version)
 
     async def _put_policy(self, content: bytes, expected_version: int) -> int:

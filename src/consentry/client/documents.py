@@ -7,10 +7,16 @@ from typing import Any
 
 import msgspec
 
+from consentry.model.api import PolicyInfo
 from consentry.model.contract import ContractDraft
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
 from consentry.model.drafts import draft_to_document, load_draft, parse_draft
-from consentry.model.errors import InvalidContractError, InvalidPolicyError, InvalidRequestError
+from consentry.model.errors import (
+    ConflictError,
+    InvalidContractError,
+    InvalidPolicyError,
+    InvalidRequestError,
+)
 from consentry.model.repetition import format_compact_draft
 
 Contract = ContractDraft
@@ -58,7 +64,27 @@ def replace_parameters(contract: Contract | Document, values: Mapping[str, Any])
     return msgspec.structs.replace(draft, parameters=draft.parameters | replacements)
 
 
-def encode_policy(policy: Document) -> bytes:
+def check_policy_base(content: bytes, current: PolicyInfo) -> None:
+    """Raise `ConflictError` if `content` names an older version than `current`, and differs.
+
+    A newer version is that of a file from before a restore.
+    """
+    from consentry.policy.document import VERSION_COMMENT, parse_policy
+
+    match = VERSION_COMMENT.match(content)
+    if (
+        match
+        and int(match[1]) < current.version
+        and msgspec.json.decode(msgspec.json.encode(parse_policy(content))) != current.policy
+    ):
+        raise ConflictError(
+            f"the file is based on version {int(match[1])}, but {current.user} has since applied "
+            f"version {current.version}. Merge your change into the current version, or remove "
+            "the file's `# Version` line to replace it"
+        )
+
+
+def encode_policy(policy: Document | bytes) -> bytes:
     """Return the policy's text. The node validates it."""
     source: Any = policy
     if _is_path(source):

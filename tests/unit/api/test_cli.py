@@ -130,3 +130,18 @@ def test_refusal_midway_keeps_the_existing_output(member, invoke, tmp_path):
     assert invoke("fetch", "r", "-o", "x.parquet").exit_code == 3
     assert (tmp_path / "x.parquet").read_text() == "previous"
     assert set(tmp_path.iterdir()) == files
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "table load t a.csv --derive a=1 --derive a=2",
+        "table load t a.csv --type a=DATE --type a=VARCHAR",
+        "table load t a.csv --rename a=b --rename a=c",
+        "submit contract.yaml --param a=1 --param a=2",
+    ],
+)
+def test_two_values_for_one_name_are_refused(invoke, command):
+    result = invoke(*command.split())
+    assert result.exit_code == 2
+    assert "'a' is given twice" in result.stderr
