@@ -10,4 +10,5 @@
   declared as `TIMESTAMP`.
 - **Cost:** None expected; not measured.
 - **Test:** `tests/unit/loading/test_option_scope.py::test_timezone_call_reads_the_local_time_as_written`
-- **Failed attempts:** None. Omitting `time_zone` for all inputs was rejected: it changes `epoch(t)`.
+- **Failed attempts:** The first fix missed `(t AT TIME ZONE a AT TIME ZONE b)::DATE`.
+  Omitting `time_zone` for all inputs was rejected: it changes `epoch(t)`.

@@ -24,7 +24,8 @@ class ZoneConversion(NamedTuple):
     """A call of `timezone(zone, time)`, or `time AT TIME ZONE zone`."""
 
     zone: str | None  # In lower case, or None unless it is a literal
-    references: list[ColumnReference]  # Within `time`
+    references: list[ColumnReference]  # Within `time`, and outside `operands`
+    operands: list["ZoneConversion"]  # The outermost conversions within `time`
 
 
 def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql: str) -> set[str]:
@@ -40,7 +41,8 @@ def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql:
             raise InvalidRequestError(
                 f"{parameter} has {description}, but can only read the columns of one row"
             )
-    return {name.lower() for node in nodes for name in node.get("column_names", ())}
+    names = [name for node in nodes for name in node.get("column_names", ())]
+    return {name.lower() for name in (*names, *filter(None, map(_get_receiver_name, nodes)))}
 
 
 def list_parsed_names(connection: duckdb.DuckDBPyConnection, sql: str) -> set[str]:
@@ -60,20 +62,19 @@ def list_zone_conversions(connection: duckdb.DuckDBPyConnection, sql: str) -> li
     def is_conversion(node: dict[str, Any]) -> bool:
         return node.get("function_name", "").lower() == "timezone" and len(node["arguments"]) == 2
 
-    conversions = []
-    for call in filter(
-        is_conversion, _iter_nodes(_parse_selection(connection, sql), is_conversion)
-    ):
-        zone, time = (argument["expression"] for argument in call["arguments"])
-        references = []
-        for node in _iter_nodes(time):
-            if len(names := node.get("column_names", ())) == 1:
-                start = node["query_location"] - len(_SELECT_PREFIX)
-                end = start + node["query_location_length"]
-                references.append(ColumnReference(start, end, names[0].lower()))
-        literal = zone.get("literal", {}).get("text")
-        conversions.append(ZoneConversion(literal and literal.lower(), references))
-    return conversions
+    def iter_conversions(tree: Any) -> Iterator[ZoneConversion]:
+        for call in filter(is_conversion, _iter_nodes(tree, is_conversion)):
+            zone, time = (argument["expression"] for argument in call["arguments"])
+            references = []
+            for node in _iter_nodes(time, is_conversion):
+                if len(names := node.get("column_names", ())) == 1:
+                    start = node["query_location"] - len(_SELECT_PREFIX)
+                    end = start + node["query_location_length"]
+                    references.append(ColumnReference(start, end, names[0].lower()))
+            literal = zone.get("literal", {}).get("text")
+            yield ZoneConversion(literal and literal.lower(), references, [*iter_conversions(time)])
+
+    return list(iter_conversions(_parse_selection(connection, sql)))
 
 
 def list_text_operands(
@@ -99,10 +100,8 @@ def list_text_operands(
         return False
 
     for node in _iter_nodes(select_list[0], record_operand):
-        if node.get("class") == "FUNCTION" and node.get("schema"):  # As in `amount.concat('')`
-            record_operand(
-                {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [node["schema"]]}
-            )
+        if name := _get_receiver_name(node):
+            record_operand({"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [name]})
     return operands
 
 
@@ -124,6 +123,11 @@ def format_expression(sql: str) -> str:
 def describe_error(error: duckdb.Error) -> str:
     """Return DuckDB's message without the generated statement that it quotes."""
     return " ".join(str(error).partition("\n\nLINE ")[0].split())
+
+
+def _get_receiver_name(node: dict[str, Any]) -> str | None:
+    """The parser takes the column of a method call, such as `name.upper()`, for a schema."""
+    return node.get("schema") if node.get("class") == "FUNCTION" else None
 
 
 def _parse_selection(connection: duckdb.DuckDBPyConnection, sql: str) -> Any:

@@ -24,6 +24,7 @@ SIGNED_AMOUNTS = b"sign;amount;note\n-;1,234;7.000\n+;12,500;8.000\n"
         "timezone('America/New_York', t)::TIMESTAMPTZ",
         "timezone('America/New_York', t::TIMESTAMP)",
         "if('ü' = 'ü', timezone('America/New_York', (t) + INTERVAL 0 DAY), t) -- comment",
+        "timezone('America/New_York', timezone('Europe/Berlin', t))",
         "t AT TIME ZONE 'America/New_York' AT TIME ZONE 'Europe/Berlin'",
     ],
 )
@@ -39,6 +40,12 @@ def test_timezone_call_does_not_change_other_uses_of_its_input(option):
     actual = convert(LOCAL_TIME, derive=derive, time_zone=BERLIN, **options)
     assert actual["u"][1] == ["2026-01-13 23:30:00+00"]
     assert actual["t"][1] == actual["v"][1] == ["2026-01-13 22:30:00+00"]
+
+
+def test_inner_timezone_call_states_the_zone_of_a_local_time():
+    derive = {"day": "(Ä AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Berlin')::DATE", "n": "Ä.day()"}
+    actual = convert(LOCAL_TIME, rename={"t": "Ä"}, derive=derive, time_zone=BERLIN)
+    assert (actual["day"][1], actual["n"][1]) == (["2026-01-14"], ["13"])
 
 
 def test_timezone_call_resolves_a_repeated_local_time_despite_time_zone():

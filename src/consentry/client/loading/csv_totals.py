@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Sequence
 
+import numpy
 from duckdb import DuckDBPyConnection
 
 from consentry.client.loading.csv_footer import FOOTER_HINT, TOTAL_WORDS
@@ -83,24 +84,7 @@ def check_total_blocks(
 ) -> None:
     """Refuse a block of several labelled total rows, such as one for each currency."""
     columns = [f"c{index}" for index in range(column_count)]
-    # A block's rows are adjacent, or alternate with others, such as counts. Only the first and the
-    # last block of each kind are compared with the rows above them.
-    blocks = connection.sql(f"""
-        WITH candidates AS (
-            SELECT row_index, row_index - lag(row_index) OVER (ORDER BY row_index) AS distance,
-                distance IS NULL AS is_first
-            FROM {_NUMBERED_ROWS} WHERE {format_total_word_test(columns)}),
-        members AS (
-            SELECT *, count(*) FILTER (distance > distance_max)
-                OVER (PARTITION BY distance_max ORDER BY row_index) AS block_index
-            FROM candidates, unnest([1, {_BLOCK_ROW_DISTANCE_MAX}]) AS _(distance_max))
-        SELECT DISTINCT min(row_index), max(row_index), bool_or(is_first) FROM members
-        GROUP BY distance_max, block_index HAVING count(*) BETWEEN 2 AND {_BLOCK_ROW_COUNT_MAX}
-        WINDOW kind AS (PARTITION BY distance_max)
-        QUALIFY block_index IN (min(block_index) OVER kind, max(block_index) OVER kind)
-        ORDER BY 1, 2 DESC
-    """).fetchall()
-    if not blocks:
+    if not (blocks := _list_blocks(connection, columns)):
         return
     [(row_count,)] = connection.sql(f"SELECT count(*) FROM {SOURCE_VIEW}").fetchall()
     for first_index, last_index, has_first_candidate in blocks:
@@ -117,6 +101,26 @@ def check_total_blocks(
             )
         if not options.keep_subtotals:
             raise InvalidRequestError(f"{describe_row(first_index)} {_SUBTOTAL_PROBLEM}")
+
+
+def _list_blocks(
+    connection: DuckDBPyConnection, columns: Sequence[str]
+) -> list[tuple[int, int, bool]]:
+    """Return blocks as their first and last row index, and whether no labelled row precedes them.
+
+    A block's rows are adjacent, or alternate with others, such as counts. Only the first and the
+    last block of each kind are returned.
+    """
+    sql = f"SELECT row_index FROM {_NUMBERED_ROWS} WHERE {format_total_word_test(columns)}"
+    indexes = connection.sql(sql).fetchnumpy()["row_index"]
+    blocks = set()
+    for distance_max in (1, _BLOCK_ROW_DISTANCE_MAX):
+        gaps = numpy.flatnonzero(numpy.diff(indexes) > distance_max) + 1
+        starts, ends = numpy.append(0, gaps), numpy.append(gaps, len(indexes))
+        matches = numpy.flatnonzero((ends - starts > 1) & (ends - starts <= _BLOCK_ROW_COUNT_MAX))
+        for i in (*matches[:1], *matches[-1:]):
+            blocks.add((int(indexes[starts[i]]), int(indexes[ends[i] - 1]), not starts[i]))
+    return sorted(blocks, key=lambda block: (block[0], -block[1]))
 
 
 def _has_sums(
@@ -142,6 +146,15 @@ def _has_sums(
     if not totals or first_index < 2:
         return False
     summands = f"(FROM {SOURCE_VIEW} LIMIT {first_index})"
+    # The sum of all rows cannot exceed that of the groups, which excludes most columns in one scan.
+    [column_sums] = connection.sql(
+        f"SELECT {', '.join(f'abs(sum({number}))' for number in totals)} FROM {summands}"
+    ).fetchall()
+    totals = {
+        number: values
+        for (number, values), total in zip(totals.items(), column_sums, strict=True)
+        if total is not None and total <= 2 * len(rows) * max(filter(None, values))
+    }
     keys = [f"trim({column})" for column in columns]
     [key_counts] = connection.sql(
         f"SELECT {', '.join(f'approx_count_distinct({key})' for key in keys)} FROM {summands}"

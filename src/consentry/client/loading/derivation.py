@@ -101,7 +101,12 @@ def derive_columns(
         text_names.remove(name)
     if mapping.time_zone is not None and inputs is not None:
         expressions = substitute_local_times(
-            connection, relation, expressions, type_ids, inputs.list_local_time_names()
+            connection,
+            relation,
+            expressions,
+            type_ids,
+            inputs.list_local_time_names(),
+            mapping.time_zone,
         )
         name_sets = (parse_expression(connection, "derive", sql) for sql in expressions.values())
         inputs.select_expressions(set().union(*name_sets), LOCAL_TIME_SUFFIX)

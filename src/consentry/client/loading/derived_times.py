@@ -1,12 +1,18 @@
 """Keeps `time_zone` from converting a time that an expression converts with `timezone()`."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 import duckdb
 
 from consentry.client.loading.time_zones import LOCAL_TYPE_IDS, ZONED_TYPE_IDS
 from consentry.model.errors import InvalidRequestError
-from consentry.model.expressions import bind_expression, format_expression, list_zone_conversions
+from consentry.model.expressions import (
+    ColumnReference,
+    ZoneConversion,
+    bind_expression,
+    format_expression,
+    list_zone_conversions,
+)
 from consentry.model.sql import quote_identifier
 
 LOCAL_TIME_SUFFIX = "#local"  # Of an input column that holds local times as they are written
@@ -18,20 +24,19 @@ def substitute_local_times(
     expressions: Mapping[str, str],
     type_ids: Mapping[str, str],
     converted_names: Collection[str],
+    time_zone: str,
 ) -> dict[str, str]:
     """Return `expressions` in which `timezone()` reads unconverted times, if it yields instants.
 
     `time_zone` converts the columns `converted_names` of `relation`. `type_ids` are the types that
     the schema or the table has for the results.
     """
-    references = {
-        name: [item for call in list_zone_conversions(connection, sql) for item in call.references]
-        for name, sql in expressions.items()
-    }
+    calls = {name: list_zone_conversions(connection, sql) for name, sql in expressions.items()}
     local_names = {
         reference.name
         for name, sql in expressions.items()
-        for reference in references[name]
+        for call in calls[name]
+        for reference in call.references
         if reference.name in converted_names
         and _is_stored_with_zone(name, type_ids)
         and bind_expression(connection, relation, sql).id in LOCAL_TYPE_IDS | ZONED_TYPE_IDS
@@ -39,8 +44,12 @@ def substitute_local_times(
     substituted = {}
     for name, sql in expressions.items():
         content = bytearray(sql.encode())
-        for start, end, column in sorted(set(references[name]), reverse=True):
-            if column in local_names:
+        references = {
+            item for call in calls[name] for item in call.references if item.name in local_names
+        }
+        references.update(_iter_nested_references(calls[name], time_zone))
+        for start, end, column in sorted(references, reverse=True):
+            if column in converted_names:
                 content[start:end] = quote_identifier(column + LOCAL_TIME_SUFFIX).encode()
         substituted[name] = content.decode()
     return substituted
@@ -67,6 +76,17 @@ def check_local_results(
                 f"derive {name!r}: timezone() returns a local time, which {time_zone=} would "
                 "convert again. Declare the column as TIMESTAMP, or remove the call"
             )
+
+
+def _iter_nested_references(
+    calls: Collection[ZoneConversion], time_zone: str
+) -> Iterator[ColumnReference]:
+    """Yield each `t` of `t AT TIME ZONE a AT TIME ZONE b`, unless `a` only reverts `time_zone`."""
+    for call in calls:
+        for operand in call.operands:
+            if operand.zone != time_zone.lower():
+                yield from operand.references
+        yield from _iter_nested_references(call.operands, time_zone)
 
 
 def _is_stored_with_zone(name: str, type_ids: Mapping[str, str]) -> bool:

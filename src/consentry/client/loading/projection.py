@@ -120,7 +120,7 @@ class Projection:
     def select_expressions(self, names: Collection[str], local_time_suffix: str) -> None:
         """Restrict `list_expressions` to `names`. With the suffix, a name omits `time_zone`."""
         self._outputs += [
-            replace(output, name=output.name + local_time_suffix, conversion=local_time)
+            replace(output, name=output.name.lower() + local_time_suffix, conversion=local_time)
             for output in self._outputs
             if output.conversion and (local_time := output.conversion.local_time)
         ]
