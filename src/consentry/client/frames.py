@@ -5,6 +5,8 @@ from typing import Any
 import pyarrow
 from pyarrow import types
 
+from consentry.client.unique_names import make_unique
+from consentry.model.arrow_trees import iter_arrays
 from consentry.model.errors import InvalidRequestError
 
 _MICROSECONDS_PER_DAY = 86_400_000_000
@@ -24,7 +26,7 @@ def convert_to_polars(table: pyarrow.Table) -> Any:
     import polars
 
     series = []
-    for name, column in zip(table.column_names, table.columns, strict=True):
+    for name, column in zip(make_unique(table.column_names), table.columns, strict=True):
         try:
             series.append(polars.Series(name, _adapt_for_polars(column)))
         except (
@@ -42,17 +44,9 @@ def convert_to_polars(table: pyarrow.Table) -> Any:
 
 def _check_timestamps(array: pyarrow.Array) -> None:
     """Raise `ValueError` for seconds that overflow as milliseconds, which Polars would ignore."""
-    children = []
-    if types.is_timestamp(array.type) and array.type.unit == "s":
-        array.cast(pyarrow.timestamp("ms", array.type.tz))
-    elif types.is_map(array.type):
-        children = [array.keys, array.items]
-    elif types.is_struct(array.type):
-        children = array.flatten()
-    elif types.is_nested(array.type) and not types.is_union(array.type):
-        children = [array.flatten()]
-    for child in children:
-        _check_timestamps(child)
+    for child in iter_arrays(array):
+        if types.is_timestamp(child.type) and child.type.unit == "s":
+            child.cast(pyarrow.timestamp("ms", child.type.tz))
 
 
 def _adapt_for_polars(column: pyarrow.ChunkedArray) -> pyarrow.Array | pyarrow.ChunkedArray:

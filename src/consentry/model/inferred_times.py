@@ -1,4 +1,4 @@
-"""Checks the dates and times whose Arrow type was inferred from Python values.
+"""Checks the dates, times and integers whose Arrow type was inferred from Python values.
 
 Arrow takes the type of the first value, and converts the others to it even if that changes them.
 The node process must not import this module.
@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from itertools import chain, compress
 from typing import Any
 
+import numpy
 import pyarrow
 from pyarrow import types
 
@@ -17,7 +18,7 @@ from pyarrow import types
 def check_times(values: Iterable[Any], array: pyarrow.Array) -> None:
     """Raise `ValueError` if `array`, which was built from `values`, has changed one of them."""
     array_type = array.type
-    if not has_times(array_type):
+    if not may_be_inexact(array_type):
         return
     if array.null_count:
         values, array = compress(values, array.is_valid().to_pylist()), array.drop_null()
@@ -27,13 +28,18 @@ def check_times(values: Iterable[Any], array: pyarrow.Array) -> None:
             check_times((row.get(field.name) for row in rows), child)
     elif types.is_list(array_type):
         check_times(chain.from_iterable(values), array.flatten())
+    elif types.is_integer(array_type):
+        if numpy.float16 in map(type, values):
+            raise ValueError(f"a float16 value is not of the inferred type {array_type}")
     elif not all(_is_exact(value, array_type) for value in values):
         raise ValueError(f"a value is not of the inferred type {array_type}")
 
 
-def has_times(array_type: pyarrow.DataType) -> bool:
+def may_be_inexact(array_type: pyarrow.DataType) -> bool:
     if types.is_struct(array_type) or types.is_list(array_type):
-        return any(has_times(array_type.field(i).type) for i in range(array_type.num_fields))
+        return any(may_be_inexact(array_type.field(i).type) for i in range(array_type.num_fields))
+    if types.is_integer(array_type):
+        return True
     return bool(types.is_temporal(array_type)) and not types.is_interval(array_type)
 
 

@@ -11,6 +11,7 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 
+from consentry.model.arrow_trees import replace_types
 from consentry.model.errors import InvalidRequestError
 from consentry.model.parquet_statistics import find_wrong_statistics
 
@@ -70,6 +71,7 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
                 descriptions[column.path] = "fixed-length values in BYTE_STREAM_SPLIT encoding"
         descriptions |= dict.fromkeys(find_julian_columns(path), "dates of the Julian calendar")
         descriptions |= dict.fromkeys(find_zoned_int96_types(parquet), "INT96 times with a zone")
+        descriptions |= dict.fromkeys(find_categorical_duration_types(parquet), "durations")
         names = find_wrong_statistics(
             path, parquet, lambda *indexes: _get_leaf_values(_read_chunk(parquet, *indexes))
         )
@@ -113,16 +115,32 @@ def find_julian_columns(path: str | os.PathLike[str]) -> list[str]:
 
 def find_zoned_int96_types(parquet: pyarrow.parquet.ParquetFile) -> dict[str, pyarrow.DataType]:
     """Return the type of each column whose time zone only the writer's Arrow schema states."""
-    encoded = (parquet.metadata.metadata or {}).get(b"ARROW:schema")
-    if encoded is None or all(column.physical_type != "INT96" for column in parquet.schema):
+    if all(column.physical_type != "INT96" for column in parquet.schema):
         return {}
 
     def has_zone(field: pyarrow.Field) -> bool:
         return any(getattr(leaf_type, "tz", None) for leaf_type in iter_leaf_types(field.type))
 
-    written = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(encoded)))
-    fields = zip(parquet.schema_arrow, written, strict=False)
+    fields = _list_written_fields(parquet)
     return {read.name: field.type for read, field in fields if has_zone(field) > has_zone(read)}
+
+
+def find_categorical_duration_types(
+    parquet: pyarrow.parquet.ParquetFile,
+) -> dict[str, pyarrow.DataType]:
+    """Return the type of each column whose dictionary of durations Arrow reads as integers."""
+
+    def count_durations(field: pyarrow.Field) -> int:
+        return sum(map(pyarrow.types.is_duration, iter_leaf_types(field.type)))
+
+    def remove_dictionary(data_type: pyarrow.DataType) -> pyarrow.DataType:
+        return data_type.value_type if pyarrow.types.is_dictionary(data_type) else data_type
+
+    return {
+        read.name: replace_types(field.type, remove_dictionary)
+        for read, field in _list_written_fields(parquet)
+        if read.name == field.name and count_durations(field) > count_durations(read)
+    }
 
 
 def has_period_type(field: pyarrow.Field) -> bool:
@@ -156,6 +174,16 @@ def iter_leaf_types(data_type: pyarrow.DataType) -> Iterator[pyarrow.DataType]:
         yield data_type
     for index in range(data_type.num_fields):
         yield from iter_leaf_types(data_type.field(index).type)
+
+
+def _list_written_fields(
+    parquet: pyarrow.parquet.ParquetFile,
+) -> list[tuple[pyarrow.Field, pyarrow.Field]]:
+    """Return each field as it is read and as the writer's Arrow schema has it, if there is one."""
+    if (encoded := (parquet.metadata.metadata or {}).get(b"ARROW:schema")) is None:
+        return []
+    written = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(encoded)))
+    return list(zip(parquet.schema_arrow, written, strict=False))
 
 
 def _iter_int96_chunks(

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import duckdb
 import pyarrow
@@ -16,6 +17,7 @@ from consentry.model.parquet_checks import check_page_checksums, find_inexact_co
 from consentry.model.part_files import PartFile, PartTooWideError
 from consentry.model.part_options import choose_part_options
 from consentry.model.plan import Column
+from consentry.model.sql import quote_identifier
 from consentry.model.storage import PartDescription
 from consentry.model.tables import ROW_GROUP_SIZE, check_column_names
 
@@ -37,6 +39,9 @@ def describe_part(path: str) -> PartDescription:
             [(row_count, *_)] = cursor.execute(
                 f"SELECT count(*), max(hash(COLUMNS(*))) FROM {_READ_PART}", parameters
             ).fetchall()
+            for name, type_name, *_ in rows:
+                if "MAP(" in type_name:
+                    _check_map_keys(cursor, path, name)
         except (duckdb.OutOfMemoryException, MemoryError) as error:
             raise UnavailableError("not enough memory to validate the part") from error
         except (duckdb.Error, pyarrow.ArrowException) as error:
@@ -128,6 +133,37 @@ def _check_values(path: str) -> None:
             f"column {name!r} of the part holds {description}, which would not be read exactly. "
             "Load the file with `consentry table load`, which converts it"
         )
+
+
+def _check_map_keys(cursor: Cursor, path: str, name: str) -> None:
+    """DuckDB's Parquet reader accepts a repeated key, on which later operators fail."""
+    column, parameters = quote_identifier(name), {"paths": [path]}
+    result = cursor.execute(f"SELECT {column} FROM {_READ_PART} LIMIT 0", parameters)
+    condition = _format_repeated_key_test(column, result.description[0][1])
+    sql = f"SELECT 1 FROM {_READ_PART} WHERE {condition} LIMIT 1"
+    if cursor.execute(sql, parameters).fetchall():
+        raise InvalidRequestError(f"column {name!r} has a map with a repeated key")
+
+
+def _format_repeated_key_test(value: str, sql_type: Any) -> str:
+    def format_item_test(items: str, item_type: Any) -> str:
+        test = _format_repeated_key_test("item", item_type)
+        return f"list_contains(list_transform({items}, lambda item: {test}), true)"
+
+    tests = []
+    if sql_type.id == "list":
+        tests = [format_item_test(value, sql_type.children[0][1])]
+    elif sql_type.id == "map":
+        tests = [
+            format_item_test(f"map_{name}s({value})", item) for name, item in sql_type.children
+        ]
+        tests.append(f"list_unique(map_keys({value})) < cardinality({value})")
+    elif sql_type.id == "struct":
+        tests = [
+            _format_repeated_key_test(f"struct_extract_at({value}, {index})", item)
+            for index, (_, item) in enumerate(sql_type.children, 1)
+        ]
+    return f"({' OR '.join(tests) or 'false'})"
 
 
 def _get_top_level_names(fields: list[tuple[str, int]]) -> list[str]:

@@ -210,3 +210,12 @@ def test_signal_ends_a_load_that_waits_for_the_server(uri, tmp_path, signal_numb
     finally:
         process.kill()
     assert not list(tmp_path.glob("consentry-load-*"))
+
+
+def test_output_settings_of_the_server_do_not_change_values(uri):
+    uri += "&options=-cextra_float_digits%3D0%20-cDateStyle%3DSQL,DMY"
+    query = "SELECT ARRAY[12345.67::real] AS amounts, ARRAY['01/02/2026'::date] AS days"
+    assert convert(PostgresSource(uri, query=query)) == {
+        "amounts": ("VARCHAR", ["{12345.67}"]),
+        "days": ("VARCHAR", ["{2026-02-01}"]),
+    }

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from consentry import PermissionDeniedError, RefusedError
+from consentry import InvalidRequestError, PermissionDeniedError, RefusedError
 from consentry.client.loading import methods
 from consentry.client.session import Endpoint
 from tests.integration.consent.helpers import wait_until
@@ -157,3 +157,20 @@ def test_erasure_purges_parts_ends_saved_steps_and_lists_results(alliance):
     for index in range(3):
         alliance.kill_node("bank_03", index)
     assert "bank_03" in admin.delete_rows("customers", "id = 1", purge=True).pending_escrows
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_parquet_map_with_a_repeated_key_is_refused(alliance, tmp_path, is_nested):
+    admin, path = alliance.connect("bank_01", "admin"), tmp_path / "maps.parquet"
+
+    def load_map(keys):
+        value, data_type = [(key, 1) for key in keys], pa.map_(pa.string(), pa.int8())
+        if is_nested:
+            value = [{"a b": [("key", value)]}]
+            data_type = pa.list_(pa.struct({"a b": pa.map_(pa.string(), data_type)}))
+        pq.write_table(pa.table({"v": pa.array([None, [], value], data_type)}), path)
+        return admin.load_table("maps", path, "replace")
+
+    assert load_map("aA").row_count == 3
+    with pytest.raises(InvalidRequestError, match=r"column 'v' .* repeated key"):
+        load_map("aa")

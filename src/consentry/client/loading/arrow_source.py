@@ -1,7 +1,9 @@
 """Exposes Parquet files and Arrow data as the source view, without altering a value."""
 
 import datetime
+import operator
 from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 
 import pyarrow
@@ -11,11 +13,13 @@ import pyarrow.parquet
 from consentry.client.loading.exact_casts import INTERVAL_MILLISECONDS_MAX
 from consentry.client.loading.options import LoadProgress
 from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace
+from consentry.model.arrow_trees import iter_arrays, replace_types
 from consentry.model.errors import InvalidRequestError
 from consentry.model.parquet_checks import (
     GREGORIAN_START,
     check_page_checksums,
     exceeds_nanosecond_range,
+    find_categorical_duration_types,
     find_inexact_columns,
     find_julian_columns,
     find_zoned_int96_types,
@@ -48,7 +52,8 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
             batches = file.iter_batches()
             reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
             table = _spool_stream(workspace, reader)
-            for name, data_type in find_zoned_int96_types(file).items():
+            written_types = find_zoned_int96_types(file) | find_categorical_duration_types(file)
+            for name, data_type in written_types.items():
                 index = table.column_names.index(name)
                 table = table.set_column(index, name, table[index].cast(data_type))
         for name, values in range_indexes.items():
@@ -119,10 +124,20 @@ def _read_range_indexes(path: Path) -> dict[str, range]:
     ranges = {
         str(index["name"]): range(index["start"], index["stop"], index["step"])
         for index in (schema.pandas_metadata or {}).get("index_columns", ())
-        if isinstance(index, dict) and index["name"] not in (None, *schema.names)
+        if isinstance(index, dict) and index["name"] is not None
     }
     # Like pandas, ignore the metadata if another program has changed the number of rows.
-    return {name: values for name, values in ranges.items() if len(values) == row_count}
+    ranges = {name: values for name, values in ranges.items() if len(values) == row_count}
+    for name in ranges.keys() & schema.names:
+        if not _is_range_column(path, name, values := ranges.pop(name)):
+            ranges["__index_level_0__"] = values  # As Arrow names any other such index
+    return ranges
+
+
+def _is_range_column(path: Path, name: str, values: range) -> bool:
+    with pyarrow.parquet.ParquetFile(path) as file:
+        cells = (cell for batch in file.iter_batches(columns=[name]) for cell in batch[0].tolist())
+        return all(map(operator.eq, cells, values))
 
 
 def _convert_julian_dates(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:
@@ -156,23 +171,40 @@ def _convert_column(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:
         return column.cast(pyarrow.float32())
     if pyarrow.types.is_duration(data_type):
         return column.cast(pyarrow.duration("us"))
-    if pyarrow.types.is_interval(data_type):
-        for chunk in column.drop_null().chunks:
-            # Each value is months and days in 64 bits, and then nanoseconds. The cast checks those.
-            words = pyarrow.Array.from_buffers(
-                pyarrow.duration("ns"),
-                2 * len(chunk),
-                [None, chunk.buffers()[1]],
-                0,
-                2 * chunk.offset,
-            )
-            microseconds = words[1::2].cast(pyarrow.duration("us")).view(pyarrow.int64())
-            if (pyarrow.compute.max(microseconds).as_py() or 0) > 1000 * INTERVAL_MILLISECONDS_MAX:
-                raise pyarrow.ArrowInvalid("over 1,193 hours would be stored as days")
+    if any(map(pyarrow.types.is_interval, iter_leaf_types(data_type))):
+        for array in chain.from_iterable(map(iter_arrays, column.chunks)):
+            if pyarrow.types.is_interval(array.type):
+                _check_intervals(array.drop_null())
     for leaf_type in iter_leaf_types(data_type):
         if pyarrow.types.is_duration(leaf_type) or pyarrow.types.is_decimal256(leaf_type):
             raise pyarrow.ArrowInvalid(f"it contains {leaf_type}")
+    if (readable_type := replace_types(data_type, _replace_fixed_size_list)) != data_type:
+        return column.cast(readable_type)
     return column
+
+
+def _replace_fixed_size_list(data_type: pyarrow.DataType) -> pyarrow.DataType:
+    """DuckDB's Arrow scan ignores a dictionary below a fixed-size list."""
+
+    def has_dictionary(item: pyarrow.DataType) -> bool:
+        children = (item.field(index).type for index in range(item.num_fields))
+        return pyarrow.types.is_dictionary(item) or any(map(has_dictionary, children))
+
+    if pyarrow.types.is_fixed_size_list(data_type) and has_dictionary(data_type):
+        return pyarrow.large_list(data_type.value_field)
+    return data_type
+
+
+def _check_intervals(array: pyarrow.Array) -> None:
+    if not len(array):
+        return
+    # Each value is months and days in 64 bits, and then nanoseconds. The cast checks those.
+    words = pyarrow.Array.from_buffers(
+        pyarrow.duration("ns"), 2 * len(array), [None, array.buffers()[1]], 0, 2 * array.offset
+    )
+    microseconds = words[1::2].cast(pyarrow.duration("us")).view(pyarrow.int64())
+    if pyarrow.compute.max(microseconds).as_py() > 1000 * INTERVAL_MILLISECONDS_MAX:
+        raise pyarrow.ArrowInvalid("over 1,193 hours would be stored as days")
 
 
 def _format_decimals(array: pyarrow.Array) -> pyarrow.Array:

@@ -34,6 +34,7 @@ from consentry.client.loading.source import (
     normalize_header,
 )
 from consentry.client.loading.temporary_copy import TemporaryCopy
+from consentry.client.unique_names import make_unique
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 from consentry.model.tables import COLUMN_COUNT_MAX
@@ -165,7 +166,7 @@ class _RowFile:
             cells = [last_cells[index] for index in indexes]
             check_total_row(connection, cells, counts, self.describe_position)
         return (
-            _make_unique([names[index] or f"column_{index + 1}" for index in indexes]),
+            make_unique([names[index] or f"column_{index + 1}" for index in indexes]),
             [self._header_cells[index].strip() for index in indexes],
         )
 
@@ -283,18 +284,6 @@ class _RowFile:
             f"The header ends on line {self._line_offset}; if that is wrong, set "
             f"skip_lines or delimiter. {hint}"
         )
-
-
-def _make_unique(names: list[str]) -> list[str]:
-    """Append `_2`, `_3`, ... to each repetition of a name."""
-    unique_names: list[str] = []
-    for name in names:
-        if name in unique_names:
-            candidates = (f"{name}_{number}" for number in itertools.count(2))
-            used_names = {*names, *unique_names}
-            name = next(candidate for candidate in candidates if candidate not in used_names)
-        unique_names.append(name)
-    return unique_names
 
 
 def _check_encoding(text: str, line_number: int, options: CsvOptions) -> None:

@@ -5,7 +5,7 @@ from typing import Any
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.text_forms import EXACT_PATTERNS
-from consentry.model.sql import quote_identifier
+from consentry.model.sql import quote_identifier, quote_literal
 
 INTEGER_TYPE_IDS = frozenset(
     sign + size for sign in ("", "u") for size in ("tinyint", "smallint", "integer", "bigint")
@@ -15,6 +15,8 @@ NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | FLOAT_TYPE_IDS | {"decimal"}
 INTERVAL_MILLISECONDS_MAX = 2**32 - 1  # The Parquet writer turns more hours into days.
 
 _EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "bignum"}
+_NESTED_TYPE_IDS = frozenset({"list", "array", "map", "struct"})
+_QUOTED_ESCAPE_PATTERN = r"""["']([^\\]|\\.)*\\[^\\"'/]"""
 
 
 def cast_exactly(value: str, source_type: str, target_type: str) -> str:
@@ -23,6 +25,25 @@ def cast_exactly(value: str, source_type: str, target_type: str) -> str:
     if target_type != "VARCHAR" and source_type.count("BLOB") > target_type.count("BLOB"):
         cast = rf"CASE WHEN NOT contains({cast}::VARCHAR, '\x') THEN {cast} END"  # Escaped bytes
     return f"CASE WHEN {_format_cast(cast, target_type, source_type)} = {value} THEN {cast} END"
+
+
+def cast_text(text: str, sql_type: DuckDBPyType) -> str:
+    """Return SQL for `text` as `sql_type`, or NULL if the cast would lose an escaped character."""
+    cast = f"TRY_CAST({text} AS {sql_type})"
+    if sql_type.id not in _NESTED_TYPE_IDS:
+        return cast
+    # Within quotes, that cast drops each backslash. The cast from JSON decodes escapes, but rounds
+    # numbers and ignores keys, so both must agree on the text without its escapes.
+    plain = rf"regexp_replace({text}, '\\.', '_', 'g')"
+    is_equivalent = f"TRY_CAST({plain} AS {sql_type}) = {_cast_json(plain, sql_type)}"
+    # A member that stays JSON text keeps its backslashes, which marked escapes reveal.
+    marked = rf"regexp_replace({text}, '\\.', '\\/ESCAPE', 'g')"
+    is_kept = rf"NOT regexp_matches(TRY_CAST({marked} AS {sql_type})::VARCHAR, '[^\\]/ESCAPE')"
+    return (
+        f"CASE WHEN NOT regexp_matches({text}, {quote_literal(_QUOTED_ESCAPE_PATTERN)}) "
+        f"THEN {cast} WHEN {is_kept} THEN {cast} "
+        f"WHEN {is_equivalent} THEN {_cast_json(text, sql_type)} END"
+    )
 
 
 def format_significant_digits(number: str) -> str:
@@ -43,7 +64,7 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
         return f"NOT list_contains(list_transform({items}, lambda item_{depth}: {test}), false)"
 
     children: dict[str, Any] = {}
-    if sql_type.id in ("list", "array", "map", "struct"):
+    if sql_type.id in _NESTED_TYPE_IDS:
         children = dict(sql_type.children)
     if sql_type.id in ("list", "array"):
         tests = [test_items(f"TRY_CAST({text} AS VARCHAR[])", children["child"])]
@@ -71,11 +92,17 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
             f"regexp_full_match({text}, '{EXACT_PATTERNS[sql_type.id]}')",
             f"date_part('timezone', TRY_CAST({text} AS TIMETZ)) = 0",
         ]
+    elif sql_type.id == "blob":  # In PostgreSQL's form, one `\x` precedes all bytes.
+        tests = [rf"NOT regexp_full_match({text}, '\\x([[:xdigit:]]{{2}}){{2,}}')"]
     elif pattern := EXACT_PATTERNS.get(sql_type.id):
         tests = [f"regexp_full_match({text}, '{pattern}')"]
     else:
         return "true"
     return f"(({' AND '.join(tests)}) IS NOT FALSE)"
+
+
+def _cast_json(text: str, sql_type: DuckDBPyType) -> str:
+    return f"TRY_CAST(TRY_CAST({text} AS JSON) AS {sql_type})"
 
 
 def _format_milliseconds(interval: str) -> str:

@@ -9,12 +9,13 @@ import pyarrow
 from consentry.client.loading.arrow_source import open_stream
 from consentry.client.loading.source import Source, Workspace
 from consentry.model.errors import InvalidRequestError
-from consentry.model.inferred_times import check_times, has_times
+from consentry.model.inferred_times import check_times, may_be_inexact
 
 
 def open_frame(workspace: Workspace, data: Any) -> Source:
     problems: dict[int, str] = {}
     valueless_indexes: frozenset[int] = frozenset()
+    named_level_indexes: frozenset[int] = frozenset()
     pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")  # Both are optional.
     try:
         if pandas and isinstance(data, pandas.DataFrame):
@@ -24,6 +25,9 @@ def open_frame(workspace: Workspace, data: Any) -> Source:
                 for index, (_, values) in enumerate(data.items())
                 if values.dtype == "float64" and len(values) and values.isna().all()
             )
+            data = _remove_copied_levels(data)
+            levels = enumerate(data.index.names, len(data.columns))
+            named_level_indexes = frozenset(index for index, name in levels if name is not None)
             data, problems = _export_pandas_frame(data)
         elif polars and isinstance(data, polars.DataFrame):
             indexes = [index for index, dtype in enumerate(data.dtypes) if dtype == polars.Object]
@@ -38,19 +42,25 @@ def open_frame(workspace: Workspace, data: Any) -> Source:
         problems={**source.problems, **problems},
         valueless_indexes=valueless_indexes,
         is_stream=True,
+        named_level_indexes=named_level_indexes,
     )
 
 
-def _export_pandas_frame(frame: Any) -> tuple[pyarrow.Table, dict[int, str]]:
+def _remove_copied_levels(frame: Any) -> Any:
+    """Remove the index levels that repeat a column, as after `set_index(drop=False)`."""
     index = frame.index
     copied_names = [
         name
         for level, name in enumerate(index.names)
         if name in frame.columns
-        and frame[name].equals(index.get_level_values(level).to_series(index))
+        and frame[name]
+        .astype(object)
+        .equals(index.get_level_values(level).to_series(index).astype(object))
     ]
-    if copied_names:  # By `set_index(drop=False)`
-        frame = frame.reset_index(copied_names, drop=True)
+    return frame.reset_index(copied_names, drop=True) if copied_names else frame
+
+
+def _export_pandas_frame(frame: Any) -> tuple[pyarrow.Table, dict[int, str]]:
     # By default, an evenly spaced index is exported only as metadata.
     has_named_index = any(name is not None for name in frame.index.names)
     table = pyarrow.Table.from_pandas(frame, preserve_index=has_named_index or None)
@@ -59,10 +69,14 @@ def _export_pandas_frame(frame: Any) -> tuple[pyarrow.Table, dict[int, str]]:
     problems = {}
     for index, (column, values) in enumerate(zip(table.columns, columns, strict=False)):
         try:
-            if values.dtype == object and has_times(column.type):
+            if values.dtype == object and may_be_inexact(column.type):
                 check_times(values, column.combine_chunks())
             elif values.dtype == "category" and values.dtype.categories.dtype == object:
                 check_times(values.dtype.categories, column.combine_chunks().dictionary)
+            elif values.dtype == "category" and values.dtype.categories.dtype == "interval":
+                # Arrow cannot read this type back from the temporary copy.
+                table = table.set_column(index, table.field(index).name, pyarrow.nulls(len(table)))
+                problems[index] = "its categories are pandas intervals"
         except ValueError as error:
             problems[index] = str(error)
     return table, problems

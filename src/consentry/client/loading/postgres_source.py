@@ -63,6 +63,9 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
             cursor.execute("SET TRANSACTION READ ONLY")
             cursor.execute("SET LOCAL client_encoding = 'UTF8'")
             cursor.execute("SET LOCAL standard_conforming_strings = on")
+            # Arrays and ranges are read as text. The order of day and month in input is unchanged.
+            cursor.execute("SET LOCAL extra_float_digits = 3")
+            cursor.execute("SET LOCAL DateStyle = 'ISO'")
             query = _get_query(cursor, source)
             cursor.execute(f"SELECT * FROM {query} AS q LIMIT 0")
             schema = cursor.fetch_arrow_table().schema

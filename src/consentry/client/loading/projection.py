@@ -163,7 +163,8 @@ class Projection:
             types[index] = self._connection.sqltype(UNDETERMINED_TYPE)
 
         def is_omitted(index: int) -> bool:
-            if not names[index].startswith(_UNNAMED_INDEX_PREFIX):
+            is_named_level = index in self._source.named_level_indexes
+            if is_named_level or not names[index].startswith(_UNNAMED_INDEX_PREFIX):
                 return False
             if table_columns:
                 return all(column.name != names[index] for column in table_columns)

@@ -52,6 +52,7 @@ class Source:
     decimal_lengths: Mapping[int, tuple[int, int]] = field(default_factory=dict)
     valueless_indexes: frozenset[int] = frozenset()  # Their type is only a default of the source.
     is_stream: bool = False  # A data frame or an Arrow stream
+    named_level_indexes: frozenset[int] = frozenset()  # The named levels of a pandas index
     non_date_indexes: frozenset[int] = frozenset()  # `date_format` does not describe them.
     ambiguous_date_indexes: frozenset[int] = frozenset()  # They may fit `date_format` by chance.
 

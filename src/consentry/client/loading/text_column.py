@@ -10,6 +10,7 @@ from duckdb.sqltypes import DuckDBPyType
 from consentry.client.loading.exact_casts import (
     FLOAT_TYPE_IDS,
     NUMBER_TYPE_IDS,
+    cast_text,
     format_digits_test,
     format_significant_digits,
     format_text_test,
@@ -117,7 +118,7 @@ class TextColumn:
             return self._convert_number(profile, valid_forms, is_decimal=is_decimal)
         if self.is_date:
             return self._convert_date(profile)
-        sql = f"TRY_CAST({self.value} AS {target_type})"
+        sql = cast_text(self.value, target_type)
         sql = f"CASE WHEN {format_text_test(self.value, target_type)} THEN {sql} END"
         return Conversion(str(target_type), sql, self.value)
 

@@ -17,7 +17,7 @@ from consentry.engine.worker import sandbox
 from consentry.engine.worker.compaction import compact_batch
 from consentry.model.contract import Function
 from consentry.model.functions import is_contract_function
-from consentry.model.inferred_times import check_times, has_times
+from consentry.model.inferred_times import check_times, may_be_inexact
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import RESULT_QUERY, Parameter
 
@@ -120,6 +120,6 @@ def _convert_to_table(value: Any) -> pyarrow.Table:
         is_inferred = (
             isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object"
         )
-        if is_inferred and has_times(column.type):
+        if is_inferred and may_be_inexact(column.type):
             check_times(values, column.combine_chunks())
     return table
