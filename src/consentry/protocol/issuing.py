@@ -121,6 +121,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     if attempt.kind == "delivery" and len(origins) < len(state.origins):
         raise create_revoked_error(issuer, None)
     # 7. P2: the issuer can ask each end of the attempt's streams to stop.
+    #    P5: no execution serves a requester that the issuer has removed.
     check_members(issuer, state.roster, list_participants(attempt, contract))
     # 8. P2, P5: the append fails if a decision or the roster has been withdrawn or superseded.
     decisions = [state.decision, *origins.values()]
@@ -169,9 +170,9 @@ def get_next_roster_key(roster: Roster) -> str:
 
 
 def list_participants(attempt: Attempt, contract: Contract) -> list[str]:
-    """Return the members that may send or receive under `attempt`."""
-    owners = contract.owners if attempt.kind == "execution" else ()
-    return list(dict.fromkeys([attempt.holder.member, attempt.escrow, *owners]))
+    """Return the members that may send or receive under `attempt`, or for which it computes."""
+    parties = (contract.requester, *contract.owners) if attempt.kind == "execution" else ()
+    return list(dict.fromkeys([attempt.holder.member, attempt.escrow, *parties]))
 
 
 def check_members(member: str, roster: Roster, names: Iterable[str]) -> None:

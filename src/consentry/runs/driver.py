@@ -20,6 +20,7 @@ from consentry.escrow.messages import (
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
+    NotFoundError,
     RefusalReason,
     RefusedError,
     UnavailableError,
@@ -245,8 +246,7 @@ class Driver:
 
     def _list_escrows(self, entry: SignedContract) -> list[str]:
         """Return the escrows that no known approval excludes, and that have not declined."""
-        resources, contract = self._resources, entry.contract
-        escrows = [escrow for escrow in contract.escrows if escrow in resources.environment.roster]
+        escrows = list(entry.contract.escrows)
         for approver, (_, approval) in self.collector.approvals.items():
             escrows = [escrow for escrow in escrows if escrow in approval.escrows]
             if not escrows:
@@ -261,6 +261,13 @@ class Driver:
             raise self._declined_escrows[escrows[0]]
         return hosts
 
+    def _list_callable_escrows(self, entry: SignedContract) -> list[str]:
+        """Return those of `_list_escrows` that are in the roster, or raise `NotFoundError`."""
+        roster = self._resources.environment.roster
+        if escrows := [escrow for escrow in self._list_escrows(entry) if escrow in roster]:
+            return escrows
+        raise NotFoundError(f"no usable escrow is in the roster of {self._resources.member}")
+
     async def _rank_escrow_nodes(self, entry: SignedContract) -> list[NodeId]:
         resources, run = self._resources, self.run
         if self._placement is None:  # A retry starts where the job may still be running.
@@ -270,19 +277,22 @@ class Driver:
                 or resources.environment.get_time() - run.submitted_at > _DELEGATION_SECONDS
             )
             self._placement = await place_run(
-                resources, entry, self._list_escrows(entry), run.run_id, may_have_started
+                resources, entry, self._list_callable_escrows(entry), run.run_id, may_have_started
             )
             if self._placement.is_loaded:
                 self._router.report_load()
         self.progress.stopwatch.enter_phase("dispatch")
-        nodes = self._placement.rank_nodes(resources.transport, self._list_escrows(entry))
+        nodes = self._placement.rank_nodes(resources.transport, self._list_callable_escrows(entry))
         return self._router.cut_links.rank_nodes(nodes, entry.contract.approvers)
 
     async def _execute(
         self, entry: SignedContract, delegation: Delegation | None = None
     ) -> ExecutionReply:
         transport, collector, contract = self._resources.transport, self.collector, entry.contract
-        nodes = await self._rank_escrow_nodes(entry)
+        try:
+            nodes = await self._rank_escrow_nodes(entry)
+        except NotFoundError:  # Also if an escrow leaves the roster during its probe
+            return ExecutionReply(None, tuple(self._list_escrows(entry)), "roster")
         self._retries.check_disk_space(nodes)
         if (stall := self._retries.get_pending_stall()) is not None:
             return stall

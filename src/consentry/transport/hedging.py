@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Generic, TypeVar
 
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.tasks import wait_for_first
 from consentry.runtime.overload import confirm_silence, get_confirmation_seconds
@@ -178,7 +178,10 @@ async def call_member(
 
 def rank_from_node(transport: Transport, first: NodeId) -> list[NodeId]:
     """Return the nodes of a member, starting with one that is known to hold relevant state."""
-    return sorted(transport.rank_nodes(first.member), key=first.__ne__)
+    try:
+        return sorted(transport.rank_nodes(first.member), key=first.__ne__)
+    except NotFoundError:  # The member has left the roster, which a call reports as retryable.
+        return [first]
 
 
 async def call_from_node(

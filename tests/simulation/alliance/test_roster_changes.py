@@ -1,0 +1,156 @@
+"""A member's removal from a roster suspends its runs and fetches, and its addition resumes them."""
+
+import asyncio
+from dataclasses import replace
+from unittest import mock
+
+import pytest
+
+from consentry.consent.open_permits import PERMIT_GROUP
+from consentry.escrow.messages import ProbeEscrow
+from consentry.ledger.requests import RecordedOutcome
+from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.membership import RosterChange, RosterEntry, compute_member_fingerprint
+from tests.simulation.alliance.scenarios import delay_requests, start_workload
+from tests.simulation.alliance.test_coverage import ADMIN, get_machine, open_fetch, remove_members
+from tests.simulation.alliance.test_delegation import submit_draft
+from tests.simulation.alliance.test_escrow_work import slow_computations
+from tests.simulation.alliance.test_late_requests import get_error
+from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+
+OWNER = OWNERS[0]
+
+
+async def add_member(machine, name):
+    [member] = (item for item in machine.world.members if item.name == name)
+    entry = RosterEntry(member, compute_member_fingerprint(member))
+    change = RosterChange(machine.environment.roster.version, add=(entry,))
+    # Simulated members have neither addresses nor certificates.
+    checks = {"_check_entry": mock.DEFAULT, "_check_conflicts": mock.DEFAULT}
+    with mock.patch.multiple("consentry.node.roster_store", **checks):
+        await machine.process.create_task(machine.roster_store.apply_change(ADMIN, change))
+
+
+async def assert_run_waits_for_addition(workload, analyst, machine, name):
+    await analyst.refresh_status(40)
+    assert not analyst.status.is_finished, analyst.status.message
+    await add_member(machine, name)
+    await workload.follow_run(analyst, 1)
+    assert analyst.status.state == "ready"
+
+
+async def remove_requester_during_execution():
+    async with start_workload(0) as workload:
+        analyst, owner = await submit_draft(workload), get_machine(workload, OWNER)
+        await asyncio.sleep(2)
+        assert owner.ledger.list_open_local(PERMIT_GROUP)
+        assert await remove_members(owner, REQUESTER) == ()
+        assert not owner.ledger.list_open_local(PERMIT_GROUP)
+        workload.world.released_slices.clear()
+        await asyncio.sleep(10)
+        assert not workload.world.released_slices
+        await assert_run_waits_for_addition(workload, analyst, owner, REQUESTER)
+
+
+def test_removal_of_the_requester_stops_its_execution(monkeypatch):
+    slow_computations(monkeypatch, 20)
+    run_simulation(remove_requester_during_execution())
+    edit = Edit("protocol.issuing:list_participants", "contract.requester", "attempt.escrow")
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(remove_requester_during_execution())
+
+
+def test_run_waits_while_the_roster_of_an_owner_lacks_an_approver():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            owner, analyst = get_machine(workload, OWNER), Analyst(workload.world, REQUESTER)
+            await remove_members(owner, OWNERS[1])
+            await analyst.submit(workload.create_draft(owners=OWNERS[:1], approvers=OWNERS[1:]))
+            await assert_run_waits_for_addition(workload, analyst, owner, OWNERS[1])
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("phase", ["approval", "placement", "execution"])
+def test_run_waits_while_the_roster_of_the_requester_lacks_the_escrow(monkeypatch, phase):
+    slow_computations(monkeypatch, 20)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            officer, gateway = workload.officers[OWNER], get_machine(workload, REQUESTER)
+            if phase == "approval":
+                await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
+            elif phase == "placement":
+                delay_requests(workload, ProbeEscrow)
+            analyst = await submit_draft(workload)
+            await asyncio.sleep(1)
+            await remove_members(gateway, ESCROW)
+            if phase == "approval":
+                await officer.approve(analyst.status.contract_id)
+            wait_reasons = []
+            for _ in range(4):  # The driver repeats its approval requests between two attempts.
+                await analyst.refresh_status(10)
+                wait_reasons.append(analyst.status.wait_reasons)
+            assert {ESCROW: "roster"} in wait_reasons
+            await assert_run_waits_for_addition(workload, analyst, gateway, ESCROW)
+
+    run_simulation(run_scenario())
+
+
+def test_run_uses_the_escrow_that_remains_in_the_roster():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            officer, analyst = workload.officers[OWNER], Analyst(workload.world, REQUESTER)
+            await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
+            await analyst.submit(workload.create_draft(escrows=(ESCROW, OWNER)))
+            await asyncio.sleep(1)
+            await remove_members(get_machine(workload, REQUESTER), ESCROW)
+            await officer.approve(analyst.status.contract_id)
+            await analyst.refresh_status(40)
+            assert analyst.status.state == "ready"
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("member", "name"), [(REQUESTER, ESCROW), (REQUESTER, OWNER), (ESCROW, OWNER)]
+)
+def test_fetch_is_retryable_while_a_roster_lacks_a_member(member, name):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            machine = get_machine(workload, member)
+            await remove_members(machine, name)
+            with pytest.raises(UnavailableError, match="not in the roster"):
+                await open_fetch(workload, analyst)
+            await add_member(machine, name)
+            assert await analyst.fetch_result(REQUESTER)
+
+    run_simulation(run_scenario())
+
+
+async def repeat_addition_during_delayed_removal():
+    async with start_workload(0, [OWNER]) as workload:
+        first, second, _ = workload.world.list_machines(OWNER)
+        await add_member(first, ESCROW)
+        outcome = RecordedOutcome(first.environment, first.ledger, "id", lambda: asyncio.sleep(10))
+        change = RosterChange(first.environment.roster.version, remove=(ESCROW,))
+        removal = first.process.create_task(first.roster_store.apply_change(ADMIN, change, outcome))
+        await asyncio.sleep(1)
+        await add_member(second, ESCROW)
+        assert isinstance(await get_error(removal), ConflictError)
+        assert ESCROW in first.environment.roster
+
+
+def test_delayed_removal_does_not_undo_a_repeated_addition():
+    run_simulation(repeat_addition_during_delayed_removal())
+    edit = Edit(
+        "node.roster_store:RosterStore.apply_change",
+        "current.version != base.version",
+        "current.version != base.version or current.members == proposal.members",
+    )
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(repeat_addition_during_delayed_removal())
