@@ -15,7 +15,9 @@ from consentry.model.errors import (
     PermissionDeniedError,
 )
 from consentry.model.records import CONTRACT_TOPIC
+from consentry.model.runs import RunRecord, get_run_key
 from consentry.model.signing import Signed
+from consentry.protocol.issuing import check_members
 from consentry.runtime.cache import LruCache
 
 CONTRACT_BYTES_MAX = 2 * 1024 * 1024
@@ -51,6 +53,7 @@ class Contracts:
                 f"the planned contract has {len(signed.payload)} bytes; "
                 f"the limit is {CONTRACT_BYTES_MAX}"
             )
+        check_members(self._resources.member, self._resources.environment.roster, [sender])
         contract = self._resources.signer.verify(signed, Contract)
         if not sender == signed.member == contract.requester:
             raise PermissionDeniedError(
@@ -68,10 +71,23 @@ class Contracts:
         resources = self._resources
         await resources.ledger.append([resources.create_closure(get_contract_key(contract_id))])
 
-    async def select_discarded(self, keys: Sequence[str]) -> set[str]:
-        """Return those of the contract `keys` for which `discard_contract` was called."""
-        closures = await self._resources.ledger.read([CLOSED_PREFIX + key for key in keys])
-        return {key.removeprefix(CLOSED_PREFIX) for key in closures}
+    async def select_discarded(self, records: Sequence[Record]) -> set[str]:
+        """Return the keys of the contract `records` whose submission has started no run of them.
+
+        A record's `subject` is the run id that its submission proposed. That run shows the loss
+        of a submission whose node failed before `discard_contract`.
+        """
+        keys = [CLOSED_PREFIX + record.key for record in records]
+        keys += dict.fromkeys(get_run_key(record.subject) for record in records if record.subject)
+        stored = await self._resources.ledger.read(keys)
+
+        def has_lost_run_id(record: Record) -> bool:
+            run = stored.get(get_run_key(record.subject))
+            if run is None or not run.group:  # After a refusal, it may have won the next run id.
+                return False
+            return get_contract_key(decode(run.value, RunRecord).contract_id) != record.key
+
+        return {r.key for r in records if CLOSED_PREFIX + r.key in stored or has_lost_run_id(r)}
 
     def cache_contract(self, entry: SignedContract) -> None:
         """Spare `get_contract` the decoding of a contract that this member has stored."""

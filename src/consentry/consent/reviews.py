@@ -132,7 +132,7 @@ class Reviews:
             page = await self._resources.ledger.list_records(
                 CONTRACT_TOPIC, cursor=position, limit=missing_count, is_descending=True
             )
-            discarded_keys = await self._contracts.select_discarded([item.key for item in page])
+            discarded_keys = await self._contracts.select_discarded(page)
             records += (record for record in page if record.key not in discarded_keys)
             if len(page) < missing_count:
                 break

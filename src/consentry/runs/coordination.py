@@ -151,7 +151,7 @@ class Coordinator:
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
 
-    def admit_run(self, user: str) -> AbstractAsyncContextManager[None]:
+    def admit_run(self, user: str, run_id: str) -> AbstractAsyncContextManager[None]:
         """Return the context in which to record a new run, or raise `OverloadedError`."""
         user_run_count = self._user_run_counts[user]
         is_light_user = user_run_count < min(OPEN_COUNT_PER_USER_MIN, OPEN_COUNT_MAX)
@@ -162,7 +162,7 @@ class Coordinator:
             )
         if len(self._active) >= RUNNING_COUNT_MAX:
             self._check_running_count(user)
-        return self._window.admit_submission()
+        return self._window.admit_submission(run_id)
 
     def _check_running_count(self, user: str) -> None:
         users = [item.driver.run.user for item in self._active.values() if item.driver.is_executing]

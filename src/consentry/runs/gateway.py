@@ -96,7 +96,8 @@ class Gateway:
 
         async def get_contract() -> SignedContract:
             entry = await self._contracts.get_contract(contract_id)
-            if await self._contracts.select_discarded([get_contract_key(contract_id)]):
+            record = await self._resources.find_record(get_contract_key(contract_id))
+            if record is not None and await self._contracts.select_discarded([record]):
                 raise NotFoundError(f"the submission of contract {contract_id} was not accepted")
             contract = entry.contract
             if contract.requester != member or not (

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
@@ -75,7 +76,7 @@ class Submissions:
                 if record is None:
                     if proposal is None:
                         await stack.enter_async_context(
-                            self._coordinator.admit_run(submission.user.name)
+                            self._coordinator.admit_run(submission.user.name, run_id)
                         )
                         await self._pacer.wait_for_turn(submission.user.name)
                         proposal = await _create_proposal(submission, get_contract)
@@ -137,6 +138,8 @@ class Submissions:
         )
         record = Record(key, encode(run), run.submitted_at, RUN_GROUP, RUN_TOPIC, user_name)
         contract_record = self._contracts.create_record(proposal)
+        if proposal.contract_id != submission.request_digest:  # For `select_discarded`
+            contract_record = replace(contract_record, subject=run_id)
         (chosen,) = await resources.ledger.decide([record], [contract_record])
         self._contracts.cache_contract(proposal)
         if chosen.group == RUN_GROUP:

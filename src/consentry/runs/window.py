@@ -5,14 +5,15 @@ journal/overload.md.
 """
 
 import asyncio
+import bisect
 import math
-from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import ClassVar
 
 from consentry.consent.resources import Resources
 from consentry.model.errors import OverloadedError
+from consentry.runtime.cache import LruCache
 from consentry.transport.interface import Peer, Request
 
 # Approvals that take longer, although no officer or failure delays them, indicate congestion.
@@ -26,6 +27,8 @@ _UNAPPROVED_SECONDS_MAX = 30.0
 _APPROVED_SECONDS_MAX = 5.0  # A longer computation is limited by its escrow's admission.
 _QUEUE_SECONDS_MAX = 1.0
 _HINT_SECONDS = 1.0
+_HINT_REFUSAL_SECONDS_MAX = 15.0  # Per submission, whose client may reach no other node
+_SUBMISSION_COUNT_MAX = 16_384  # Whose first refusal is remembered
 
 
 class ReportCongestion(Request[None], frozen=True):
@@ -65,7 +68,9 @@ class RunWindow:
         self._resources = resources
         self._size = math.inf
         self._run_count = 0
-        self._waiters: deque[asyncio.Future[None]] = deque()
+        # Ordered by the first arrival of each submission, so that a retry keeps its position
+        self._waiters: list[tuple[float, asyncio.Future[None]]] = []
+        self._arrival_times: LruCache[str, float] = LruCache(_SUBMISSION_COUNT_MAX)  # By run id
         self._congested_at = self._congested_since = -math.inf
         self._idle_at = -math.inf  # The start of the last run whose approvals met no queue
         self._hint_sent_at = self._hint_received_at = -math.inf
@@ -78,14 +83,14 @@ class RunWindow:
         return _get_time() < self._congested_at + _RECOVERY_SECONDS
 
     @asynccontextmanager
-    async def admit_submission(self) -> AsyncIterator[None]:
+    async def admit_submission(self, run_id: str) -> AsyncIterator[None]:
         """Wait briefly for capacity in the window, or raise `OverloadedError`."""
-        if not self.is_congested and _get_time() < self._hint_received_at + _HINT_SECONDS:
-            raise _create_overloaded_error()
-        if self._waiters or not self._has_capacity():
-            await self._wait_for_capacity()
-        else:
-            self._run_count += 1
+        arrived_at = self._arrival_times.get(run_id) or _get_time()
+        try:
+            await self._acquire_capacity(arrived_at)
+        except OverloadedError:
+            self._arrival_times.put(run_id, arrived_at)
+            raise
         try:
             yield
         finally:
@@ -116,9 +121,20 @@ class RunWindow:
         is_limited = self.is_congested and _get_time() >= self._congested_since + _BURST_SECONDS
         return not is_limited or self._run_count + 1 <= self._size
 
-    async def _wait_for_capacity(self) -> None:
+    async def _acquire_capacity(self, arrived_at: float) -> None:
+        hint_end = min(
+            self._hint_received_at + _HINT_SECONDS, arrived_at + _HINT_REFUSAL_SECONDS_MAX
+        )
+        if not self.is_congested and _get_time() < hint_end:
+            raise _create_overloaded_error()
+        if self._waiters or not self._has_capacity():
+            await self._wait_for_capacity(arrived_at)
+        else:
+            self._run_count += 1
+
+    async def _wait_for_capacity(self, arrived_at: float) -> None:
         waiter = asyncio.get_running_loop().create_future()
-        self._waiters.append(waiter)
+        bisect.insort(self._waiters, (arrived_at, waiter), key=lambda item: item[0])
         try:
             self._admit_waiters()
             await asyncio.wait([waiter], timeout=_QUEUE_SECONDS_MAX)
@@ -128,7 +144,7 @@ class RunWindow:
             raise
         finally:
             if not waiter.done():
-                self._waiters.remove(waiter)
+                self._waiters.remove((arrived_at, waiter))
         if not waiter.done():
             self._congested_at = _get_time()  # The limit must not end at once under this demand.
             self._send_hints()
@@ -141,7 +157,7 @@ class RunWindow:
     def _admit_waiters(self) -> None:
         while self._waiters and self._has_capacity():
             self._run_count += 1
-            self._waiters.popleft().set_result(None)
+            self._waiters.pop(0)[1].set_result(None)
 
     def _send_hints(self) -> None:
         resources = self._resources

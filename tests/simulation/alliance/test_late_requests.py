@@ -264,9 +264,6 @@ def test_delayed_change_is_audited_at_the_time_of_its_write():
     run_simulation(run_scenario())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the node that drafted a contract discards it"
-)
 def test_losing_submission_leaves_no_contract_although_its_node_fails():
     async def run_scenario():
         async with start_workload(0, [REQUESTER]) as workload:
