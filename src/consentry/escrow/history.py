@@ -13,6 +13,7 @@ from consentry.model.errors import ConsentryError, ErrorInfo, RefusedError
 from consentry.model.identity import NodeId
 from consentry.model.records import get_sequence_key, get_sequence_number
 from consentry.model.runs import ResultReference
+from consentry.model.tasks import gather_or_cancel
 
 
 class RunHistory:
@@ -25,10 +26,22 @@ class RunHistory:
 
     async def append_records(self, records: Sequence[Record]) -> None:
         """Store records of an admitted attempt, and charge the new ones to its requester."""
+        self._charge_records(records)
+        await self._resources.ledger.append(records)
+
+    async def record_steps(self, records: Sequence[Record], contract_record: Record) -> None:
+        """Store each step's record, unless another attempt of the run has taken its key."""
+        if records:
+            ledger = self._resources.ledger
+            self._charge_records(records)
+            chosen = await ledger.decide(records, [contract_record])
+            # Separately, since the records of two attempts may together exceed the limit.
+            await gather_or_cancel(ledger.append([record]) for record in chosen)
+
+    def _charge_records(self, records: Sequence[Record]) -> None:
         resources = self._resources
         new_records = (item for item in records if resources.ledger.get_local(item.key) is None)
         resources.charge_records([self._requester], new_records, is_forced=True)
-        await resources.ledger.append(records)
 
     def get_failure(self) -> ConsentryError | None:
         record = self._resources.ledger.get_local(self._failure_key)

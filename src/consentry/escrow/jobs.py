@@ -16,7 +16,7 @@ from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.history import RunHistory
 from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
-from consentry.escrow.objects import StoredResult
+from consentry.escrow.objects import StoredResult, check_retention
 from consentry.escrow.reductions import stage_plan
 from consentry.escrow.saved_steps import Reuse, SavedSteps
 from consentry.escrow.stages.coordination import compute_stages
@@ -27,6 +27,7 @@ from consentry.escrow.step_access import StepAccess
 from consentry.escrow.step_deletions import StepDeletions
 from consentry.escrow.step_pieces import StepPieces
 from consentry.escrow.stripes import OwnerEstimate
+from consentry.ledger.interface import Record
 from consentry.ledger.messages import MESSAGE_BYTES_MAX
 from consentry.model.description import is_data_failure
 from consentry.model.errors import ConflictError, RefusedError, UnavailableError
@@ -139,10 +140,14 @@ class Jobs:
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
         with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
             await reservation.admit_attempt()
+            self._check_retention(candidate)
             # A requester past its quota waits here, before any owner has released a row.
             self._resources.charge_records([entry.contract.requester], ())
             self._preconnect(entry, request, candidate.plan if candidate else entry.contract.plan)
             return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
+
+    def _check_retention(self, reuse: Reuse | None) -> None:
+        check_retention(reuse.sources if reuse else (), self._resources.environment.get_time())
 
     def _preconnect(self, entry: SignedContract, request: ExecuteRun, plan: Plan | Flows) -> None:
         """Open the data connections while the permits are being obtained."""
@@ -215,6 +220,7 @@ class Jobs:
         saved = {step.name: access.create_input(step.name) for step in plan.reused_steps}
         inputs = [*inputs, *await access.stage_copies(saved)]
         memory_bytes = await reservation.reserve_memory(count_input_bytes(inputs, saved))
+        self._check_retention(reuse)
         job = Job(
             plan=plan,
             parameters=contract.parameters,
@@ -229,6 +235,7 @@ class Jobs:
         )
         output = await execution.workspace.compute(job)
         reservation.release()
+        self._check_retention(reuse)  # The job may have waited for a worker.
         enter_phase("store")
         pieces = {**pieces, **{name: (piece,) for name, piece in output.steps.items()}}
         return await self._store_output(execution, reuse, job, output, pieces)
@@ -257,14 +264,16 @@ class Jobs:
             epoch=resources.hold.epoch,
         )
         plan = reuse.plan if reuse else execution.plan.plan
-        records = [
-            *result.create_records(),
-            self._contracts.create_record(entry),
-        ]
-        # A step without room in this write is not saved. The next sweep deletes its pieces.
-        for record in self._saved_steps.create_records(entry, snapshots, reuse, plan, pieces):
-            if sum(len(item.value) for item in (*records, record)) <= MESSAGE_BYTES_MAX:
-                records.append(record)
+        contract_record = self._contracts.create_record(entry)
+        records = [*result.create_records(), contract_record]
+        step_records: list[Record] = []
+        # A step without room in one write is not saved. The next sweep deletes its pieces.
+        for record in self._saved_steps.create_records(
+            entry, attempt.run_id, snapshots, reuse, plan, pieces
+        ):
+            byte_count = sum(len(item.value) for item in (*records, *step_records, record))
+            if byte_count <= MESSAGE_BYTES_MAX:
+                step_records.append(record)
         reference = ResultReference(
             resources.member,
             output.result.blob_id,
@@ -284,6 +293,7 @@ class Jobs:
                     [
                         resources.blobs.commit(output.result, contract.expires_at),
                         history.append_records(records),
+                        history.record_steps(step_records, contract_record),
                     ]
                 )
             except UnavailableError:

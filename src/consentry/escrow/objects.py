@@ -13,7 +13,7 @@ from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
 from consentry.model.plan import Parameter, Step
 from consentry.model.retention import RetentionTerm
-from consentry.model.saved_steps import StepPiece
+from consentry.model.saved_steps import StepPiece, StepUnavailableError
 from consentry.model.storage import Blob
 
 RESULT_GROUP = "result"
@@ -107,6 +107,12 @@ class SavedStep(StoredObject, frozen=True, kw_only=True):
     def list_holders(self) -> list[NodeId]:
         indexes = sorted({piece.node_index for piece in self.pieces})
         return [NodeId(self.node.member, index) for index in indexes]
+
+
+def check_retention(steps: Iterable[SavedStep], now: float) -> None:
+    """Raise `StepUnavailableError` if one of `steps` has expired since a run selected it."""
+    if any(step.expires_at <= now for step in steps):
+        raise StepUnavailableError("the retention of a saved step has passed during the run")
 
 
 def list_origins(steps: Iterable[SavedStep]) -> tuple[Origin, ...]:

@@ -19,10 +19,10 @@ from consentry.escrow.objects import (
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.consent import Snapshots
 from consentry.model.contract import Contract
-from consentry.model.encoding import decode
+from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
-from consentry.model.plan import Plan, ReuseCandidate, ReuseRequest
+from consentry.model.plan import Plan, ReuseCandidate, ReuseRequest, Step
 from consentry.model.saved_steps import StepPiece
 from consentry.model.stages import StepSize
 from consentry.model.storage import Blob
@@ -250,6 +250,7 @@ class SavedSteps:
     def create_records(
         self,
         entry: SignedContract,
+        run_id: str,
         snapshots: Snapshots,
         reuse: Reuse | None,
         plan: Plan,
@@ -269,7 +270,9 @@ class SavedSteps:
         steps = [
             SavedStep(
                 blob=Blob(
-                    environment.create_id(), sum(p.byte_count for p in pieces[step.name]), ""
+                    self._compute_step_id(entry.contract_id, run_id, step),
+                    sum(piece.byte_count for piece in pieces[step.name]),
+                    "",
                 ),
                 label=step.label,
                 contract_id=entry.contract_id,
@@ -288,6 +291,12 @@ class SavedSteps:
             for step in plan.steps
         ]
         return [self._resources.create_record(s.key, s, group=SAVED_STEP_GROUP) for s in steps]
+
+    def _compute_step_id(self, contract_id: str, run_id: str, step: Step) -> str:
+        """Return an id that is equal in all attempts that could read each other's copy."""
+        resources = self._resources
+        version, epoch = resources.engine.steps.version, resources.hold.epoch
+        return compute_digest((contract_id, run_id, step.name, step.label, version, epoch))[:32]
 
     async def _match(self, contract: Contract, candidates: list[ReuseCandidate]) -> Plan | None:
         if not candidates:

@@ -131,7 +131,8 @@ MUTATIONS = {
                 "escrow.saved_steps:SavedSteps.find_reuse",
                 "item.expires_at > now",
                 "True",
-            )
+            ),
+            Edit("escrow.objects:check_retention", "step.expires_at <= now", "False"),
         ],
         reuse_ignores_snapshots=[Edit(_USABLE, "!= saved_id", "is None")],
     ),

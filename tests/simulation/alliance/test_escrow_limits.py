@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
+from consentry.consent.messages import StopAttempts
 from consentry.model.contract import ReuseDraft
 from tests.simulation.alliance.clients import ClientConnection
 from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
-from tests.simulation.alliance.scenarios import SCOPE, pause_machine, start_workload
+from tests.simulation.alliance.scenarios import SCOPE, delay_requests, pause_machine, start_workload
+from tests.simulation.alliance.step_checker import check_recorded_pieces
 from tests.simulation.alliance.test_deletion import list_step_ids
 from tests.simulation.alliance.users import ANALYST
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
@@ -22,14 +24,31 @@ async def save_step_at_paused_node(workload):
     await asyncio.sleep(60.0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each attempt records its own step")
-def test_hedged_run_saves_its_step_once():
-    async def count_steps():
-        async with start_workload(0, [ESCROW]) as workload:
-            await save_step_at_paused_node(workload)
-            assert len(await list_step_ids(workload.world)) == 1
+async def check_step_of_hedged_run(seed, has_stages):
+    async with start_workload(seed, [ESCROW], has_stages) as workload:
+        if seed % 2:  # The paused node then finishes its attempt.
+            delay_requests(workload, StopAttempts)
+        await save_step_at_paused_node(workload)
+        delay_requests(workload)
+        assert len(await list_step_ids(workload.world)) == 1
+        await check_recorded_pieces(workload.world)
+        assert (await workload.run_analysis(workload.create_draft())).status.reused_intermediates
 
-    run_simulation(count_steps())
+
+@pytest.mark.parametrize("has_stages", [False, True])
+def test_hedged_run_saves_its_step_once(has_stages):
+    for seed in range(6):
+        run_simulation(check_step_of_hedged_run(seed, has_stages))
+
+
+def test_step_id_that_depends_on_the_attempt_is_detected():
+    edit = Edit(
+        "escrow.saved_steps:SavedSteps._compute_step_id",
+        "step.label,",
+        "step.label, resources.environment.node,",
+    )
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(check_step_of_hedged_run(1, False))
 
 
 def test_revocation_deletes_every_step_of_a_hedged_run():

@@ -19,6 +19,7 @@ from consentry.engine.interface import (
 )
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import Execution
+from consentry.escrow.objects import check_retention
 from consentry.escrow.retained_inputs import RetainedInputs
 from consentry.escrow.stages.graph import format_task_key
 from consentry.escrow.stages.loading import BucketLoader
@@ -268,6 +269,7 @@ class Session:
         reused_steps = scheme.plan.list_reused_steps(task.stage)
         with self._admission.create_reservation(self.priority) as reservation:
             memory_bytes, thread_count = await reservation.reserve_slots(input_bytes)
+            check_retention(scheme.saved_steps.values(), self._resources.environment.get_time())
             job = Job(
                 plan=Plan((), (), (), (), tuple(s for s in reused_steps if s.name in saved_steps)),
                 parameters=self._execution.entry.contract.parameters,

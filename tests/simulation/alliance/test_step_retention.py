@@ -1,0 +1,51 @@
+"""No result derives from a saved step that was read after its retention."""
+
+import asyncio
+
+import pytest
+
+from consentry.escrow.admission import Reservation
+from consentry.model.contract import ReuseDraft
+from tests.simulation.alliance.engine import FakeWorkspace
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.workload import ESCROW
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+
+RETENTION_SECONDS = 15
+QUEUES = [
+    pytest.param(Reservation, "admit_attempt", False, id="admission"),
+    pytest.param(Reservation, "reserve_memory", False, id="memory"),
+    pytest.param(FakeWorkspace, "compute", False, id="worker"),
+    pytest.param(Reservation, "reserve_slots", True, id="stage"),
+]
+
+
+async def is_step_reused(queue_class, method_name, has_stages, queue_seconds):
+    """The run finds the step, and then waits in `method_name` for `queue_seconds`."""
+    async with start_workload(0, [ESCROW], has_stages) as workload:
+        reuse, loop = ReuseDraft(("joined",), f"{RETENTION_SECONDS}s"), workload.world.loop
+        await workload.run_analysis(workload.create_draft(reuse=reuse), 0)
+        method, admission_time = getattr(queue_class, method_name), loop.now + queue_seconds
+
+        async def call_late(*arguments):
+            await asyncio.sleep(admission_time - loop.now)
+            return await method(*arguments)
+
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setattr(queue_class, method_name, call_late)
+            analyst = await workload.run_analysis(workload.create_draft())
+        assert analyst.status.state == "ready"
+        return bool(analyst.status.reused_intermediates)
+
+
+@pytest.mark.parametrize(("queue_class", "method_name", "has_stages"), QUEUES)
+def test_queued_run_recomputes_a_step_that_expires(queue_class, method_name, has_stages):
+    def run_scenario(queue_seconds):
+        return run_simulation(is_step_reused(queue_class, method_name, has_stages, queue_seconds))
+
+    assert run_scenario(RETENTION_SECONDS - 5)
+    assert not run_scenario(RETENTION_SECONDS + 5)
+    edit = Edit("escrow.objects:check_retention", "step.expires_at <= now", "False")
+    with apply_mutation([edit]):
+        assert run_scenario(RETENTION_SECONDS + 5)
