@@ -60,9 +60,13 @@ class OlderAttempts:
         resources = self._resources
         for record in resources.ledger.list_open_local(_PEER_HOLD_GROUP):
             self._observe_peer_hold(record)
+        resources.ledger.add_listener(f"{_PEER_HOLD_GROUP}/", self._observe_peer_hold)
         resources.hold.announce_to = self.announce_hold
         resources.hold.fetch_peer_hold = lambda member: self._hold_fetches.ensure_task(
-            member, lambda: self._fetch_peer_hold(member)
+            member,
+            lambda: retry_while_unavailable(
+                resources.environment.random, lambda: self._fetch_peer_hold(member)
+            ),
         )
         resources.transport.register(GetHoldId, self._handle_get_hold)
         resources.transport.register(StopOlderAttempts, self._handle_stop)
@@ -85,6 +89,17 @@ class OlderAttempts:
         while hold.latest is not None and (members := self._list_unconfirmed_members(hold.epoch)):
             await asyncio.wait([self._start_closing(hold.latest, member) for member in members])
         hold.closed_epoch = hold.epoch
+
+    async def list_unconfirmed_since(self, time: float) -> tuple[str, ...]:
+        """Return the nodes or members that may still use a permit which was lost after `time`."""
+        epoch = self._resources.hold.epoch
+        if time * 1000 > epoch:
+            return ()
+        members = self._list_unconfirmed_members(epoch)
+        keys = {_get_confirmation_key(epoch, member): member for member in members}
+        confirmations = await self._resources.ledger.read(list(keys))
+        members = [member for key, member in keys.items() if key not in confirmations]
+        return (self.waiting_for or tuple(members)) if members else ()
 
     async def announce_hold(self, member: str | None = None) -> None:
         """Wait briefly until `member`, by default every member, names the hold in its contracts."""

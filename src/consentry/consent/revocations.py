@@ -284,6 +284,9 @@ class Revocations:
         )
         closer = self._resume(record).closer if is_revocation and closure is None else None
         waiting_for, reasons = self._describe_wait(closer)
+        # A restore may have lost a later reinstatement, and the permits that followed it.
+        if closure and (peers := await self._older_attempts.list_unconfirmed_since(closure.time)):
+            closure, waiting_for, reasons = None, peers, (self._describe_restore_wait(peers),)
         return RevocationStatus(
             scope=value.target.scope,
             generation=value.target.generation,
@@ -303,11 +306,14 @@ class Revocations:
             return (), ()
         nodes, reasons = self._older_attempts.waiting_for, closer.wait_reasons
         if nodes:
-            reasons += (
-                f"{', '.join(nodes)} must confirm that the attempts from before the restore of "
-                f"{self._resources.member} have stopped",
-            )
+            reasons += (self._describe_restore_wait(nodes),)
         return tuple(dict.fromkeys(closer.waiting_for + nodes)), reasons
+
+    def _describe_restore_wait(self, peers: tuple[str, ...]) -> str:
+        return (
+            f"{', '.join(peers)} must confirm that the attempts from before the restore of "
+            f"{self._resources.member} have stopped"
+        )
 
     def _schedule_resumption(self, record: Record) -> None:
         async def resume_if_open() -> None:

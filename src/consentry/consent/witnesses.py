@@ -326,6 +326,9 @@ class Witnesses:
                 key = decode_document(signed, Witness).key
                 if signed.member == resources.member and resources.ledger.get_local(key) is None:
                     await self._hold_if_lost(resources.signer.verify(signed, Witness), member)
+        if resources.hold.fetch_peer_hold is not None:
+            # Even a rollback that no witness shows may have lost the record of the peer's hold.
+            resources.hold.fetch_peer_hold(member)
         return True
 
     async def _hold_if_lost(self, witness: Witness, keeper: str) -> None:

@@ -2,12 +2,15 @@
 
 import asyncio
 
+import pytest
+
 from tests.simulation.alliance.clients import call_any_node
 from tests.simulation.alliance.restores import end_hold, roll_back, take_snapshot
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_escrow_work import slow_computations
-from tests.simulation.alliance.users import OFFICER, Analyst
+from tests.simulation.alliance.users import ANALYST, OFFICER, Analyst
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.mutation import Edit, apply_mutation
 from tests.simulation.runner import run_simulation
 
 
@@ -80,3 +83,47 @@ def test_key_of_a_lost_cancelled_run_starts_a_new_run(monkeypatch):
             assert await wait_for_state(successor) == "ready"
 
     run_simulation(run_scenario())
+
+
+async def submit_after_losing_hold_of_owner(*, is_witnessed, is_owner_reachable=True):
+    """The requester is rolled back to before the owner's hold, and drafts while it is down."""
+    async with start_workload(0, [REQUESTER]) as workload:
+        world, [owner] = workload.world, workload.world.list_machines(OWNERS[0])
+        await asyncio.sleep(300)  # The snapshot must include the requester's routine witness.
+        snapshot = take_snapshot(world, REQUESTER)
+        await roll_back_and_end_hold(world, OWNERS[0], take_snapshot(world, OWNERS[0]))
+        if not is_owner_reachable:
+            owner.crash()
+        if is_witnessed:
+            await roll_back_and_end_hold(world, REQUESTER, snapshot)
+        else:
+            roll_back(snapshot)
+            await asyncio.sleep(10)
+        if is_owner_reachable:
+            owner.crash()
+        nonces = []
+        for machine in snapshot:
+            call = machine.services.gateway.submit(
+                ANALYST, workload.create_draft(), str(machine.node)
+            )
+            status = await machine.process.create_task(call)
+            nonces.append(world.checker.contracts[status.contract_id].hold_nonces.get(OWNERS[0]))
+        assert None not in nonces
+        await world.boot_all()
+        call = machine.services.gateway.get_status(ANALYST, status.run_id, 60)
+        assert (await machine.process.create_task(call)).state == "ready"
+
+
+@pytest.mark.parametrize("is_witnessed", [True, False])
+def test_restored_requester_names_the_hold_of_an_owner_that_is_down(is_witnessed):
+    run_simulation(submit_after_losing_hold_of_owner(is_witnessed=is_witnessed))
+    edit = Edit(
+        "consent.witnesses:Witnesses.ask_member", "resources.hold.fetch_peer_hold(member)", "pass"
+    )
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(submit_after_losing_hold_of_owner(is_witnessed=is_witnessed))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the owner reports its hold")
+def test_restored_requester_names_the_hold_of_an_owner_that_is_down_since_the_restore():
+    run_simulation(submit_after_losing_hold_of_owner(is_witnessed=True, is_owner_reachable=False))

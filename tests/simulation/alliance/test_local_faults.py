@@ -15,6 +15,7 @@ from tests.simulation.alliance.test_coverage import get_machine, open_fetch
 from tests.simulation.alliance.test_revocation_statuses import list_revocations
 from tests.simulation.alliance.users import OFFICER
 from tests.simulation.alliance.workload import OWNERS, REQUESTER
+from tests.simulation.mutation import Edit, apply_mutation
 from tests.simulation.runner import run_simulation
 
 OWNER = OWNERS[0]
@@ -58,7 +59,6 @@ def test_clock_that_is_ahead_closes_no_pending_review():
     run_simulation(run_scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has the acknowledgment")
 def test_restored_revocation_is_not_acknowledged_while_a_forgotten_permit_is_open():
     async def run_scenario():
         async with start_workload(0, [OWNER]) as workload:
@@ -74,5 +74,14 @@ def test_restored_revocation_is_not_acknowledged_while_a_forgotten_permit_is_ope
             statuses = await list_revocations(workload.world.list_machines(OWNER)[1])
             gateway.resume()
             assert [item.state for item in statuses] == ["recorded"]
+            assert statuses[0].waiting_for == (str(gateway.node),)
+            await asyncio.sleep(10)
+            statuses = await list_revocations(workload.world.list_machines(OWNER)[1])
+            assert [item.state for item in statuses] == ["acknowledged"]
 
     run_simulation(run_scenario())
+    edit = Edit(
+        "consent.older_attempts:OlderAttempts.list_unconfirmed_since", "time * 1000 > epoch", "True"
+    )
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(run_scenario())
