@@ -6,5 +6,6 @@
 - **Cause:** `ShareLoader` encoded its requests directly, unlike the other requests of stages.
 - **Fix:** it uses `encrypt_request`, whose key the owner deletes at a fence.
 - **Cost:** one more round trip per pull of a share, and a revocation waits for it as for other encrypted requests. Not measured.
-- **Test:** `tests/unit/escrow/test_share_requests.py::test_share_request_is_encrypted_with_a_key_of_the_owner`
+- **Test:** `tests/unit/escrow/test_share_requests.py::test_share_request_is_encrypted_with_a_key_of_the_owner`,
+  the scenario `revoke_before_share_request_arrives` and its mutation `share_request_not_encrypted`
 - **Failed attempts:** None.

@@ -191,21 +191,25 @@ async def revoke_before_request_arrives(seed):
     async with start_workload(
         seed, OWNERS if seed % 4 > 1 else [], has_stages=is_staged
     ) as workload:
-        world, workload.may_reject = workload.world, False
-        paused = world.loop.create_future()
+        await revoke_at_disclosure(workload, _submit_join(workload, is_staged))
 
-        def hold_request(machines):
-            world.network.dropped_data_ports.add(machines[1].node)
-            machines[0].pause()
-            paused.set_result(machines[0])
 
-        workload.add_trigger("disclosure", 1, hold_request)
-        await _submit_join(workload, is_staged)
-        holder = await asyncio.wait_for(paused, 10)
-        await asyncio.wait_for(workload.officers[REQUESTER].revoke(SCOPE), 3)
-        world.network.dropped_data_ports.clear()
-        holder.resume()
-        await asyncio.sleep(5)
+async def revoke_at_disclosure(workload, submission):
+    world, workload.may_reject = workload.world, False
+    paused = world.loop.create_future()
+
+    def hold_request(machines):
+        world.network.dropped_data_ports.add(machines[1].node)
+        machines[0].pause()
+        paused.set_result(machines[0])
+
+    workload.add_trigger("disclosure", 1, hold_request)
+    await submission
+    holder = await asyncio.wait_for(paused, 10)
+    await asyncio.wait_for(workload.officers[REQUESTER].revoke(SCOPE), 3)
+    world.network.dropped_data_ports.clear()
+    holder.resume()
+    await asyncio.sleep(5)
 
 
 async def revoke_before_request_key(seed):

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from consentry.consent.messages import DeleteDerivedData, StopAttempts
 from consentry.consent.retained_inputs import ListRetainedInputs
+from consentry.escrow.messages import CancelRun
 from consentry.escrow.objects import RETAINED_GROUP
 from consentry.model.consent import Scope
 from consentry.model.errors import ConsentryError
@@ -13,8 +14,10 @@ from tests.simulation.alliance.cells import OBJECT_BYTES
 from tests.simulation.alliance.consents import RETENTION_SECONDS
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.escrow_mutations import group_mutations
+from tests.simulation.alliance.flow_scenarios import revoke_at_disclosure
 from tests.simulation.alliance.scenarios import delay_requests, start_workload
 from tests.simulation.alliance.test_deletion import list_receipted_objects
+from tests.simulation.alliance.users import Analyst
 from tests.simulation.alliance.workload import (
     ESCROW,
     INITIAL_POLICY,
@@ -259,6 +262,15 @@ async def use_cells_in_stages(seed):
             _require_deleted(workload, lambda cells: True)
 
 
+async def revoke_before_share_request_arrives(seed):
+    """A node is paused, and its request for a share is delayed."""
+    async with _start_retaining(seed, [ESCROW], has_stages=True) as workload:
+        await workload.officers[OWNERS[1]].apply_policy(RETAINING_POLICY)  # No bucket is requested.
+        delay_requests(workload, StopAttempts, CancelRun)
+        draft = workload.create_draft()
+        await revoke_at_disclosure(workload, Analyst(workload.world, REQUESTER).submit(draft))
+
+
 async def _run_on_other_node(workload):
     """Return the number of sets that a run reused on a node that has none."""
     world = workload.world
@@ -316,6 +328,7 @@ async def fetch_cells_as_requester(seed):
 
 RETENTION_SCENARIOS = [
     use_cells_in_stages,
+    revoke_before_share_request_arrives,
     use_cells_of_other_node,
     fetch_cells_as_requester,
     use_cells_under_other_terms,
@@ -335,6 +348,16 @@ _TERMS = "policy.retention:iter_terms"
 _STORE = "escrow.retained_inputs:RetainedInputs"
 
 MUTATIONS = {
+    **group_mutations(
+        revoke_before_share_request_arrives,
+        share_request_not_encrypted=[
+            Edit(
+                "escrow.stages.shares:ShareLoader._pull_source",
+                "node, payload",
+                "node, encode(request)",
+            )
+        ],
+    ),
     **group_mutations(
         use_cells_in_stages,
         share_has_other_parts=[

@@ -62,11 +62,16 @@ class Stream:
 
     @property
     def is_disclosure(self):
-        """Whether the request shows a bucket count, or that a key check has passed."""
+        """Whether the request shows a bucket count, or the outcome of a key check.
+
+        A fragment whose key check has passed gets no shares, whose requests are `is_repeatable`.
+        """
         if self.is_exchange:
             return False
         request = decode(self.request, ReleaseRequest)
-        return request.buckets is not None or any(item.is_matched for item in request.inputs)
+        return request.buckets is not None or any(
+            item.is_matched or item.is_repeatable for item in request.inputs
+        )
 
     @property
     def attempt(self):
