@@ -11,7 +11,12 @@ from consentry.planner.group_checks import has_generated_sql, list_size_filters,
 from consentry.planner.predicates import strip_casts
 from consentry.planner.relations import Scan
 from consentry.planner.safe_forms import SafeForm, UnsafeFormError, analyze_form, check_scalar
-from consentry.planner.total_expressions import can_overflow_sum, has_narrow_sum, list_constants
+from consentry.planner.total_expressions import (
+    can_overflow_sum,
+    can_select_failing_value,
+    has_narrow_sum,
+    list_constants,
+)
 
 
 def find_form_defect(request: FormRequest) -> str | None:
@@ -51,6 +56,8 @@ def _check_projections(form: SafeForm, request: FormRequest) -> None:
             name = (column.scan.table.table, column.name.lower())
             if name in request.aggregate_only_columns and strip_casts(expression).kind != "column":
                 raise UnsafeFormError(f"{role} tests {column}, which allows only the use aggregate")
+            if column.is_subject and can_select_failing_value(expression):
+                raise UnsafeFormError(f"{role} lets {column} select a value that may be too large")
 
 
 def _check_constants(form: SafeForm, request: FormRequest) -> None:

@@ -31,7 +31,6 @@ from consentry.planner.group_sources import (
     ALWAYS_PRESENT,
     SIZE_TYPE,
     SOURCE_COUNT_MAX,
-    UNBOUNDED_SIZE,
     Feeds,
     Measured,
     Source,
@@ -65,6 +64,7 @@ DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 REPRESENTATIVE_TEMPLATE = "min({})"
 
 _SINGLE_SIZE = create_integer(1, SIZE_TYPE)
+_UNBOUNDED_SIZE = create_integer(2**63 - 1, SIZE_TYPE)
 
 # Calls that return one input value or one figure, with their greatest number of arguments.
 # With more, as in `min(x, 3)`, they return several values, as any unlisted aggregate may.
@@ -439,7 +439,7 @@ def _count_matches(
         ids = tuple(create_generated("VARCHAR", template, is_absent, values, item) for item in ids)
     size = source.size
     if compared_size:
-        default_size = _coalesce_size(compared_size, UNBOUNDED_SIZE)
+        default_size = _coalesce_size(compared_size, _UNBOUNDED_SIZE)
         size = _coalesce_size(size, restrict_value(default_size, is_unmatched))
     size = _coalesce_size(size, create_integer(0, SIZE_TYPE))
     return replace(source, ids=ids, size=size, row_marker=ALWAYS_PRESENT, is_subquery_match=True)
@@ -564,7 +564,9 @@ def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -
                 indexes |= add_source(collection)
         if rules.counts_per_call and (condition := _find_call_condition(call)):
             counted = child.find_sources(*call.children) or range(len(child.sources))
-            for source in (child.sources[index] for index in sorted(counted)):
+            # The call may skip the rows that another branch adds to a subquery's subjects.
+            united = (i for i, s in enumerate(child.sources) if s.is_united and s.is_filter_only)
+            for source in (child.sources[index] for index in sorted({*counted, *united})):
                 passing = source.map_expressions(partial(restrict_value, condition=condition))
                 indexes |= add_source(_aggregate_source(passing, outputs))
         feeds.append(indexes | group_sources)

@@ -11,6 +11,7 @@ from consentry.planner.expressions import (
     create_column,
     create_generated,
     create_integer,
+    create_list_clause,
     create_null,
     get_column_indexes,
 )
@@ -26,7 +27,6 @@ SOURCE_COUNT_MAX = 32  # A chain of self-joins doubles the count at each level
 _PAIRING_COUNT_MAX = 16
 
 ALWAYS_PRESENT = create_integer(1, "INTEGER")
-UNBOUNDED_SIZE = create_integer(2**63 - 1, SIZE_TYPE)
 
 Feeds = list[frozenset[int]]
 
@@ -43,12 +43,12 @@ class Source:
     presence: Expression | None = None
     is_collection: bool = False  # One value holds those of many rows, like that of `list`
     defines_rows: bool = True  # It is behind the rows themselves, and not only behind some columns
-    # The subjects of a subquery that decide a row. A union's branch without the subquery has
-    # `UNBOUNDED_SIZE`, so this is never merged with another kind.
+    # The subjects of a subquery that decide a row. A union merges this apart from other kinds.
     is_subquery_match: bool = False
     is_tested_value: bool = False  # It counts the values that a subquery tests, not its rows
     # It is behind the row of an aggregate without keys, or is a union of filter-only sources.
     is_scalar: bool = False
+    is_united: bool = False  # It is behind the rows of a union
     # NULL in a row that lacks this source, as after an outer join or a union. Unlike `presence`, it
     # is not NULL for a row that exists but does not count.
     row_marker: Expression | None = None
@@ -149,21 +149,46 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
                 source,
                 is_tested_value={part.is_tested_value for part in subjects} == {True},
                 is_scalar={part.is_filter_only for part in subjects} == {True},
+                is_united=defines_rows,
                 row_marker=merge_markers(parts, "row_marker"),
             )
         )
     matches = ([s for s in branch.sources if s.is_subquery_match] for branch in branches)
     for parts in zip_longest(*matches):
         tables = frozenset(table for part in parts if part for table in part.tables)
-        ids = tuple(map(append, _merge_ids(parts)))
-        size = append([part.size if part else UNBOUNDED_SIZE for part in parts])
-        presence = merge_markers(parts, "presence")
-        sources.append(Source(tables, ids, size, presence, is_subquery_match=True))
+        counted = tuple(
+            part or _count_own_rows(branch, tables)
+            for part, branch in zip(parts, branches, strict=True)
+        )
+        ids = tuple(map(append, _merge_ids(counted)))
+        size = append([part.size for part in counted])
+        presence = merge_markers(counted, "presence")
+        sources.append(Source(tables, ids, size, presence, is_subquery_match=True, is_united=True))
     children = (
         Project((b.relation,), tuple(items)) for b, items in zip(branches, outputs, strict=True)
     )
     has_single_rows = any(source.size is None for b in branches for source in b.sources)
     return Measured(replace(relation, inputs=tuple(children)), sources, feeds, has_single_rows)
+
+
+def _count_own_rows(branch: Measured, tables: frozenset[TableSchema]) -> Source:
+    """Return what a branch without a subquery on `tables` adds to the subjects of another's."""
+    sources = [source for source in branch.sources if source.tables and source.defines_rows]
+    sources = [source for source in sources if not source.is_filter_only] or sources
+    ids = tuple(  # The prefix keeps a row id apart from a subject with the same text
+        create_generated("VARCHAR", "{}::VARCHAR" if source.has_subject else "('#' || {})", item)
+        for source in sources
+        for item in source.ids
+    )
+    sizes = [create_integer(0, SIZE_TYPE), *(source.size for source in sources if source.size)]
+    size = create_generated(SIZE_TYPE, "greatest({})", create_list_clause("", sizes))
+    markers = [source.presence for source in sources if source.presence]
+    presence = None
+    if markers and len(markers) == len(sources):
+        presence = create_generated(
+            markers[0].type, "coalesce({})", create_list_clause("", markers)
+        )
+    return Source(tables, ids or (create_null("VARCHAR"),), size, presence)
 
 
 def _list_pairings(branches: Sequence[Sequence[Source]]) -> list[_Pairing]:

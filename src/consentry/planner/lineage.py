@@ -38,7 +38,7 @@ from consentry.planner.relations import (
     WorkingTable,
     list_relations,
 )
-from consentry.planner.total_expressions import can_reveal_by_failure
+from consentry.planner.total_expressions import can_reveal_by_failure, can_select_failing_value
 
 # The two additional marks accompany `group` and `aggregate` where the result shows the key or the
 # statistic. Unlike a count, a sum over one row is that row's value.
@@ -97,7 +97,9 @@ def trace_failures(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
         elif isinstance(relation, Aggregate):
             expressions = relation.aggregates
         computed = enumerate(expressions, len(relation.types) - len(expressions))
-        indexes = (index for index, item in computed if can_reveal_by_failure(item))
+        indexes = (
+            i for i, e in computed if can_reveal_by_failure(e) or can_select_failing_value(e)
+        )
         demands.setdefault(relation, demand_columns(indexes, OUTPUT))
     return trace_columns(demands)
 

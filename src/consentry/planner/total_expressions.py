@@ -46,6 +46,7 @@ _TIME_TYPES = ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 SUM_DIGIT_COUNT = 28
 _SUMMAND_DIGIT_COUNT_MAX = 20
 _DECIMAL_DIGIT_COUNT_MAX = 38
+_LABEL_LENGTH_MAX = 100
 
 
 def find_partial_operation(expression: Expression, digit_count_max: int = 39) -> Expression | None:
@@ -94,6 +95,40 @@ def can_reveal_by_failure(expression: Expression) -> bool:
     return not all(map(_is_valid_constant, list_constants(expression)))
 
 
+def can_select_failing_value(expression: Expression) -> bool:
+    """Return whether a column decides if a value arises that a cast or a saved step may refuse.
+
+    A date or an interval can be out of range, and text or a list can exceed a limit on size.
+    """
+    for part in iter_subexpressions(expression):
+        column_count = len(get_column_indexes(part)) if part.name in _OPERATORS else 0
+        if column_count < (1 if part.name == "CASE" else 2):
+            continue
+        has_time = any(i.type.startswith(("DATE", "TIME")) for i in iter_subexpressions(part))
+        if (column_count > 1 and has_time) or not _is_always_storable(part):
+            return True
+    return False
+
+
+def _is_always_storable(expression: Expression) -> bool:
+    if branches := _list_branches(expression):
+        return all(map(_is_always_storable, branches))
+    if (digit_count := count_integer_digits(expression.type)) is not None:
+        return digit_count <= _DECIMAL_DIGIT_COUNT_MAX
+    if (expression.kind, expression.type) == ("constant", "VARCHAR"):
+        return len(expression.name) <= _LABEL_LENGTH_MAX
+    is_null = strip_casts(expression) == create_null(NULL_TYPE)
+    return is_null or expression.type in ("BOOLEAN", "FLOAT", "DOUBLE")
+
+
+def _list_branches(expression: Expression) -> tuple[Expression, ...]:
+    """Return the possible values of CASE or COALESCE, and none for any other expression."""
+    children = expression.children
+    if expression.kind != "operator" or expression.name not in ("CASE", "COALESCE"):
+        return ()
+    return (*children[1::2], children[-1]) if expression.name == "CASE" else children
+
+
 def _is_valid_constant(expression: Expression) -> bool:
     if expression.kind == "cast" and count_integer_digits(expression.type) is not None:
         (operand,) = expression.children
@@ -120,8 +155,7 @@ def _list_constant_values(expression: Expression) -> list[Expression]:
     if not get_column_indexes(expression):
         return [] if strip_casts(expression) == create_null(NULL_TYPE) else [expression]
     children = expression.children
-    if expression.kind == "operator" and expression.name in ("CASE", "COALESCE"):
-        branches = (*children[1::2], children[-1]) if expression.name == "CASE" else children
+    if branches := _list_branches(expression):
         return [value for branch in branches for value in _list_constant_values(branch)]
     indexes = [index for index, child in enumerate(children) if get_column_indexes(child)]
     if len(indexes) != 1:

@@ -24,7 +24,13 @@ SIZE_FILTER = "count(DISTINCT a.id) >= 10"
 
 
 @pytest.mark.parametrize(
-    "column", [FAILING, "id > balance", "CASE WHEN balance > 5 THEN 2147483647 + $x END"]
+    "column",
+    [
+        FAILING,
+        "id > balance",
+        "CASE WHEN balance > 5 THEN 2147483647 + $x END",
+        "CASE WHEN id > 5 THEN INTERVAL '3000000 hours' END",
+    ],
 )
 def test_unread_column_that_can_fail_is_not_a_safe_form(banks, column):
     sql = "WITH t AS (SELECT {}, balance FROM bank_02.accounts) SELECT sum(balance) FROM t"

@@ -46,6 +46,27 @@ def test_saved_column_with_valid_constants_has_no_use(alliance):
     assert format_usage(plan) == "id:output src: amount: paid_at:"
 
 
+@pytest.mark.parametrize(
+    ("column", "expected_use"),
+    [
+        ("CASE WHEN src > 5 THEN INTERVAL '3000000 hours' END", "output"),
+        ("(CASE WHEN src > 5 THEN day END)::TIMESTAMP", "output"),
+        ("CASE WHEN src > 5 THEN year(day::TIMESTAMP) END", "output"),
+        ("src > 5 AND day::TIMESTAMP IS NULL", "output"),
+        ("CASE WHEN src > 5 THEN text END", "output"),
+        ("CASE WHEN src > 5 THEN repeat('x', 1000000) END", "output"),
+        ("CASE WHEN src > 5 THEN 'high' WHEN src > 2 THEN 'low' END", ""),
+        ("CASE WHEN src > 5 AND text = 'a' THEN dst ELSE 0 END", ""),
+    ],
+)
+def test_saved_column_that_selects_a_failing_value_counts_as_output(alliance, column, expected_use):
+    sql = (
+        f"WITH s AS (SELECT id, {column} FROM alliance.payments, (VALUES "
+        "(DATE '5000000-01-01', 'a'), (DATE '2000-01-01', 'b')) v(day, text)) SELECT id FROM s"
+    )
+    assert f"src:{expected_use}" in format_usage(alliance.plan(sql, save=["s"])).split()
+
+
 def test_step_is_not_reused_if_owners_would_release_more(alliance):
     saving_sql = "WITH listed AS (FROM alliance.accounts) SELECT count(*) FROM listed"
     steps = [(alliance.plan(saving_sql, save=["listed"]).steps[0], {})]

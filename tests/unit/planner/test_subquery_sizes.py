@@ -305,3 +305,29 @@ def test_many_unmatched_keys_of_one_subject_are_refused(banks):
         f"WHERE account NOT IN (SELECT id FROM {ACCOUNTS} WHERE region <> 'north')"
     )
     assert run_query(banks, sql, is_strict=False, subject="region") == "small"
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "EXISTS (FROM {0} WHERE id = 7 AND balance = guess + 0 * amount)",
+        "guess IN (SELECT balance FROM {0} WHERE id = 7)",
+        "guess IN (SELECT balance FROM {0} WHERE id = 7 EXCEPT SELECT 0)",
+        "guess IN (SELECT max(balance) FROM {0} WHERE id = 7)",
+    ],
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT max(guess) FROM ({} UNION ALL SELECT 0)",
+        "SELECT max(guess) FROM ({} UNION ALL SELECT NULL FROM bank_02.payments)",
+        "SELECT guess, count(*) FROM ({} UNION ALL "
+        "SELECT 1259 + amount % 2 FROM bank_01.payments) GROUP BY 1",
+    ],
+)
+def test_uncounted_rows_of_a_union_do_not_complete_a_subquery(banks, template, test):
+    matches = (
+        "SELECT guess FROM (SELECT 1259 + amount % 2 AS guess, amount FROM bank_01.payments) "
+        f"WHERE {test.format(ACCOUNTS)}"
+    )
+    assert run_query(banks, template.format(matches), is_strict=False) == "small"
