@@ -10,6 +10,7 @@ from consentry.consent.contracts import SignedContract
 from consentry.consent.endorsements import get_endorsement_prefix, list_endorsements
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
+from consentry.consent.schemas import find_rebound_column
 from consentry.consent.scopes import get_generation, list_scopes
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
 from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope, get_origin_id
@@ -32,7 +33,7 @@ from consentry.model.records import (
     get_sequence_number,
 )
 from consentry.model.retention import RetentionTerm
-from consentry.policy.document import Policy
+from consentry.policy.document import Policy, Template
 from consentry.policy.evaluation import (
     EVALUATION_VERSION,
     Evaluation,
@@ -166,10 +167,21 @@ class Decisions:
         """Like `evaluate_contract`, with the planner's proof of form if a rule needs one."""
         member = self._resources.member
         evaluation = evaluate_contract(contract, member, policy)
-        if evaluation.form_request is None:
-            return evaluation
-        form_defect = await self._resources.engine.find_form_defect(evaluation.form_request)
-        return evaluate_contract(contract, member, policy, form_defect)
+        if evaluation.form_request is not None:
+            form_defect = await self._resources.engine.find_form_defect(evaluation.form_request)
+            evaluation = evaluate_contract(contract, member, policy, form_defect)
+        is_by_hash = evaluation.action == "approve" and any(
+            isinstance(entry, Template) or "template_hash" in entry.when
+            for entry in policy.entries
+            if entry.name == evaluation.rule
+        )
+        if is_by_hash and (column := await find_rebound_column(self._resources, contract)):
+            message = (
+                f"another owner lacks the column {column}, which changes the meaning of the SQL "
+                f"that {evaluation.rule!r} of {member} approves, so an officer must review it"
+            )
+            return replace(evaluation, action="review", rule=None, message=message)
+        return evaluation
 
     def create_records(
         self, entry: SignedContract, proposal: DecisionRecord, number: int = 0

@@ -127,6 +127,45 @@ async def check_catalog_is_current(
     )
 
 
+async def find_rebound_column(resources: Resources, contract: Contract) -> str | None:
+    """Return an own column that the SQL would read if another owner's table did not lack it.
+
+    `alliance.<table>` omits such a column, so its name can bind to that of an outer table.
+    """
+    member, computation = resources.member, contract.computation
+    if member not in contract.owners:
+        return None
+    tables = await resources.tables.list_tables()
+    if has_changed_columns(member, contract, tables):  # `check_catalog_is_current` decides
+        return None
+    sql = " ".join(text for _, text in computation.queries).lower()
+    omitted = {
+        (schema.owner, schema.table): [
+            column
+            for column in tables[schema.table].columns
+            if column.name.lower() not in names and (column.name.lower() in sql or "natural" in sql)
+        ]
+        for schema in computation.tables
+        if schema.owner in (None, member) and schema.table in tables
+        for names in [{column.name.lower() for column in schema.columns}]
+    }
+    if not any(omitted.values()):
+        return None
+    schemas = tuple(
+        replace(schema, columns=(*schema.columns, *omitted.get((schema.owner, schema.table), ())))
+        for schema in computation.tables
+    )
+    with suppress(InvalidContractError):  # The SQL then has no other meaning
+        plan = await resources.engine.create_plan(replace(computation, tables=schemas))
+        has_same_outputs = _summarize_plan(plan)[0] == _summarize_plan(contract.plan)[0]
+        for usage in plan.column_usage:
+            columns = omitted.get((usage.owner, usage.table), ())
+            is_from_star = usage.uses == ("output",) and not has_same_outputs
+            if usage.uses and not is_from_star and any(c.name == usage.column for c in columns):
+                return f"{usage.table}.{usage.column}"
+    return None
+
+
 def _has_planned_types(member: str, contract: Contract, tables: Mapping[str, TableInfo]) -> bool:
     """Return whether each type that is read is the planned one, or was united into it."""
     computation, plan = contract.computation, contract.plan
@@ -161,6 +200,6 @@ def _update_schema(schema: TableSchema, table: TableInfo) -> TableSchema:
     return replace(schema, columns=tuple(columns))
 
 
-def _summarize_plan(plan: Plan | Flows) -> object:
+def _summarize_plan(plan: Plan | Flows) -> tuple[object, object]:
     usage = {replace(item, column=item.column.lower()) for item in plan.column_usage}
     return [query.columns for query in plan.queries], usage

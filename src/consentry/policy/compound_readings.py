@@ -28,14 +28,19 @@ _INTERVAL_LITERAL = re.compile(
 _LIST_LITERAL = re.compile(
     rf"""{STRING_LITERAL_PATTERN}|(?:\bin\s*|\w)?\[(?:{STRING_LITERAL_PATTERN}|[^\[\]"'])*\]"""
 )
+_TIME_LITERAL = re.compile(r"(\d{1,9}):(\d\d?)(?::(\d\d?(?:\.\d{0,6})?))?", re.ASCII)
+_PATTERN_ARGUMENT = re.compile(rf"\bmatches\s*\(\s*[rR]?{STRING_LITERAL_PATTERN}")
+_ITEM_ACCESS = re.compile(r"\.(all|exists|exists_one|filter|map)\s*\(|\bin\s+contract\.|[\w\]]\[\d")
 
 
 def list_possible_values(value: Any, expression: str) -> list[Any]:
     """Return copies of `value` in which it, or its items, become a literal that they may denote."""
     values: list[Any] = []
-    literals = list_string_literals(expression)
+    literals = list_string_literals(_PATTERN_ARGUMENT.sub("", expression))
+    code = re.sub(STRING_LITERAL_PATTERN, "''", expression)
+    tests_items = isinstance(value, list) and _ITEM_ACCESS.search(code)
     for literal in literals:
-        if value not in literals and _may_denote(value, literal):
+        if not tests_items and value not in literals and _may_denote(value, literal):
             values.append(literal)
         elif isinstance(value, list):
             values.append(
@@ -56,11 +61,19 @@ def _is_nested_text(value: Any) -> bool:
 def _may_denote(value: Any, literal: str) -> bool:
     if _is_nested_text(literal):
         return isinstance(value, list) or _is_nested_text(value)
-    if not (_INTERVAL_LITERAL.match(literal) and isinstance(value, str)):
+    if not isinstance(value, str):
         return False
-    durations = [
-        int(match[1]) * _UNIT_SECONDS[match[2]]
-        for text in (value, literal)
-        if (match := _PLAIN_INTERVAL.fullmatch(text))
-    ]
-    return len(set(durations)) < 2 and bool(re.match(r"[@\s]*[-+.\d]", value))
+    if _TIME_LITERAL.fullmatch(literal):
+        is_duration = re.match(r"\s*\d+:", value) or _INTERVAL_LITERAL.match(value)
+    else:
+        is_duration = _INTERVAL_LITERAL.match(literal) and re.match(r"[@\s]*[-+.\d]", value)
+    durations = {_parse_seconds(value), _parse_seconds(literal)}
+    return bool(is_duration) and len(durations - {None}) < 2
+
+
+def _parse_seconds(text: str) -> float | None:
+    if match := _PLAIN_INTERVAL.fullmatch(text):
+        return int(match[1]) * _UNIT_SECONDS[match[2]]
+    if match := _TIME_LITERAL.fullmatch(text):
+        return int(match[1]) * 3600 + int(match[2]) * 60 + float(match[3] or 0)
+    return None

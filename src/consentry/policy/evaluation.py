@@ -17,6 +17,7 @@ from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
 from consentry.policy.guards import create_form_request, find_guard_violations
 from consentry.policy.parameter_readings import iter_possible_readings, iter_readings
+from consentry.policy.parameter_uses import is_used_as_list
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 
 # Raised by each release that refuses what an earlier one approved. An approval of a lower version
@@ -242,7 +243,8 @@ class _Matcher:
         parameters = {parameter.name.lower(): parameter for parameter in self._contract.parameters}
         for name, limits in template.parameters.items():
             if name not in parameters or not limits.allows_value(
-                get_python_value(parameters[name])
+                get_python_value(parameters[name]),
+                is_used_as_list=is_used_as_list(self._contract.computation, name),
             ):
                 self.notes.append(f"${name} is outside the limits of template {template.name!r}")
                 return False
@@ -271,7 +273,7 @@ class _Matcher:
             self.ambiguous_names = [f"${n}" for n in written if reading[n] is not written[n]]
             return True
         with suppress(EvaluationError):
-            readings = iter_possible_readings(written, expression)
+            readings = iter_possible_readings(written, expression, self._contract.computation)
             if all(evaluate_with(reading) == is_match for reading in readings):
                 return is_match
         self.is_unknown = not is_match

@@ -7,20 +7,24 @@ import re
 import uuid
 from collections.abc import Iterator
 from contextlib import suppress
-from decimal import Decimal, InvalidOperation
+from decimal import ROUND_HALF_EVEN, ROUND_HALF_UP, Context, Decimal, InvalidOperation
 from itertools import islice, product
 from math import prod
 from typing import Any
 
+from consentry.model.plan import PlanRequest
 from consentry.policy.compound_readings import list_possible_values
 from consentry.policy.expressions import (
     STRING_LITERAL_PATTERN,
     EvaluationError,
     list_string_literals,
 )
+from consentry.policy.parameter_uses import list_cast_scales
 from consentry.policy.time_readings import list_time_readings
 
 _READING_COUNT_MAX = 256
+_ROUNDING_MODES = (ROUND_HALF_EVEN, ROUND_HALF_UP)  # Which one applies depends on the source type
+_ROUNDING_CONTEXT = Context(prec=39)
 _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
@@ -50,17 +54,34 @@ def iter_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[
             yield parameters | {n: items[index % len(items)] for n, items in converted.items()}
 
 
-def iter_possible_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[str, Any]]:
-    """Yield `parameters` with some replaced by literals that they may denote."""
+def iter_possible_readings(
+    parameters: dict[str, Any], expression: str, computation: PlanRequest
+) -> Iterator[dict[str, Any]]:
+    """Yield `parameters` with some rounded, or replaced by literals that they may denote."""
     terms = _split_terms(expression)
-    values = {
-        name: [value, *list_possible_values(value, _select_terms(terms, name))]
-        for name, value in parameters.items()
-    }
+    values = {name: [value] for name, value in parameters.items()}
+    for name, value in parameters.items():
+        if text := _select_terms(terms, name):
+            values[name] += list_possible_values(value, text)
+            for scale, mode in product(list_cast_scales(computation, name), _ROUNDING_MODES):
+                if (rounded := _round_value(value, scale, mode)) not in values[name]:
+                    values[name].append(rounded)
     if prod(map(len, values.values())) > _READING_COUNT_MAX:
         raise EvaluationError(f"its parameters have over {_READING_COUNT_MAX} possible readings")
     for reading in islice(product(*values.values()), 1, None):
         yield dict(zip(values, reading, strict=True))
+
+
+def _round_value(value: Any, scale: int, mode: str) -> Any:
+    if isinstance(value, list):
+        return [_round_value(item, scale, mode) for item in value]
+    if not isinstance(value, float | str) or (number := _parse_number(str(value))) is None:
+        return value
+    with suppress(InvalidOperation):  # It has too many digits, so the cast fails too
+        rounded = number.quantize(Decimal(1).scaleb(-scale), mode, _ROUNDING_CONTEXT)
+        if rounded != number:
+            return float(rounded) if scale else int(rounded)
+    return value
 
 
 def _select_terms(terms: list[str], name: str) -> str:
@@ -111,7 +132,7 @@ def _convert_value(
     text = str(value).strip()
     if match := _TIME_TEXT.match(text):
         return ":".join(part.zfill(2) for part in match[0].split(":")) + text[match.end() :]
-    number = _parse_number(text)
+    number = Decimal(value) if isinstance(value, bool) else _parse_number(text)
     return literals[number] if number in literals else literals.get(text.lower(), value)
 
 

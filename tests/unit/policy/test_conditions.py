@@ -211,3 +211,67 @@ def test_reject_action_loosens_if_a_review_can_lose_conditions(when, conditions,
     old = parse_policy({"rules": [rule | {"action": "review", "conditions": conditions}]})
     new = parse_policy({"rules": [rule | {"action": "reject"}]})
     assert bool(list_loosenings(old, new)) == is_loosening
+
+
+@pytest.mark.parametrize(
+    ("action", "when", "value"),
+    [
+        ("approve", '{}.all(c, c.matches("(NO|SE)"))', ["NO"]),
+        ("reject", '{}.exists(c, c.matches("[%_]"))', ["NO", "(none)"]),
+        ("reject", '{}.exists(c, c == "(none)")', ["NO"]),
+        ("reject", '"[draft]" in {}', ["NO"]),
+        ("reject", '{}[0] == "[draft]"', ["NO"]),
+        ("reject", '{}.matches("[%_]")', "(none)"),
+    ],
+)
+def test_pattern_or_item_in_brackets_is_no_spelling_of_a_list(action, when, value):
+    rule = {"name": "first", "when": when.format("contract.parameters.value"), "action": action}
+    evaluation = evaluate_policy(create_contract(values={"value": value}), rules=[rule, RULE])
+    assert evaluation.action == "approve"
+
+
+@pytest.mark.parametrize(
+    ("condition", "value", "expected_action"),
+    [
+        ("status IN $statuses", "inactive", "review"),
+        ("status in /* list */ $Statuses", "inactive", "review"),
+        ("contains($statuses, status)", "inactive", "review"),
+        ("status = $statuses[1]", "inactive", "review"),
+        ("status IN $statuses", ["inactive"], "approve"),
+        ("status IN ($statuses)", "inactive", "approve"),
+        ("status = $statuses OR kind IN $statuses_2", "inactive", "approve"),
+        ("contains(status, $statuses)", "inactive", "approve"),
+    ],
+)
+def test_text_does_not_meet_values_in_place_of_a_list(condition, value, expected_action):
+    contract = create_contract(sql=f"FROM t WHERE {condition}", values={"statuses": value})
+    limits = {"statuses": {"values": ["inactive"]}}
+    template = TEMPLATE | {"hash": get_template_hash(contract), "parameters": limits}
+    assert evaluate_policy(contract, templates=[template]).action == expected_action
+
+
+@pytest.mark.parametrize(
+    ("operand", "literal", "value", "expected_action"),
+    [
+        ("$value", "1", True, "reject"),
+        ("$value", "1", False, "approve"),
+        ("$value::BIGINT", "1", 1.4, "review"),
+        ("CAST($value AS INTEGER)", "1", "0.5", "review"),
+        ("$value::INT[]", "[1]", [1.4], "review"),
+        ("$value::DECIMAL(9, 1)", "1.5", 1.54, "review"),
+        ("$value::DECIMAL(9, 2)", "1.5", 1.54, "approve"),
+        ("$value::BIGINT", "1", 1.6, "approve"),
+        ("$value::DOUBLE", "1", 1.4, "approve"),
+        ("$value", "1", 1.4, "approve"),
+        ("$value", '"01:00:00"', "01:00", "review"),
+        ("$value", '"01:00:00"', "01:00:00.0", "review"),
+        ("$value", '"01:00:00"', "1 hour", "review"),
+        ("$value", '"01:00:00"', "02:00", "approve"),
+        ("$value", '"01:00:00"', "2 hours", "approve"),
+        ("$value", '"01:00:00"', "17", "approve"),
+    ],
+)
+def test_reject_rule_binds_a_converted_value(operand, literal, value, expected_action):
+    rule = {"name": "first", "when": f"contract.parameters.value == {literal}", "action": "reject"}
+    contract = create_contract(sql=f"FROM t WHERE x = {operand}", values={"value": value})
+    assert evaluate_policy(contract, rules=[rule, RULE]).action == expected_action
