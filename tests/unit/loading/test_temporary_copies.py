@@ -11,6 +11,7 @@ from fsspec.implementations.memory import MemoryFileSystem
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
 from consentry.model.errors import UnavailableError
+from tests.unit.loading.conversion import convert
 
 TABLE = pyarrow.table({"name": ["a", "b"], "amount": [1001, 7]})
 
@@ -43,9 +44,24 @@ def test_flipped_bit_in_the_copy_fails_the_load(tmp_path, monkeypatch, name, ori
 
 def test_encoded_part_reaches_no_disk_and_leaves_no_copy(tmp_path, monkeypatch):
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    file_system = MemoryFileSystem(global_store=False, skip_instance_cache=True)
+    monkeypatch.setattr("consentry.client.loading.parts.MemoryFileSystem", lambda **_: file_system)
     parts = iter_parts(TABLE, ColumnMapping({}, (), {}), CsvOptions(), None, lambda _: None)
     part = next(parts)
     assert pyarrow.parquet.read_table(pyarrow.BufferReader(part.data)) == TABLE
     assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
-    assert MemoryFileSystem().glob("consentry-*") == []
+    assert file_system.glob("consentry-*") == []
     assert list(parts) == []
+
+
+def test_load_is_independent_of_the_memory_files_of_other_threads(monkeypatch):
+    class ChangingStore(dict):
+        """Gains a file during each iteration, as it can if another thread writes one."""
+
+        def __iter__(self):
+            iterator = super().__iter__()
+            self[f"/other_{len(self)}"] = None
+            return iterator
+
+    monkeypatch.setattr(MemoryFileSystem, "store", ChangingStore())
+    assert convert(b"id\n7\n") == {"id": ("BIGINT", ["7"])}

@@ -114,7 +114,6 @@ def _connect(directory: str) -> duckdb.DuckDBPyConnection:
         "autoinstall_known_extensions": False,
     }
     connection = duckdb.connect(config=settings)
-    connection.register_filesystem(MemoryFileSystem())
     connection.execute(
         "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL arrow_lossless_conversion = true; "
         "SET GLOBAL arrow_large_buffer_size = true; SET enable_progress_bar = false; "
@@ -163,20 +162,25 @@ def _open_typed_source(workspace: Workspace, data: object) -> Source:
 
 
 def _convert(workspace: Workspace, projection: Projection) -> Iterator[EncodedPart]:
+    # The default store is shared by the whole process, and is not thread-safe.
+    file_system = MemoryFileSystem(global_store=False, skip_instance_cache=True)
+    workspace.connection.register_filesystem(file_system)
     try:
         reader = workspace.connection.sql(projection.get_sql()).to_arrow_reader(_BATCH_ROW_COUNT)
         with workspace.connection.cursor() as cursor:
             for batches in _group_batches(reader):
                 table = pyarrow.Table.from_batches(batches, reader.schema)
-                yield EncodedPart(_encode_table(cursor, table), projection.row_count)
+                yield EncodedPart(_encode_table(cursor, file_system, table), projection.row_count)
     except (duckdb.Error, pyarrow.ArrowException, OSError):
         projection.check_values()
         raise
 
 
-def _encode_table(cursor: duckdb.DuckDBPyConnection, table: pyarrow.Table) -> bytes:
+def _encode_table(
+    cursor: duckdb.DuckDBPyConnection, file_system: MemoryFileSystem, table: pyarrow.Table
+) -> bytes:
     """Return `table` as Parquet. DuckDB writes no page checksums, so the file stays in memory."""
-    file_system, url = MemoryFileSystem(), f"memory://consentry-{uuid.uuid4()}.parquet"
+    url = f"memory://consentry-{uuid.uuid4()}.parquet"
     cursor.register("part", table)
     options = choose_part_options(cursor, "FROM part")
     try:
