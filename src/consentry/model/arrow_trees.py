@@ -40,3 +40,13 @@ def replace_types(
         else:
             data_type = pyarrow.large_list(replaced[0])
     return replace_type(data_type)
+
+
+def has_period_type(field: pyarrow.Field) -> bool:
+    """Return whether `field` has pandas periods. Without pandas, only its metadata says so."""
+    data_type = field.type.value_type if pyarrow.types.is_dictionary(field.type) else field.type
+    return (
+        getattr(data_type, "extension_name", None) == "pandas.period"
+        or (field.metadata or {}).get(b"ARROW:extension:name") == b"pandas.period"
+        or any(has_period_type(data_type.field(index)) for index in range(data_type.num_fields))
+    )

@@ -11,7 +11,7 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 
-from consentry.model.arrow_trees import replace_types
+from consentry.model.arrow_trees import has_period_type, replace_types
 from consentry.model.errors import InvalidRequestError
 from consentry.model.parquet_statistics import find_wrong_statistics
 
@@ -141,16 +141,6 @@ def find_categorical_duration_types(
         for read, field in _list_written_fields(parquet)
         if read.name == field.name and count_durations(field) > count_durations(read)
     }
-
-
-def has_period_type(field: pyarrow.Field) -> bool:
-    """Return whether `field` has pandas periods. Without pandas, only its metadata says so."""
-    data_type = field.type.value_type if pyarrow.types.is_dictionary(field.type) else field.type
-    return (
-        getattr(data_type, "extension_name", None) == "pandas.period"
-        or (field.metadata or {}).get(b"ARROW:extension:name") == b"pandas.period"
-        or any(has_period_type(data_type.field(index)) for index in range(data_type.num_fields))
-    )
 
 
 def exceeds_nanosecond_range(path: str | os.PathLike[str]) -> bool:

@@ -32,6 +32,22 @@ def test_stages_do_not_join_on_one_key_of_a_cycle(payment_bytes, operator, step)
     assert max(map(sum, executor.task_row_counts.values())) <= 1200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stages have no distinct counts")
+def test_stages_find_the_fact_table_among_three_tables_of_one_size():
+    rows = "SELECT range AS id, (range % 2)::VARCHAR AS country FROM range(300)"
+    setup_sql = f"""
+        CREATE TABLE bank_01.accounts AS {rows};
+        CREATE TABLE bank_01.merchants AS SELECT country, id FROM ({rows});
+        CREATE TABLE bank_01.payments AS
+            SELECT range % 300 AS payer, range * 7 % 299 AS payee FROM range(600)"""
+    sql = (
+        "SELECT a.country, count(*) FROM bank_01.accounts a, bank_01.merchants b, bank_01.payments "
+        "WHERE a.id = payer AND b.id = payee AND a.country = b.country GROUP BY 1"
+    )
+    assert assert_stages_match_pooled(Alliance(("bank_01",), setup_sql), sql, seed=None)
+    assert max(map(sum, executor.task_row_counts.values())) <= 1200
+
+
 @pytest.fixture(scope="module")
 def chain():
     setup_sql = "".join(

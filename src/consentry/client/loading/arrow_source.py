@@ -13,7 +13,7 @@ import pyarrow.parquet
 from consentry.client.loading.exact_casts import INTERVAL_MILLISECONDS_MAX
 from consentry.client.loading.options import LoadProgress
 from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace
-from consentry.model.arrow_trees import iter_arrays, replace_types
+from consentry.model.arrow_trees import has_period_type, iter_arrays, replace_types
 from consentry.model.errors import InvalidRequestError
 from consentry.model.parquet_checks import (
     GREGORIAN_START,
@@ -23,7 +23,6 @@ from consentry.model.parquet_checks import (
     find_inexact_columns,
     find_julian_columns,
     find_zoned_int96_types,
-    has_period_type,
     is_wide_decimal,
     iter_leaf_types,
 )

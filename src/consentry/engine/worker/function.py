@@ -15,6 +15,7 @@ import pyarrow
 from consentry.engine.messages import FunctionOutcome
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.compaction import compact_batch
+from consentry.model.arrow_trees import has_period_type
 from consentry.model.contract import Function
 from consentry.model.functions import is_contract_function
 from consentry.model.inferred_times import check_times, may_be_inexact
@@ -100,7 +101,36 @@ def _is_scalar(value: object) -> bool:
     return isinstance(value, str | bytes) or not isinstance(value, Sized)
 
 
+def _check_columns(columns: dict[Any, Any]) -> None:
+    """Arrow iterates over any value, and pairs the items of the columns by position."""
+    for name, values in columns.items():
+        is_unordered = isinstance(values, set | frozenset) and len(columns) > 1
+        if is_unordered or isinstance(values, Mapping | str | bytes | bytearray):
+            raise ValueError(
+                f"column {name!r} is a {type(values).__name__}, not a list or an array"
+            )
+    if pandas := sys.modules.get("pandas"):
+        indexes = [item.index for item in columns.values() if isinstance(item, pandas.Series)]
+        labelled = [item for item in indexes if not item.equals(pandas.RangeIndex(len(item)))]
+        # A default index is only a position, unless another index is a permutation of it.
+        if (
+            labelled
+            and labelled[0].nlevels == 1
+            and labelled[0].isin(range(len(labelled[0]))).all()
+        ):
+            labelled = indexes
+        if not all(item.equals(labelled[0]) for item in labelled):
+            raise ValueError("the columns are pandas Series with different indexes")
+
+
 def _convert_to_table(value: Any) -> pyarrow.Table:
+    table = _create_table(value)
+    if any(map(has_period_type, table.schema)):
+        raise ValueError("a column has pandas periods, which other readers show as integers")
+    return table
+
+
+def _create_table(value: Any) -> pyarrow.Table:
     if isinstance(value, dict) and all(map(_is_scalar, value.values())):
         value = [value]
     if isinstance(value, list):
@@ -113,6 +143,7 @@ def _convert_to_table(value: Any) -> pyarrow.Table:
         value = value.reset_index(drop=not has_named_index)
         table = pyarrow.Table.from_pandas(value, preserve_index=False)
     elif isinstance(value, dict):
+        _check_columns(value)
         table = pyarrow.table(value)
     else:
         return pyarrow.table(value)
