@@ -7,9 +7,11 @@ fetches what it lacks and removes everything else.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterable, Iterator, Sequence
+from collections.abc import AsyncIterable, Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
+from consentry.ledger.archive.format import MANIFEST_PREFIX
 from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
@@ -72,9 +74,10 @@ class ReplicatedBlobStore:
         """Start converging on the live set. The ledger must be active."""
         self._ledger.add_listener(BLOB_PREFIX, self._handle_commit_record)
         self._ledger.add_listener(_DELETION_PREFIX, self._handle_deletion_record)
+        self._ledger.add_listener(MANIFEST_PREFIX, self._handle_manifest_record)
         self._tasks.start(self._restore_missing_blobs())
         self._tasks.start(self.sweep())
-        self._tasks.start(retry_while_unavailable(self._environment.random, self._remove_leftovers))
+        self._start_with_retries(self._remove_leftovers)
         self._tasks.start_periodic(_MISSED_DELETION_INTERVAL_SECONDS, self._apply_missed_deletions)
         self._tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self.sweep)
         self._tasks.start(self._fetch_unchecked_blobs())
@@ -196,6 +199,12 @@ class ReplicatedBlobStore:
         for name in sorted(set(self._leftover_names).difference(committed_names)):
             await self._replica.remove(name)
 
+    async def _remove_deleted_files(self) -> None:
+        for name in await self._replica.run_io(self._replica.files.list_change_times):
+            if self._is_deleted(name):
+                await self._replica.remove(name)
+            await asyncio.sleep(0)
+
     async def _apply_missed_deletions(self) -> None:
         """A replica that cannot write stores no deletion record, so a majority is asked."""
         if self._ledger.get_status().storage_error is not None:
@@ -289,7 +298,15 @@ class ReplicatedBlobStore:
         self._queue_check(decode_value(record, LiveBlob).blob)
 
     def _handle_deletion_record(self, record: Record) -> None:
-        self._tasks.start(self._replica.remove(record.key.removeprefix(_DELETION_PREFIX)))
+        blob_id = record.key.removeprefix(_DELETION_PREFIX)
+        self._start_with_retries(partial(self._replica.remove, blob_id))
+
+    def _handle_manifest_record(self, record: Record) -> None:
+        """A deletion record that arrives within an archive segment calls no listener."""
+        self._start_with_retries(self._remove_deleted_files)
+
+    def _start_with_retries(self, operation: Callable[[], Awaitable[None]]) -> None:
+        self._tasks.start(retry_while_unavailable(self._environment.random, operation))
 
     def _queue_check(self, blob: Blob) -> None:
         self._unchecked_blobs[blob.blob_id] = blob
