@@ -13,6 +13,7 @@ import pyarrow.parquet
 
 from consentry.model.arrow_trees import has_period_type, replace_types
 from consentry.model.errors import InvalidRequestError
+from consentry.model.pandas_times import find_pandas_time_types
 from consentry.model.parquet_statistics import find_wrong_statistics
 
 GREGORIAN_START = datetime.datetime(1582, 10, 15, tzinfo=datetime.UTC)
@@ -72,6 +73,9 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
         descriptions |= dict.fromkeys(find_julian_columns(path), "dates of the Julian calendar")
         descriptions |= dict.fromkeys(find_zoned_int96_types(parquet), "INT96 times with a zone")
         descriptions |= dict.fromkeys(find_categorical_duration_types(parquet), "durations")
+        descriptions |= dict.fromkeys(
+            find_pandas_time_types(parquet), "times in the form of pandas"
+        )
         names = find_wrong_statistics(
             path, parquet, lambda *indexes: _get_leaf_values(_read_chunk(parquet, *indexes))
         )

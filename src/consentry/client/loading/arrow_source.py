@@ -15,6 +15,7 @@ from consentry.client.loading.options import LoadProgress
 from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace
 from consentry.model.arrow_trees import has_period_type, iter_arrays, replace_types
 from consentry.model.errors import InvalidRequestError
+from consentry.model.pandas_times import find_pandas_time_types, restore_pandas_times
 from consentry.model.parquet_checks import (
     GREGORIAN_START,
     check_page_checksums,
@@ -51,6 +52,9 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
             batches = file.iter_batches()
             reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
             table = _spool_stream(workspace, reader)
+            for name, data_type in find_pandas_time_types(file).items():
+                index = table.column_names.index(name)
+                table = table.set_column(index, name, restore_pandas_times(table[index], data_type))
             written_types = find_zoned_int96_types(file) | find_categorical_duration_types(file)
             for name, data_type in written_types.items():
                 index = table.column_names.index(name)

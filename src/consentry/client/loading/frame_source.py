@@ -4,7 +4,9 @@ import sys
 from dataclasses import replace
 from typing import Any
 
+import duckdb
 import pyarrow
+from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.arrow_source import open_stream
 from consentry.client.loading.source import Source, Workspace
@@ -37,12 +39,41 @@ def open_frame(workspace: Workspace, data: Any) -> Source:
         cause = "; ".join(map(str, error.args))
         raise InvalidRequestError(f"cannot read the data: {cause}") from error
     source = open_stream(workspace, reader)
+    if isinstance(data, duckdb.DuckDBPyRelation):
+        problems = _find_relation_problems(workspace, source, data.types)
     return replace(
         source,
         problems={**source.problems, **problems},
         valueless_indexes=valueless_indexes,
         is_stream=True,
         named_level_indexes=named_level_indexes,
+    )
+
+
+def _find_relation_problems(
+    workspace: Workspace, source: Source, sql_types: list[DuckDBPyType]
+) -> dict[int, str]:
+    """`source` is the export of a DuckDB relation, whose columns had `sql_types`."""
+    problems = {}
+    exported_types = workspace.connection.sql(f"FROM {source.view}").types
+    for index, (sql_type, exported_type) in enumerate(zip(sql_types, exported_types, strict=True)):
+        type_ids = _list_type_ids(sql_type) - _list_type_ids(exported_type)
+        # A 128-bit integer is exported as DECIMAL(38,0), with the same bits.
+        pattern = r"\d{39}|\B-\d" if "uhugeint" in type_ids else r"\d{39}"
+        sql = f"SELECT 1 FROM {source.view} WHERE regexp_matches(c{index}::VARCHAR, '{pattern}')"
+        if type_ids & {"time with time zone", "bit"} or (
+            type_ids & {"hugeint", "uhugeint"}
+            and workspace.connection.sql(f"{sql} LIMIT 1").fetchall()
+        ):
+            problems[index] = f"DuckDB's export of {sql_type} to Arrow changes its values"
+    return problems
+
+
+def _list_type_ids(sql_type: DuckDBPyType) -> set[str]:
+    is_nested = sql_type.id in ("list", "array", "map", "struct", "union")
+    children = [child for _, child in sql_type.children] if is_nested else []
+    return {sql_type.id}.union(
+        *(_list_type_ids(c) for c in children if isinstance(c, DuckDBPyType))
     )
 
 
