@@ -3,9 +3,10 @@
 import shutil
 import tempfile
 import time
-from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+
+import msgspec
 
 from consentry.engine.interface import Engine
 from consentry.ledger.archive.reader import ArchiveFileError
@@ -15,25 +16,57 @@ from consentry.model.files import sync_paths, sync_tree, write_file
 from consentry.model.records import get_sequence_key
 from consentry.model.tasks import TaskSet
 from consentry.node.config import ABANDONED_DIRECTORY_NAME, BLOB_DIRECTORY_NAME, LEDGER_FILE_NAME
+from consentry.tables.parts import get_column_names
 from consentry.tables.records import (
     BLOB_PREFIX,
     CATALOG_PREFIX,
     SNAPSHOT_PREFIX,
     CatalogVersion,
     Snapshot,
+    ValueT,
     decode_value,
 )
 
 # The table parts that the node had at that time. It exists until `move_unknown_blobs` has run.
 _BLOB_LIST_NAME = "blobs.txt"
-# The snapshot ids of the purges that the abandoned ledger had, or that were applied since.
-_PURGE_LIST_NAME = "purges.txt"
+_TABLES_FILE_NAME = "tables.json"  # An `AbandonedTables`
 _PURGE_INTERVAL_SECONDS = 1.0
 _COLUMN_TASK = "consentry.tables.parquet_tasks:read_column_names"
 _PARQUET_MAGIC = b"PAR1"
 
 
-def abandon_ledger(directory: Path, purge_ids: Iterable[str]) -> Path:
+class AbandonedTable(msgspec.Struct):
+    blob_ids: set[str] = set()
+    column_sets: set[frozenset[str]] = set()
+
+
+class AbandonedTables(msgspec.Struct):
+    """What the snapshots of an abandoned ledger contain."""
+
+    purge_ids: set[str]  # The snapshot ids of its purges, and of those that were applied since
+    tables: dict[str, AbandonedTable]  # By name, until a purge of that table is applied
+
+
+def describe_tables(ledger: Ledger) -> AbandonedTables:
+    """Read what the local replica has, skipping corrupt records."""
+    last_number = 0
+    with suppress(UnavailableError):
+        if (record := ledger.get_last_local(CATALOG_PREFIX)) is not None:
+            last_number = decode_value(record, CatalogVersion).number
+    snapshot_ids: set[str] = set()
+    for number in range(1, last_number + 1):
+        if version := _find_value(ledger, get_sequence_key(CATALOG_PREFIX, number), CatalogVersion):
+            snapshot_ids.update(version.snapshot_ids.values())
+    tables: dict[str, AbandonedTable] = {}
+    for snapshot_id in snapshot_ids:
+        if snapshot := _find_value(ledger, SNAPSHOT_PREFIX + snapshot_id, Snapshot):
+            table = tables.setdefault(snapshot.table.name, AbandonedTable())
+            table.blob_ids.update(part.blob.blob_id for part in snapshot.parts)
+            table.column_sets.add(get_column_names(snapshot.table.columns))
+    return AbandonedTables(set(list_purge_ids(ledger)[0]), tables)
+
+
+def abandon_ledger(directory: Path, tables: AbandonedTables) -> Path:
     """Move the closed ledger of the node in `directory` to a new directory, and return that."""
     parent = directory / ABANDONED_DIRECTORY_NAME
     parent.mkdir(exist_ok=True)
@@ -42,7 +75,7 @@ def abandon_ledger(directory: Path, purge_ids: Iterable[str]) -> Path:
     paths = (directory / BLOB_DIRECTORY_NAME).iterdir()
     blob_ids = [path.name for path in paths if _is_table_part(path)]
     write_file(destination / _BLOB_LIST_NAME, "\n".join(blob_ids).encode())
-    write_file(destination / _PURGE_LIST_NAME, "\n".join(purge_ids).encode())
+    write_file(destination / _TABLES_FILE_NAME, msgspec.json.encode(tables))
     sync_tree(parent)
     # The database moves first. Without it, the next start ignores any log that remains.
     for path in sorted(directory.glob(f"{LEDGER_FILE_NAME}*")):
@@ -100,28 +133,43 @@ class AbandonedPartPurger:
         if version == self._applied_version:
             return
         purge_ids, is_complete = list_purge_ids(self._ledger)
-        for list_path in sorted(self._parent.glob(f"*/{_PURGE_LIST_NAME}")):
-            applied_ids = set(list_path.read_text().split())
-            column_sets: list[frozenset[str]] = []
-            for purge_id in set(purge_ids) - applied_ids:
-                if (record := self._ledger.get_local(SNAPSHOT_PREFIX + purge_id)) is None:
+        for path in sorted(self._parent.glob(f"*/{_TABLES_FILE_NAME}")):
+            state = msgspec.json.decode(path.read_bytes(), type=AbandonedTables)
+            for purge_id in sorted(set(purge_ids) - state.purge_ids):
+                if snapshot := _find_value(self._ledger, SNAPSHOT_PREFIX + purge_id, Snapshot):
+                    await self._delete_parts(path.with_name(BLOB_DIRECTORY_NAME), state, snapshot)
+                    state.purge_ids.add(purge_id)
+                    write_file(path, msgspec.json.encode(state))
+                else:
                     is_complete = False
-                elif purge := decode_value(record, Snapshot).purge:
-                    column_sets += purge.column_sets
-                    applied_ids.add(purge_id)
-            if column_sets:
-                await self._delete_parts(list_path.with_name(BLOB_DIRECTORY_NAME), column_sets)
-                write_file(list_path, "\n".join(sorted(applied_ids)).encode())
         if is_complete:
             self._applied_version = version
 
-    async def _delete_parts(self, directory: Path, column_sets: list[frozenset[str]]) -> None:
+    async def _delete_parts(
+        self, directory: Path, state: AbandonedTables, snapshot: Snapshot
+    ) -> None:
+        """Apply the purge in `snapshot`, and remove its table from `state`."""
+        assert snapshot.purge is not None
+        table = state.tables.pop(snapshot.table.name, AbandonedTable())
+        column_sets = table.column_sets.union(snapshot.purge.column_sets)
         for path in sorted(directory.glob("*")):
-            names = await self._engine.run_task(_COLUMN_TASK, (str(path),), frozenset[str])
-            # Either history may have added columns to the table.
-            if any(names <= item or item <= names for item in column_sets):
-                path.unlink(missing_ok=True)
-                sync_paths([directory])
+            if any(path.name in other.blob_ids for other in state.tables.values()):
+                continue
+            if path.name not in table.blob_ids:  # An unused upload names no table.
+                names = await self._engine.run_task(_COLUMN_TASK, (str(path),), frozenset[str])
+                # Either history may have added columns to the table.
+                if not any(names <= item or item <= names for item in column_sets):
+                    continue
+            path.unlink(missing_ok=True)
+            sync_paths([directory])
+
+
+def _find_value(ledger: Ledger, key: str, value_type: type[ValueT]) -> ValueT | None:
+    """Return None if the local replica has no intact record under `key`."""
+    with suppress(UnavailableError):
+        if (record := ledger.get_local(key)) is not None:
+            return decode_value(record, value_type)
+    return None
 
 
 def _is_table_part(path: Path) -> bool:

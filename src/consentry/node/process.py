@@ -29,8 +29,9 @@ from consentry.model.signing import Signer
 from consentry.model.tasks import wait_for_first
 from consentry.node.abandoned import (
     AbandonedPartPurger,
+    AbandonedTables,
     abandon_ledger,
-    list_purge_ids,
+    describe_tables,
     move_unknown_blobs,
 )
 from consentry.node.addresses import AddressAnnouncer
@@ -110,17 +111,18 @@ async def _serve(config: NodeConfig, template: Template | None) -> bool:
             [serve_forever(), wait_for_signal(), context.ledger.wait_until_superseded()]
         )
         _logger.info("stopping")
-        purge_ids = [] if initial_rows is None else list_purge_ids(context.ledger)[0]
+        if initial_rows is not None:
+            tables = describe_tables(context.ledger)
     if initial_rows is not None:
-        _replace_ledger(config, initial_rows, purge_ids)
+        _replace_ledger(config, initial_rows, tables)
     _logger.info("stopped")
     return not stop_event.is_set()
 
 
-def _replace_ledger(config: NodeConfig, initial_rows: ChangedRows, purge_ids: list[str]) -> None:
+def _replace_ledger(config: NodeConfig, initial_rows: ChangedRows, tables: AbandonedTables) -> None:
     _logger.warning(
         "the member has started a history without this node's ledger, which was moved to %s",
-        abandon_ledger(config.directory, purge_ids),
+        abandon_ledger(config.directory, tables),
     )
     path = config.directory / LEDGER_FILE_NAME
     with closing(open_database(path, len(config.api_urls))) as database:

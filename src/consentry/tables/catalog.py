@@ -71,17 +71,33 @@ class VersionedCatalog:
         key = get_sequence_key(CATALOG_PREFIX, number)
         return decode_value((await self._ledger.read([key]))[key], CatalogVersion)
 
-    async def read_version_at(self, time: float) -> CatalogVersion:
-        """Return the version that was current at `time`."""
-        records = await self._ledger.list_records(
-            CATALOG_TOPIC, cursor=(time, ""), limit=1, is_descending=True
-        )
-        return decode_value(records[0], CatalogVersion) if records else CatalogVersion()
-
     async def list_versions_since(self, time: float) -> list[CatalogVersion]:
-        """Return the versions that have been current since `time`."""
-        first = await self.read_version_at(time)
-        return [first] + [version async for version in self.iter_versions(time)]
+        """Return the versions that have been current since `time`, ordered by number."""
+        ranges = await self.list_version_ranges(time)
+        versions = {version.number: version for item in ranges for version in item}
+        return [versions[number] for number in sorted(versions)]
+
+    async def list_version_ranges(self, time: float) -> list[list[CatalogVersion]]:
+        """Return each range of consecutive versions created since `time`, led by its predecessor.
+
+        There are several after a wrong clock or a lost version. The current version is in one.
+        """
+        current = await self.read_current()
+        versions = {version.number: version async for version in self.iter_versions(time)}
+        ranges = []
+        for number in sorted(versions):
+            if number - 1 not in versions:
+                ranges.append([await self._read_predecessor(number)])
+            ranges[-1].append(versions[number])
+        return ranges if current.number in versions else [*ranges, [current]]
+
+    async def _read_predecessor(self, number: int) -> CatalogVersion:
+        """Return the last version before `number` that was not lost with most disks."""
+        for earlier_number in reversed(range(1, number)):
+            key = get_sequence_key(CATALOG_PREFIX, earlier_number)
+            if record := (await self._ledger.read([key])).get(key):
+                return decode_value(record, CatalogVersion)
+        return CatalogVersion()
 
     async def iter_versions(self, start_time: float = 0.0) -> AsyncIterator[CatalogVersion]:
         """Yield the versions that were created since `start_time`, oldest first."""

@@ -22,6 +22,7 @@ from consentry.model.storage import PartDescription
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.records import (
+    BLOB_PREFIX,
     PART_GROUP,
     PART_PREFIX,
     CatalogVersion,
@@ -142,13 +143,21 @@ class PartStore:
 
     async def read_uploads(self, part_ids: Sequence[str]) -> list[Upload]:
         keys = [PART_PREFIX + part_id for part_id in part_ids]
-        records: dict[str, Record] = {}
-        for offset in range(0, len(keys), _READ_BATCH_SIZE):
-            records |= await self._ledger.read(keys[offset : offset + _READ_BATCH_SIZE])
+        records = await self._read_records(keys)
         for part_id, key in zip(part_ids, keys, strict=True):
             if key not in records:
                 raise NotFoundError(f"part_id={part_id!r} was not uploaded to this member")
         return [decode_value(records[key], Upload) for key in keys]
+
+    async def is_any_deleted(self, parts: Sequence[Part]) -> bool:
+        keys = [CLOSED_PREFIX + BLOB_PREFIX + part.blob.blob_id for part in parts]
+        return bool(await self._read_records(keys))
+
+    async def _read_records(self, keys: Sequence[str]) -> dict[str, Record]:
+        records: dict[str, Record] = {}
+        for offset in range(0, len(keys), _READ_BATCH_SIZE):
+            records |= await self._ledger.read(keys[offset : offset + _READ_BATCH_SIZE])
+        return records
 
     def list_local_uploads(self) -> list[Upload]:
         """Return the undeleted parts that the local replica knows."""
@@ -178,22 +187,26 @@ class PartStore:
             description = await self._engine.run_task(
                 f"{_TASK_MODULE}:describe_part", (path,), PartDescription
             )
+            part, now = Part(blob, description.row_count), self._environment.get_time()
+            upload = Upload(part, description.columns, now, catalog_version)
+            await self._commit_upload(upload, purge_error_type)
         except BaseException:
-            await asyncio.shield(self._blobs.discard(blob_id))
+            await asyncio.shield(self._blobs.discard(blob_id))  # This needs no majority.
             raise
-        now = self._environment.get_time()
-        upload = Upload(
-            Part(blob, description.row_count), description.columns, now, catalog_version
-        )
+        return upload
+
+    async def _commit_upload(
+        self, upload: Upload, purge_error_type: type[UnavailableError | StaleRequestError]
+    ) -> None:
+        key = PART_PREFIX + upload.part.blob.blob_id
         # The record comes first, so that retention finds the blob after a crash. No load can name
         # the part before it is on a majority, because its random id is returned only afterwards.
-        await self._ledger.append([Record(PART_PREFIX + blob_id, encode(upload), now, PART_GROUP)])
+        await self._ledger.append([Record(key, encode(upload), upload.uploaded_at, PART_GROUP)])
         try:
             # A purge lists the parts after its commit, so it finds this one, or is found here.
             if await self.is_purged(await self._catalog.read_current(), upload):
                 raise purge_error_type("a purge has covered the part while it was being written")
-            await self._blobs.commit(blob)
+            await self._blobs.commit(upload.part.blob)
         except (UnavailableError, StaleRequestError):
             await self.delete(upload.part)  # Otherwise each retry would add to a full disk.
             raise
-        return upload

@@ -5,7 +5,9 @@ catalog version keeps later loads from adding a covered part, so any node can de
 """
 
 import asyncio
+from collections import defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -28,12 +30,13 @@ class PurgedHistory:
 
 
 async def record_purge(
-    catalog: VersionedCatalog, current: CatalogVersion, snapshot: Snapshot
+    catalog: VersionedCatalog, parts: PartStore, current: CatalogVersion, snapshot: Snapshot
 ) -> tuple[CatalogVersion, Snapshot]:
     """Return `current` and `snapshot`, which is about to succeed it, as those of a purge."""
     name, now = snapshot.table.name, snapshot.table.loaded_at
     column_sets, previous_id = {get_column_names(snapshot.table.columns)}, None
-    for version in await catalog.list_versions_since(now - _HISTORY_SECONDS):
+    versions = await catalog.list_versions_since(now - _HISTORY_SECONDS)
+    for version in versions:
         snapshot_id = version.snapshot_ids.get(name)
         is_append = previous_id and version.event and version.event.details.get("mode") == "append"
         if snapshot_id and snapshot_id != previous_id and not is_append:
@@ -42,6 +45,7 @@ async def record_purge(
                 continue
             column_sets.add(get_column_names(earlier.table.columns))
         previous_id = snapshot_id
+    column_sets |= await _find_lost_column_sets(catalog, parts, [*versions, current], name)
     old = [item for item in current.purges if item.time < now - 2 * UPLOAD_LIFETIME_SECONDS]
     reference = PurgeReference(current.number + 1, snapshot.table.snapshot_id, now)
     successor = replace(
@@ -53,6 +57,47 @@ async def record_purge(
     return successor, replace(
         snapshot, purge=Purge(column_sets=tuple(sorted(column_sets, key=sorted)))
     )
+
+
+async def _find_lost_column_sets(
+    catalog: VersionedCatalog, parts: PartStore, versions: list[CatalogVersion], name: str
+) -> set[frozenset[str]]:
+    """Return the columns of the parts that only lost snapshots of the table `name` may have had.
+
+    Those parts precede the loss, and no surviving snapshot has them. One that has the columns of
+    another table with a lost snapshot counts as that table's.
+    """
+    numbers = sorted({version.number for version in versions})
+    # A lost catalog version may have changed any table.
+    gap_end = max((end - 1 for start, end in pairwise(numbers) if end > start + 1), default=0)
+    lost_versions: defaultdict[str, int] = defaultdict(lambda: gap_end)  # The last, by table name
+    first_versions: dict[tuple[str, str], int] = {}
+    for version in versions:
+        for item in version.snapshot_ids.items():
+            first_versions.setdefault(item, version.number)
+    used_parts: set[Part] = set()
+    table_columns: set[tuple[str, frozenset[str]]] = set()
+
+    async def find_snapshots(is_own: bool) -> None:
+        for (table_name, snapshot_id), number in first_versions.items():
+            if (table_name == name) == is_own:
+                await asyncio.sleep(0)  # Local reads do not yield to the event loop
+                snapshot = await catalog.find_snapshot(snapshot_id)
+                if snapshot is None or not snapshot.table.columns:
+                    lost_versions[table_name] = max(lost_versions[table_name], number)
+                else:
+                    used_parts.update(snapshot.parts)
+                    table_columns.add((table_name, get_column_names(snapshot.table.columns)))
+
+    await find_snapshots(is_own=True)
+    if not lost_versions[name]:
+        return set()
+    await find_snapshots(is_own=False)
+    return {
+        get_column_names(upload.columns)
+        for upload in await parts.list_uploads()
+        if upload.catalog_version < lost_versions[name] and upload.part not in used_parts
+    } - {columns for other, columns in table_columns if other != name and lost_versions[other]}
 
 
 async def delete_history(
@@ -73,23 +118,25 @@ async def delete_history(
     }
     del table_names[snapshot.table.snapshot_id]
     affected_ids = []
-    own_parts: set[Part] = set()  # Since the previous purge
-    foreign_parts: set[Part] = set()
+    parts_by_table: defaultdict[str, set[Part]] = defaultdict(set)  # Since each one's last purge
     for snapshot_id, table_name in table_names.items():
         await asyncio.sleep(0)  # Local reads do not yield to the event loop
         if (earlier := await catalog.find_snapshot(snapshot_id)) is None:
             if table_name == name:
                 affected_ids.append(snapshot_id)
             continue
-        if earlier.table.name != name:
-            foreign_parts.update(earlier.parts)
-            continue
         if earlier.purge is not None:
-            own_parts.clear()
-        own_parts.update(earlier.parts)
-        if not kept_parts.issuperset(earlier.parts):
+            parts_by_table[table_name].clear()
+        parts_by_table[table_name].update(earlier.parts)
+        if table_name != name:
+            # An undo can restore this snapshot, even if its catalog version is lost.
+            replaced_id = earlier.replaced_snapshot_id
+            if replaced_id and (replaced := await catalog.find_snapshot(replaced_id)):
+                parts_by_table[table_name].update(replaced.parts)
+        elif not kept_parts.issuperset(earlier.parts):
             affected_ids.append(snapshot_id)
-    kept_parts |= foreign_parts
+    own_parts = parts_by_table.pop(name, set())
+    kept_parts.update(*parts_by_table.values())
     covered = [
         upload.part
         for upload in await parts.list_uploads()

@@ -55,7 +55,8 @@ async def delete_expired_parts(
         async def is_recent(snapshot_id: str) -> bool:
             if (snapshot := await catalog.find_snapshot(snapshot_id)) is not None:
                 return snapshot.table.loaded_at > start
-            return snapshot_id not in (await catalog.read_version_at(start)).restored_snapshot_ids
+            first, *_ = await catalog.list_versions_since(start)
+            return snapshot_id not in first.restored_snapshot_ids
 
         return tuple([item for item in version.restored_snapshot_ids if await is_recent(item)])
 
@@ -91,7 +92,9 @@ async def delete_expired_parts(
 
     await exclude_referenced(await catalog.publish_current())
     if uploads:
-        await exclude_referenced(await catalog.read_version_at(period_start))
+        for versions in await catalog.list_version_ranges(period_start):
+            for version in versions[:2]:  # The second has the parts of lost versions between them.
+                await exclude_referenced(version)
     if uploads and await parts.confirmed_time.has_passed(now - _CLOCK_SKEW_SECONDS_MAX):
         # The deletion takes a turn in the version sequence. It thereby sees every earlier load and
         # is seen by every later one, so a wrong clock cannot delete a part of a current table.

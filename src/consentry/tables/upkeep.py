@@ -102,8 +102,9 @@ class TableUpkeep:
                 removal = await remover.remove_load(base, load_id)
                 snapshot = await self._apply_removal(user, version, base, removal)
                 return version, await self._reset_inferred_types(snapshot)
-            _check_restorable(version, base, original.table)
             replaced = await self._catalog.read_snapshot(original.replaced_snapshot_id)
+            is_deleted = await self._parts.is_any_deleted(replaced.parts)
+            _check_restorable(version, base, original.table, is_deleted)
             restored = self._derive_snapshot(user, replaced, removal_version=version.number + 1)
             restored_ids = (*version.restored_snapshot_ids, restored.table.snapshot_id)
             return replace(version, restored_snapshot_ids=restored_ids), restored
@@ -179,7 +180,7 @@ class TableUpkeep:
                 await self._apply_removal(user, version, base, removal), is_edited=True
             )
             return (
-                await record_purge(self._catalog, version, snapshot)
+                await record_purge(self._catalog, self._parts, version, snapshot)
                 if request.purge
                 else (version, snapshot)
             )
@@ -336,12 +337,16 @@ class TableUpkeep:
         )
 
 
-def _check_restorable(version: CatalogVersion, current: Snapshot, replacement: TableInfo) -> None:
+def _check_restorable(
+    version: CatalogVersion, current: Snapshot, replacement: TableInfo, is_deleted: bool
+) -> None:
     problem = None
     if current.is_edited:
         problem = "rows have been deleted or a column has been added since, which that would revert"
     elif replacement.loaded_at <= version.retained_since:
         problem = "the replaced data is older than the retention period"
+    elif is_deleted:
+        problem = "the replaced data has been deleted"
     elif len(current.loads) > 1:
         problem = f"{len(current.loads) - 1} later load(s) have to be undone first"
     if problem:

@@ -6,6 +6,7 @@ import pytest
 
 from consentry.model.errors import NotFoundError, StaleRequestError
 from consentry.model.tables import DeletionRequest
+from consentry.runtime.cache import LruCache
 from consentry.tables.records import SNAPSHOT_PREFIX
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 from tests.simulation.tables.test_store import advance_clocks
@@ -103,7 +104,6 @@ def test_retention_continues_despite_a_lost_snapshot(simulate, lost_change):
     simulate(run_scenario, node_count=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part does not name its table")
 def test_purge_deletes_a_part_whose_columns_only_a_lost_snapshot_had(simulate):
     async def run_scenario(machines):
         (machine,) = machines
@@ -120,5 +120,45 @@ def test_purge_deletes_a_part_whose_columns_only_a_lost_snapshot_had(simulate):
         await machine.tables.upkeep.delete_purged_parts((await commit_purge(machine, "id = 1"))[1])
         await asyncio.sleep(30)
         assert old_files.isdisjoint(machine.list_files())
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("is_version_lost", [False, True])
+def test_purge_finds_the_part_of_a_lost_replacement_and_keeps_other_tables(
+    simulate, is_version_lost
+):
+    async def run_scenario(machines):
+        (machine,) = machines
+
+        async def load_table(rows, name=NAME):
+            old_files = set(machine.list_files())
+            snapshot_id = (await machine.load(rows, "replace", name=name)).snapshot_id
+            version_key = machine.ledger.get_last_local("catalog/").key
+            return snapshot_id, version_key, set(machine.list_files()) - old_files
+
+        await load_table({"account": [1]}, "damaged")
+        foreign_id, _, _ = await load_table({"account": [2]}, "damaged")
+        await load_table({"account": [3]}, "damaged")
+        _, replaced_key, _ = await load_table({"card": [7]}, "cards")
+        replacement_id, _, _ = await load_table({"number": [8]}, "cards")
+        lost_id, version_key, lost_files = await load_table({"customer": [1]})
+        _, _, purged_files = await load_table({"id": [1]})
+        await machine.upload({"later": [1]})
+        await asyncio.sleep(120)  # Until the checkpoint
+        keys = [SNAPSHOT_PREFIX + lost_id, SNAPSHOT_PREFIX + foreign_id]
+        store = machine.ledger._store
+        for key in keys + [replaced_key, version_key] * is_version_lost:
+            statement = "DELETE FROM records WHERE key = ?"
+            assert store.commits._connection.execute(statement, (key,)).rowcount
+        store.index.clear_caches()
+        machine.tables._catalog._snapshots = LruCache(16)
+        expected = set(machine.list_files()) - lost_files - purged_files
+
+        await machine.tables.upkeep.delete_purged_parts((await commit_purge(machine, "id = 1"))[1])
+        await asyncio.sleep(30)
+        assert set(machine.list_files()) == expected
+        change = await machine.tables.upkeep.undo_load(ADMIN, "cards", replacement_id)
+        assert await machine.read_values(change.table.snapshot_id, column="card") == [7]
 
     simulate(run_scenario, node_count=1)

@@ -1,0 +1,57 @@
+"""A table change under a wrong clock does not shorten the retention of other snapshots."""
+
+import asyncio
+
+import pytest
+
+from consentry.model.errors import ConflictError
+from tests.simulation.tables.test_late_changes import ADMIN, NAME
+from tests.simulation.tables.test_store import advance_clocks
+
+
+@pytest.mark.parametrize(
+    ("is_before_load", "offset_days"), [(True, 5), (True, 1000), (False, -33), (False, 1000)]
+)
+def test_replaced_parts_are_kept_for_the_retention_period(simulate, is_before_load, offset_days):
+    async def run_scenario(machines):
+        (machine,) = machines
+
+        async def load_under_wrong_clock():
+            advance_clocks(machines, offset_days)
+            await machine.load({"other": [1]}, name="other")
+            advance_clocks(machines, -offset_days)
+
+        async def list_files_after(day_count):
+            advance_clocks(machines, day_count)
+            await machine.tables.apply_retention()
+            await asyncio.sleep(30)
+            return set(machine.list_files())
+
+        if is_before_load:
+            await load_under_wrong_clock()
+        other_files = set(machine.list_files())
+        await machine.load({"id": [1]})
+        replaced_files = set(machine.list_files()) - other_files
+        advance_clocks(machines, 36)
+        await machine.load({"id": [2]}, "replace")
+        if not is_before_load:
+            await load_under_wrong_clock()
+        assert replaced_files <= await list_files_after(0.25)
+        assert replaced_files <= await list_files_after(30)
+        assert replaced_files.isdisjoint(await list_files_after(1))
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_undo_does_not_restore_deleted_parts(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"id": [1]})
+        (upload,) = await machine.tables._parts.list_uploads()
+        replacement = await machine.load({"id": [2]}, "replace")
+        await machine.tables._parts.delete(upload.part)
+        with pytest.raises(ConflictError, match="has been deleted"):
+            await machine.tables.upkeep.undo_load(ADMIN, NAME, replacement.snapshot_id)
+        assert await machine.read_values() == [2]
+
+    simulate(run_scenario, node_count=1)
