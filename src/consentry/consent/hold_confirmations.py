@@ -7,6 +7,7 @@ from consentry.consent.older_attempts import OlderAttempts
 from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.witnesses import Witnesses
+from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import decode, encode
@@ -88,12 +89,14 @@ class HoldConfirmations:
         status = await outcome.decide_checks(check_request, HoldStatus)
         if not status.is_held:
             return status
-        await ledger.append([create_event(f"{group}.{user.name}", "hold_confirmed", group)])
+        confirmation = create_event(f"{group}.{user.name}", "hold_confirmed", group)
+        await outcome.authorize_write(Write((confirmation,)))
+        await ledger.append([confirmation])
         records = await ledger.list_open(group)
         officers = sorted(decode(record.value, EventRecord).user for record in records)
         if len(officers) >= status.required_officers:
             end = create_event(get_hold_end_key(epoch), "hold_ended", officers=officers)
-            if not await self._decide_end(epoch, version, end):
+            if not await self._decide_end(epoch, version, end, outcome):
                 raise _create_outdated_error(version)
             await self._witnesses.publish()
         return await self.get_status()
@@ -107,10 +110,18 @@ class HoldConfirmations:
         ):
             await self._decide_end(epoch, policy_version, None)
 
-    async def _decide_end(self, epoch: int, policy_version: int, end: Record | None) -> bool:
+    async def _decide_end(
+        self,
+        epoch: int,
+        policy_version: int,
+        end: Record | None,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> bool:
         """Return whether an `end` was proposed before None, which stands for a newer policy."""
         ledger = self._resources.ledger
         proposal = self._resources.create_record(f"hold_end/{epoch}/{policy_version}", end)
+        if end is not None:
+            await outcome.authorize_write(Write((proposal, end)))
         (chosen,) = await ledger.decide([proposal])
         if chosen.value == encode(None):
             return False

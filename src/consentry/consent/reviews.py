@@ -19,6 +19,7 @@ from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.consent.validity import Validity
+from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.contract import Conditions, Contract, is_recipient
@@ -167,7 +168,9 @@ class Reviews:
             entry = await self._contracts.get_contract(contract_id)
             decision = check_result.decision
             if not check_result.is_recorded:
-                endorsements = await self._endorse(contract_id, user, conditions, decision.scopes)
+                endorsements = await self._endorse(
+                    contract_id, user, conditions, decision.scopes, outcome
+                )
                 officers = tuple(dict.fromkeys(item.user for item in endorsements))
                 if len(officers) >= check_result.required_officers:
                     for endorsement in endorsements:
@@ -180,7 +183,7 @@ class Reviews:
                     proposal = rival
                 else:
                     return await self._describe(contract_id)
-                decision = await self._decide(entry, proposal)
+                decision = await self._decide(entry, proposal, outcome)
 
             if not decision.is_approved:
                 raise ConflictError(
@@ -207,7 +210,7 @@ class Reviews:
         )
         with _retry_if_not_found():
             entry = await self._contracts.get_contract(contract_id)
-            if (await self._decide(entry, check_result.decision)).is_approved:
+            if (await self._decide(entry, check_result.decision, outcome)).is_approved:
                 raise ConflictError(
                     f"contract {contract_id} is already approved; "
                     "revoke it to withdraw the approval"
@@ -284,6 +287,7 @@ class Reviews:
         user: User,
         conditions: Conditions,
         scopes: Sequence[ScopeGeneration],
+        outcome: RequestOutcome,
     ) -> list[EndorsementRecord]:
         """Record the officer's endorsement, and return those of the generations in `scopes`."""
         resources = self._resources
@@ -295,6 +299,7 @@ class Reviews:
             topic=AUDIT_TOPIC,
             subject=contract_id,
         )
+        await outcome.authorize_write(Write((proposal,)))
         chosen = await resources.ledger.decide([proposal])
         await resources.ledger.append(chosen)
         recorded = decode(chosen[0].value, EndorsementRecord).conditions
@@ -304,12 +309,15 @@ class Reviews:
             )
         return await list_endorsements(self._resources, contract_id, scopes)
 
-    async def _decide(self, entry: SignedContract, proposal: DecisionRecord) -> DecisionRecord:
+    async def _decide(
+        self, entry: SignedContract, proposal: DecisionRecord, outcome: RequestOutcome
+    ) -> DecisionRecord:
         resources = self._resources
         record, index_records = self._decisions.create_records(entry, proposal)
         # The officer's node may have the only copy of the contract, from an append that failed.
-        appends = [*index_records, self._contracts.create_record(entry)]
-        (chosen,) = await resources.ledger.decide([record], appends)
+        await resources.ledger.append([self._contracts.create_record(entry)])
+        await outcome.authorize_write(Write((record,), tuple(index_records)))
+        (chosen,) = await resources.ledger.decide([record], index_records)
         # Reviews for other runs of the contract are no longer listed, and close when it expires.
         reviews = await resources.ledger.read_last([get_review_prefix(entry.contract_id)])
         closures = [resources.create_closure(review.key) for review in reviews.values()]

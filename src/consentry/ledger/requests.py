@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import TypeVar
 
+from consentry.ledger.intents import Intents, Write
 from consentry.ledger.interface import Ledger, Record
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.environment import Environment
@@ -29,6 +30,9 @@ class RequestOutcome:
 
     async def check_token(self) -> None:
         """Raise `AuthenticationError` if the caller's token has been revoked or has expired."""
+
+    async def authorize_write(self, write: Write) -> None:
+        """Must precede `write`, which a revocation of the caller's token then does first."""
 
     async def decide_checks(
         self, checks: Callable[[], Awaitable[ResultT]], result_type: type[ResultT], index: int = 0
@@ -47,6 +51,7 @@ class RequestOutcome:
         indexes = itertools.count()
         while True:
             proposal = await self.decide_checks(checks, Record, next(indexes))
+            await self.authorize_write(Write((proposal,)))
             chosen = await ledger.decide([proposal])
             if chosen == [proposal]:
                 return proposal
@@ -57,7 +62,10 @@ UNRECORDED = RequestOutcome()
 
 
 class RecordedOutcome(RequestOutcome):
-    """The outcome of a user's request. `identity` is equal only in copies of that request."""
+    """The outcome of a user's request. `identity` is equal only in copies of that request.
+
+    `token_id` is None for a credential that the member cannot revoke.
+    """
 
     def __init__(
         self,
@@ -65,15 +73,28 @@ class RecordedOutcome(RequestOutcome):
         ledger: Ledger,
         identity: object,
         authenticate: Callable[[], Awaitable[object]],
+        token_id: str | None = None,
     ) -> None:
         self._environment = environment
         self._ledger = ledger
         self._identity = identity
         self._authenticate = authenticate
+        self._token_id = token_id
         self._is_decided = False
+        self._closures: list[Record] = []
 
     async def check_token(self) -> None:
         await self._authenticate()
+
+    async def authorize_write(self, write: Write) -> None:
+        if self._token_id is not None:
+            intents = Intents(self._environment, self._ledger)
+            closure = await intents.open_intent(self._token_id, write, self.check_token)
+            self._closures.append(closure)
+
+    def close_intents(self) -> None:
+        """The request must have succeeded. Any node settles the intents of a failed one."""
+        publish_missing_records(self._ledger, self._closures)
 
     async def decide_checks(
         self, checks: Callable[[], Awaitable[ResultT]], result_type: type[ResultT], index: int = 0

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from consentry.ledger.intents import Intents, Write
 from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.api import IssuedToken, TokenInfo
@@ -232,7 +233,9 @@ class TokenStore:
             raise ConflictError(
                 f"request_id was used with another bearer token, for token_id={info.token_id!r}"
             )
-        await self._ledger.append(_create_records(info))
+        record, event = _create_records(info)
+        await outcome.authorize_write(Write((record,), (event,)))
+        await self._ledger.append([record, event])
         return IssuedToken(token, info)
 
     async def list_tokens(self, cursor: tuple[float, str] | None, limit: int) -> list[TokenInfo]:
@@ -251,7 +254,7 @@ class TokenStore:
     async def revoke_token(
         self, token_id: str, revoked_by: str, outcome: RequestOutcome = UNRECORDED
     ) -> TokenInfo:
-        """Return once every lease on the token has ended, so that no node accepts it."""
+        """Return once every lease on the token has ended, and none of its writes can follow."""
 
         async def create_revocation() -> Record:
             keys = _get_keys(token_id)
@@ -265,4 +268,5 @@ class TokenStore:
         info = await self._read_token(token_id)
         assert info is not None
         await asyncio.sleep(LEASE_SECONDS)
+        await Intents(self._environment, self._ledger).settle_token_intents(token_id)
         return info

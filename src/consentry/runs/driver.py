@@ -17,6 +17,8 @@ from consentry.escrow.messages import (
     ExecutionReply,
     ReportWait,
 )
+from consentry.ledger.intents import Write
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConsentryError,
@@ -52,10 +54,16 @@ _MESSAGE_LENGTH_MAX = 2000
 _logger = logging.getLogger(__name__)
 
 
-async def commit_outcome(resources: Resources, run_id: str, proposal: Outcome) -> Outcome:
+async def commit_outcome(
+    resources: Resources,
+    run_id: str,
+    proposal: Outcome,
+    request_outcome: RequestOutcome = UNRECORDED,
+) -> Outcome:
     """Return the run's one outcome, which is `proposal` unless another was decided first."""
     record = resources.create_record(get_outcome_key(run_id), proposal)
     marker = replace(record, key=get_proposal_key(run_id))
+    await request_outcome.authorize_write(Write((record,), (marker,)))
     (chosen,) = await resources.ledger.decide([record], [marker])
     return decode(chosen.value, Outcome)
 

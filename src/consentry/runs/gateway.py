@@ -184,7 +184,7 @@ class Gateway:
         events.append(RunEvent(resources.environment.get_time(), "refused", member))
         proposal = Outcome(refusal=refusal.to_info(), events=tuple(events))
         await index_run(resources, run)
-        outcome = await commit_outcome(resources, run_id, proposal)
+        outcome = await commit_outcome(resources, run_id, proposal, request_outcome)
         return self._coordinator.finish_run(run, outcome).status
 
     async def _read_events(self, run: RunRecord) -> list[RunEvent]:

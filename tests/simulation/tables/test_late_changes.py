@@ -350,12 +350,10 @@ def test_append_succeeds_although_its_parts_are_too_wide_to_merge(simulate, monk
     parquet_tasks.merge_parts.assert_called()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a node that pauses between its last token check and its write completes the write",
-)
-def test_write_that_has_passed_its_token_check_does_not_follow_the_revocation(simulate, tmp_path):
+@pytest.mark.parametrize("delay_seconds", [1, 11])  # During the first pause, or the second
+def test_write_that_has_passed_its_token_check_does_not_follow_the_revocation(
+    simulate, tmp_path, delay_seconds
+):
     async def run_scenario(machines):
         [machine] = machines
         tokens = TokenStore(machine.environment, machine.ledger, tmp_path)
@@ -366,11 +364,13 @@ def test_write_that_has_passed_its_token_check_does_not_follow_the_revocation(si
             await tokens.authenticate(issued.token)
             await asyncio.sleep(10)
 
-        outcome = RecordedOutcome(machine.environment, machine.ledger, "id", authenticate_and_pause)
+        outcome = RecordedOutcome(
+            machine.environment, machine.ledger, "id", authenticate_and_pause, issued.info.token_id
+        )
         deletion = asyncio.ensure_future(
             machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest("true"), outcome)
         )
-        await asyncio.sleep(1)
+        await asyncio.sleep(delay_seconds)
         await tokens.revoke_token(issued.info.token_id, "admin")
         expected = await machine.tables.list_tables()
         await asyncio.wait([deletion])

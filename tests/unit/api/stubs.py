@@ -12,7 +12,7 @@ import pyarrow as pa
 import uvloop
 
 from consentry.client.profile import Profile
-from consentry.ledger.interface import LedgerStatus
+from consentry.ledger.interface import CLOSED_PREFIX, LedgerStatus
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import MemberInfo, NodeId, Roster
@@ -71,11 +71,19 @@ class StubLedger:
             raise UnavailableError("no quorum")
         return {key: self.records[key] for key in keys if key in self.records}
 
+    async def list_open(self, group):
+        records = (record for record in list(self.records.values()) if record.group == group)
+        return [record for record in records if CLOSED_PREFIX + record.key not in self.records]
+
     async def append(self, records):
+        self.publish(records)
+
+    def publish(self, records):
         for record in records:
             self.records.setdefault(record.key, record)
 
-    async def decide(self, records):
+    async def decide(self, records, appends=()):
+        self.publish(appends)
         return [self.records.setdefault(record.key, record) for record in records]
 
 

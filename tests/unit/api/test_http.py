@@ -1,4 +1,7 @@
+import asyncio
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -93,6 +96,34 @@ def test_revoked_token_fails_at_every_node(member):
     for profile in profiles:
         assert "revoked" in send_request(profile, "GET", "/v1/user").json["error"]["message"]
     assert not any(issued.token.encode() in record.value for record in member.records.values())
+
+
+def test_revocation_completes_the_write_that_a_stalled_node_has_authorized(member):
+    stalled, *others = member.nodes
+    admin = consentry.connect(member.get_profile("admin", nodes=others))
+    issued = admin.create_token("former", ["admin"])
+    assert not asyncio.run(stalled.ledger.list_open("intent"))
+    has_stalled, may_resume = threading.Event(), threading.Event()
+
+    async def append_late(records):
+        if records[0].key.startswith("token/"):
+            has_stalled.set()
+            await asyncio.to_thread(may_resume.wait, 60)
+        stalled.ledger.publish(records)
+
+    def list_token_keys():
+        return [key for key in list(member.records) if key.startswith("token/")]
+
+    stalled.ledger.append = append_late
+    profile = member.get_profile(token=issued.token, nodes=[stalled])
+    with ThreadPoolExecutor() as executor:
+        body = "{user: successor, roles: [admin]}"
+        response = executor.submit(send_request, profile, "POST", "/v1/tokens", body)
+        assert has_stalled.wait(60)
+        admin.revoke_token(issued.info.token_id)
+        expected = list_token_keys()
+        may_resume.set()
+    assert (response.result().status, list_token_keys()) == (200, expected)
 
 
 def test_token_expires(member):

@@ -15,7 +15,7 @@ AGE_SECONDS_MIN = 30 * 86400.0
 _KINDS = frozenset(
     """
     contract plan review endorsement decision coverage origin slot
-    run proposed_outcome recipient receipt request
+    run proposed_outcome recipient receipt request intent
     permit permit_set release request_key target_size fence audit_index
     computed placement failure delivered result result_origin blob deletion issued_receipt
     withdrawn

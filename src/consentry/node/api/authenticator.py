@@ -6,7 +6,7 @@ from aiohttp import web
 
 from consentry.model.errors import AuthenticationError
 from consentry.model.identity import User
-from consentry.node.authentication import TOKEN_PREFIX, TokenStore
+from consentry.node.authentication import TOKEN_PREFIX, TokenStore, get_token_id
 
 if TYPE_CHECKING:
     from consentry.node.authentication_oidc import OidcProvider
@@ -18,6 +18,12 @@ def get_bearer_token(request: web.Request) -> str:
     if scheme.lower() != "bearer" or not token.isascii():
         raise AuthenticationError("send the header `Authorization: Bearer <token>`")
     return token.strip()
+
+
+def find_token_id(request: web.Request) -> str | None:
+    """Return the id of the request's API token, or None for an OIDC token."""
+    token = get_bearer_token(request)
+    return get_token_id(token) if token.startswith(TOKEN_PREFIX) else None
 
 
 class Authenticator:

@@ -28,7 +28,7 @@ from consentry.model.drafts import parse_draft
 from consentry.model.identity import User
 from consentry.model.rate_limit import RateLimiter
 from consentry.model.tables import ColumnRequest, DeletionRequest
-from consentry.node.api.authenticator import Authenticator
+from consentry.node.api.authenticator import Authenticator, find_token_id
 from consentry.node.api.routing import JSON_MEDIA_TYPE, REQUEST_ID, Call, Route
 from consentry.node.context import NodeContext
 from consentry.node.metrics import Metrics
@@ -131,14 +131,19 @@ class RouteDispatcher:
             # Unlike MessagePack, JSON has integers of any size.
             msgspec.json.encode(_select_identifying_arguments(arguments, content), order="sorted"),
         )
-        outcome = RecordedOutcome(context.environment, context.ledger, identity, authenticate)
+        token_id = None if route.is_public else find_token_id(request)
+        outcome = RecordedOutcome(
+            context.environment, context.ledger, identity, authenticate, token_id
+        )
         call = Call(context, user, request, self._authenticator, self._metrics, request_id, outcome)
         try:
-            return await route.handler(call, **arguments)
+            result = await route.handler(call, **arguments)
         except errors.ConsentryError as error:
             if route.decides_outcome and request_key and not isinstance(error, _UNDECIDED_ERRORS):
                 await outcome.confirm_error(error)
             raise
+        outcome.close_intents()
+        return result
 
     async def _authorize(self, route: Route, request: web.Request) -> User:
         user = await self._authenticator.authenticate(request, needs_quorum=route.needs_ledger)

@@ -8,6 +8,7 @@ from importlib import import_module
 import msgspec
 from aiohttp import web
 
+from consentry.ledger.intents import Intents
 from consentry.model.documents import DOCUMENT_BYTES_MAX
 from consentry.model.tls import create_tls_context
 from consentry.node.api.authenticator import Authenticator
@@ -107,6 +108,8 @@ class ApiServer:
             set_abortive_close(listening_socket)  # Accepted sockets inherit it
         await self._listener.start_serving()
         self._purge_task = asyncio.create_task(resume_purges(self._context))
+        intents = Intents(self._context.environment, self._context.ledger)
+        self._intent_task = asyncio.create_task(intents.settle_abandoned_intents())
         self._publish_task = asyncio.create_task(
             self._authenticator.tokens.publish_bootstrap_tokens()
         )
@@ -125,6 +128,7 @@ class ApiServer:
         """Reset every connection, so that clients fail over at once."""
         self._publish_task.cancel()
         self._purge_task.cancel()
+        self._intent_task.cancel()
         self._listener.close()
         assert self._runner.server is not None
         for connection in self._runner.server.connections:
