@@ -10,4 +10,6 @@
   `--type`. A code that is the only column to fit the format is still taken for the date.
 - **Test:** `tests/unit/loading/test_option_scope.py::test_code_that_fits_the_date_format_needs_a_type`,
   `tests/unit/loading/test_option_scope.py::test_amounts_that_fit_the_date_format_stay_numbers`
-- **Failed attempts:** None.
+- **Failed attempts:**
+  A model-run test of the first fix found that it refused a declared `DECIMAL`, let a date's name waive the plausible
+  year, ignored derived dates, and read periods beside `2999.12` as numbers.

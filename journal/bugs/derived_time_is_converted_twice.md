@@ -12,3 +12,5 @@
 - **Test:** `tests/unit/loading/test_option_scope.py::test_timezone_call_reads_the_local_time_as_written`
 - **Failed attempts:** The first fix missed `(t AT TIME ZONE a AT TIME ZONE b)::DATE`.
   Omitting `time_zone` for all inputs was rejected: it changes `epoch(t)`.
+  A model-run test of the second found that it reversed calls in conditions, in other expressions and in round trips.
+  Now only the flow of each call's own time decides.

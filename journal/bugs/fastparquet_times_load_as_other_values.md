@@ -8,4 +8,4 @@
 - **Cost:** One more scan of a required timestamp column from pandas. A table that holds such a column in the wrong type
   must be replaced before an append.
 - **Test:** `tests/unit/loading/test_foreign_exports.py::test_pandas_metadata_gives_times_their_meaning`
-- **Failed attempts:** None.
+- **Failed attempts:** The first fix also trusted the metadata in files that Arrow wrote. A model-run test found it outdated there.

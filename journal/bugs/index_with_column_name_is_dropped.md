@@ -7,4 +7,5 @@
 - **Fix:** The level loads under that name, unless it equals the column.
 - **Cost:** An append of such a frame to a table without that column is refused.
 - **Test:** `tests/unit/loading/test_nested_and_encoded_values.py::test_index_with_the_name_of_a_column_is_kept`
-- **Failed attempts:** None.
+- **Failed attempts:**
+  A model-run test of the first fix found that it refused an append whose copied column had been cast to text.

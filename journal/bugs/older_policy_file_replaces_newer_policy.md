@@ -7,5 +7,6 @@
   a terminal, the officer can confirm the replacement.
 - **Cost:** A script that edits and applies one shown file twice must run `show` again or remove the line.
 - **Test:** `tests/integration/api/test_stale_commands.py::test_older_policy_file_does_not_replace_a_newer_policy`
-- **Failed attempts:** None. Sending the line as `expected_version` was rejected: it refuses the current file after a
+- **Failed attempts:** Sending the line as `expected_version` was rejected: it refuses the current file after a
   restore.
+  A model-run test of the first fix found that a comment above the line disabled the check.

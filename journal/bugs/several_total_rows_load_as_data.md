@@ -13,3 +13,4 @@
 - **Failed attempts:** Accepting one ungrouped sum in any block refused an existing test's payments to a company named
   Total.
   Finding the blocks with window functions took 39 CPU seconds for that file.
+  A model-run test of the first fix found blocks with one label, totals by currency and sign, and a half-skipped block.

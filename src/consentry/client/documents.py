@@ -1,6 +1,7 @@
 """Converts the forms in which users pass contracts and policies to request bodies."""
 
 import os
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,11 @@ Contract = ContractDraft
 
 # A string is YAML or JSON text if it has several lines or starts with "{", and a path otherwise.
 Document = Mapping[str, Any] | str | os.PathLike[str]
+
+# The line that `consentry policy show` writes, among the comments at the top of a file
+_BASE_VERSION_PATTERN = re.compile(
+    rb"(?:\xef\xbb\xbf)?(?>[ \t\r]*(?:#.*|---.*)?\n)*?# Version (\d{1,18})(?:, applied by|\s*?\n)"
+)
 
 
 def _is_path(document: object) -> bool:
@@ -69,9 +75,9 @@ def check_policy_base(content: bytes, current: PolicyInfo) -> None:
 
     A newer version is that of a file from before a restore.
     """
-    from consentry.policy.document import VERSION_COMMENT, parse_policy
+    from consentry.policy.document import parse_policy
 
-    match = VERSION_COMMENT.match(content)
+    match = _BASE_VERSION_PATTERN.match(content)
     if (
         match
         and int(match[1]) < current.version

@@ -23,9 +23,10 @@ class ColumnReference(NamedTuple):
 class ZoneConversion(NamedTuple):
     """A call of `timezone(zone, time)`, or `time AT TIME ZONE zone`."""
 
-    zone: str | None  # In lower case, or None unless it is a literal
-    references: list[ColumnReference]  # Within `time`, and outside `operands`
-    operands: list["ZoneConversion"]  # The outermost conversions within `time`
+    zone: str  # A literal's value or else SQL, in lower case
+    is_result: bool  # Whether its time flows into the result, as opposed to a date or a condition
+    references: list[ColumnReference]  # The columns whose times flow into `time`
+    outer_zone: str | None  # Of the conversion into which its time flows
 
 
 def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql: str) -> set[str]:
@@ -56,50 +57,55 @@ def list_parsed_names(connection: duckdb.DuckDBPyConnection, sql: str) -> set[st
     }
 
 
-def list_zone_conversions(connection: duckdb.DuckDBPyConnection, sql: str) -> list[ZoneConversion]:
-    """Return the outermost conversions in the expression `sql`."""
+def list_zone_conversions(
+    connection: duckdb.DuckDBPyConnection, relation: str, sql: str
+) -> list[ZoneConversion]:
+    """Return the conversions in the expression `sql` over `relation`."""
 
     def is_conversion(node: dict[str, Any]) -> bool:
         return node.get("function_name", "").lower() == "timezone" and len(node["arguments"]) == 2
 
-    def iter_conversions(tree: Any) -> Iterator[ZoneConversion]:
-        for call in filter(is_conversion, _iter_nodes(tree, is_conversion)):
-            zone, time = (argument["expression"] for argument in call["arguments"])
-            references = []
-            for node in _iter_nodes(time, is_conversion):
-                if len(names := node.get("column_names", ())) == 1:
-                    start = node["query_location"] - len(_SELECT_PREFIX)
-                    end = start + node["query_location_length"]
-                    references.append(ColumnReference(start, end, names[0].lower()))
-            literal = zone.get("literal", {}).get("text")
-            yield ZoneConversion(literal and literal.lower(), references, [*iter_conversions(time)])
+    def ends_flow(node: dict[str, Any]) -> bool:
+        operand = _bind_node(connection, relation, node)
+        return is_conversion(node) or (operand is not None and "TIMESTAMP" not in operand[1])
 
-    return list(iter_conversions(_parse_selection(connection, sql)))
+    tree = _parse_selection(connection, sql)
+    calls = list(filter(is_conversion, _iter_nodes(tree)))  # Each precedes those within it.
+    result_ids = set(map(id, _iter_nodes(tree, ends_flow))) if calls else set()
+    outer_zones: dict[int, str] = {}
+    conversions = []
+    for call in calls:
+        zone_node, time = (argument["expression"] for argument in call["arguments"])
+        literal = zone_node.get("literal", {}).get("text")
+        zone = (literal or _format_node(connection, zone_node)).lower()
+        references = []
+        for node in _iter_nodes(time, ends_flow):
+            outer_zones[id(node)] = zone
+            if len(names := node.get("column_names", ())) == 1:
+                start = node["query_location"] - len(_SELECT_PREFIX)
+                end = start + node["query_location_length"]
+                references.append(ColumnReference(start, end, names[0].lower()))
+        conversions.append(
+            ZoneConversion(zone, id(call) in result_ids, references, outer_zones.get(id(call)))
+        )
+    return conversions
 
 
 def list_text_operands(
     connection: duckdb.DuckDBPyConnection, relation: str, sql: str
 ) -> dict[str, str]:
     """Return the SQL and the type of each value from which the expression `sql` builds its text."""
-    tree = _parse_selection(connection, sql)
-    select_list = tree["statements"][0]["node"]["select_list"]
     operands = {}
 
     def record_operand(node: dict[str, Any]) -> bool:
-        if "class" in node:
-            select_list[:] = [node]
-            with suppress(duckdb.Error):  # A lambda and its parameters have no type of their own.
-                [(text,)] = connection.execute(
-                    "SELECT json_deserialize_sql(?)", [json.dumps(tree)]
-                ).fetchall()
-                operand = text.removeprefix(_SELECT_PREFIX)
-                sql_type = str(bind_expression(connection, relation, operand))
-                if "VARCHAR" not in sql_type or node["class"] in ("COLUMN_REF", "CONSTANT"):
-                    operands[operand] = sql_type
-                    return True
+        if operand := _bind_node(connection, relation, node):
+            text, sql_type = operand
+            if "VARCHAR" not in sql_type or node["class"] in ("COLUMN_REF", "CONSTANT"):
+                operands[text] = sql_type
+                return True
         return False
 
-    for node in _iter_nodes(select_list[0], record_operand):
+    for node in _iter_nodes(_parse_selection(connection, sql), record_operand):
         if name := _get_receiver_name(node):
             record_operand({"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [name]})
     return operands
@@ -123,6 +129,24 @@ def format_expression(sql: str) -> str:
 def describe_error(error: duckdb.Error) -> str:
     """Return DuckDB's message without the generated statement that it quotes."""
     return " ".join(str(error).partition("\n\nLINE ")[0].split())
+
+
+def _bind_node(
+    connection: duckdb.DuckDBPyConnection, relation: str, node: dict[str, Any]
+) -> tuple[str, str] | None:
+    """Return the SQL and the type of `node`, if it is an expression over `relation`."""
+    if "class" in node:
+        with suppress(duckdb.Error):  # A lambda and its parameters have no type of their own.
+            sql = _format_node(connection, node)
+            return sql, str(bind_expression(connection, relation, sql))
+    return None
+
+
+def _format_node(connection: duckdb.DuckDBPyConnection, node: dict[str, Any]) -> str:
+    tree = _parse_selection(connection, "NULL")
+    tree["statements"][0]["node"]["select_list"] = [node]
+    [(text,)] = connection.execute("SELECT json_deserialize_sql(?)", [json.dumps(tree)]).fetchall()
+    return str(text).removeprefix(_SELECT_PREFIX)
 
 
 def _get_receiver_name(node: dict[str, Any]) -> str | None:

@@ -13,6 +13,8 @@ _NAT = -(2**63)  # How a column that cannot hold NULL stores a missing time
 
 def find_pandas_time_types(parquet: pyarrow.parquet.ParquetFile) -> dict[str, pyarrow.DataType]:
     """Return the type of each column that needs `restore_pandas_times`."""
+    if b"ARROW:schema" in (parquet.metadata.metadata or {}):  # Arrow keeps outdated metadata.
+        return {}
     schema, data_types = parquet.schema_arrow, {}
     try:
         columns = schema.pandas_metadata["columns"]

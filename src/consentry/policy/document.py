@@ -26,7 +26,7 @@ ValueT = TypeVar("ValueT")
 
 POLICY_FORMAT_VERSION = 1
 WILDCARD = "*"
-VERSION_COMMENT = re.compile(rb"\A(?:\xef\xbb\xbf)?# Version (\d+).*\n")  # Of `policy show`
+VERSION_COMMENT = re.compile(rb"\A(?:\xef\xbb\xbf)?# Version \d+.*\n")  # Of `policy show`
 
 _HASH = validation.NameFormat(
     re.compile(r"[0-9a-f]{64}"), "the 64 hexadecimal digits that `consentry explain` prints"

@@ -88,7 +88,9 @@ def test_type_option_overrides_another_spelling_in_the_schema_file(alliance, tmp
     assert json.loads(result.stdout)["columns"] == [{"name": "account_no", "type": "VARCHAR"}]
 
 
-def test_older_policy_file_does_not_replace_a_newer_policy(alliance, officer, policy_path):
+@pytest.mark.parametrize("prefix", ["", "# Ticket 12\n\n---\n"])
+def test_older_policy_file_does_not_replace_a_newer_policy(alliance, officer, policy_path, prefix):
+    policy_path.write_text(prefix + policy_path.read_text())
     version = officer.apply_policy(STRICT_POLICY)
     for options in ([], ["--yes"]):
         result = run_command(alliance, "officer", "policy", "apply", policy_path, *options)
@@ -117,7 +119,7 @@ def test_policy_file_that_overwrites_no_change_is_applied(alliance, officer, pol
     for content in (
         *[f"# Version {version}\n{text}"] * 3,
         f"# Version {version + 100}\n{json.dumps(STRICT_POLICY)}",  # As after a restore
-        text,
+        f"# Version 1.4 of our policy\n{text}",
     ):
         policy_path.write_text(content)
         result = run_command(alliance, "officer", "policy", "apply", policy_path)

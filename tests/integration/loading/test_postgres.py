@@ -213,9 +213,19 @@ def test_signal_ends_a_load_that_waits_for_the_server(uri, tmp_path, signal_numb
 
 
 def test_output_settings_of_the_server_do_not_change_values(uri):
+    with postgresql.connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute(
+            "CREATE TABLE arrays AS "
+            "SELECT ARRAY[12345.67::real] AS amounts, ARRAY['2026-02-01'::date] AS days"
+        )
     uri += "&options=-cextra_float_digits%3D0%20-cDateStyle%3DSQL,DMY"
-    query = "SELECT ARRAY[12345.67::real] AS amounts, ARRAY['01/02/2026'::date] AS days"
-    assert convert(PostgresSource(uri, query=query)) == {
+    assert convert(PostgresSource(uri, table="arrays")) == {
         "amounts": ("VARCHAR", ["{12345.67}"]),
         "days": ("VARCHAR", ["{2026-02-01}"]),
     }
+    for sql in ("amounts", "days", "daterange(days[1], NULL)", "arrays"):
+        with pytest.raises(InvalidRequestError, match=r"column 'v'.*PGOPTIONS"):
+            convert(PostgresSource(uri, query=f"SELECT {sql} AS v FROM arrays"))
+    query = "SELECT days[1]::text AS a, days[1] AS b, amounts[1] AS c, ARRAY[1] AS d FROM arrays"
+    actual = [values[0] for _, values in convert(PostgresSource(uri, query=query)).values()]
+    assert actual == ["01/02/2026", "2026-02-01", "12345.67", "{1}"]

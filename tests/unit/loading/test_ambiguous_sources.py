@@ -28,3 +28,8 @@ def test_index_in_the_metadata_of_a_sorted_file_is_not_applied(tmp_path):
     pq.write_table(pa.Table.from_pandas(frame).sort_by("amount"), path := tmp_path / "a.parquet")
     with suppress(InvalidRequestError):
         assert "id" not in convert(path)
+
+
+def test_code_that_alone_fits_the_date_format_is_no_date():
+    with suppress(InvalidRequestError):
+        assert convert(b"id,bank\n1,20-11-45\n", date_format="%d-%m-%y")["bank"][0] == "VARCHAR"

@@ -337,6 +337,9 @@ TOTAL_ROWS = {
     "sign": "Total in,,,32\nTotal out,,,6.5\n",
     "tax": "Total net,,,25.5\nTotal tax,,,5\nTotal gross,,,30.5\n",
     "count": "Total records,,,4\nTotal value,,,25.5\n",
+    "merged_label": "Total,EUR,,-1.5\n,USD,,27\n",
+    "heading": "Totals,,,\n,EUR,,-1.5\n,USD,,27\n",
+    "currency_and_sign": "Total in,EUR,,5\nTotal out,EUR,,-6.5\nTotal in,USD,,27\n",
     "interleaved": "Total EUR,,,-1.5\nCount,,,2\nTotal USD,,,27\n",
 }
 
@@ -356,6 +359,8 @@ def test_several_total_rows_are_refused_unless_skipped_or_kept(name):
 
 
 def test_total_row_above_the_skipped_footer_is_refused():
+    with pytest.raises(InvalidRequestError, match="line 6 looks like a subtotal"):
+        convert((PAYMENTS + TOTAL_ROWS["currency"]).encode(), skip_footer_lines=1)
     with pytest.raises(InvalidRequestError, match="line 4 looks like a subtotal"):
         convert(b"name,amount\nA,5\nB,6\nSubtotal,11\nTotal,11\n", skip_footer_lines=1)
 

@@ -32,8 +32,19 @@ def test_pandas_metadata_gives_times_their_meaning(
     table = pa.table(
         [array], schema=pa.schema([pa.field("v", array.type, nullable=False)], metadata)
     )
-    pq.write_table(table, path := tmp_path / "a.parquet", use_deprecated_int96_timestamps=is_int96)
+    options = {"use_deprecated_int96_timestamps": is_int96, "store_schema": False}
+    with pq.ParquetWriter(path := tmp_path / "a.parquet", table.schema, **options) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata(metadata)
     assert convert(path)["v"][1] == expected
+
+
+def test_arrow_schema_overrides_outdated_pandas_metadata(tmp_path):
+    column = {"name": "v", "field_name": "v", "pandas_type": "datetimetz"}
+    metadata = {"pandas": json.dumps({"columns": [column]})}
+    table = pa.table({"v": pa.array([0], pa.timestamp("us"))}, metadata=metadata)
+    pq.write_table(table, path := tmp_path / "a.parquet", flavor="spark")
+    assert convert(path)["v"] == ("TIMESTAMP", ["1970-01-01 00:00:00"])
 
 
 @pytest.mark.parametrize(

@@ -65,6 +65,7 @@ def test_index_that_copies_a_column_is_omitted(tmp_path):
     frame = pd.DataFrame({"id": np.array([0, 1], "int32")}).rename_axis("id")
     frame.to_parquet(path := tmp_path / "ids.parquet")
     assert list(convert(frame)) == list(convert(path)) == ["id"]
+    assert list(convert(frame.astype(str))) == ["id"]
 
 
 def test_categories_in_a_fixed_size_list_keep_their_values():

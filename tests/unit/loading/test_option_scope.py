@@ -175,3 +175,55 @@ def test_date_in_derived_text_is_not_read_with_day_and_month_exchanged():
 def test_two_types_for_one_column_are_refused():
     with pytest.raises(InvalidRequestError, match="'account_no' as both"):
         convert(b"Account No.\n7\n", schema={"Account No.": "VARCHAR", "account_no": "BIGINT"})
+
+
+def test_intermediate_timezone_call_reads_the_instant():
+    local_time = "timezone('America/New_York', t)"
+    derive = {
+        "t": f"timezone('{BERLIN}', t)",
+        "hour": f"hour({local_time})",
+        "due": f"if(hour({local_time}) >= 17, t + INTERVAL 1 DAY, t)",
+        "start": f"timezone('America/New_York', date_trunc('day', {local_time}))",
+    }
+    actual = convert(LOCAL_TIME, derive=derive, time_zone=BERLIN)
+    assert {name: values[0] for name, (_, values) in actual.items()} == {
+        "t": "2026-01-13 22:30:00+00",
+        "hour": "17",
+        "due": "2026-01-14 22:30:00+00",
+        "start": "2026-01-13 05:00:00+00",
+    }
+
+
+def test_one_timezone_call_with_two_meanings_is_refused():
+    derive = {"t": "timezone('UTC', t)", "day": "timezone('UTC', t)::DATE"}
+    with pytest.raises(InvalidRequestError, match=r"derive 'day'.*AT TIME ZONE"):
+        convert(LOCAL_TIME, derive=derive, time_zone=BERLIN)
+
+
+@pytest.mark.parametrize("option", ["schema", "table_types"])
+def test_number_type_overrides_the_date_format(option):
+    options = {option: {"period": "DATE", "fee": "DECIMAL(18,2)"}, "date_format": "%m.%y"}
+    assert convert(b"period,fee\n02.26,9.99\n", **options)["fee"][1] == ["9.99"]
+
+
+def test_amount_with_the_name_of_a_date_needs_a_plausible_year():
+    actual = convert(b"period,Paid To Date\n2026.01,4500.10\n", date_format="%Y.%m")
+    assert actual["paid_to_date"][1] == ["4500.10"]
+
+
+def test_column_with_the_name_of_a_code_is_not_the_default_date_column():
+    with pytest.raises(InvalidRequestError, match=r"column 'sort_code'.*date_format"):
+        convert(b"booking_date,sort_code\n2026-01-13,20-11-45\n", date_format="%d-%m-%y")
+
+
+def test_periods_with_a_distant_end_do_not_become_numbers():
+    with pytest.raises(InvalidRequestError, match=r"column 'until'.*date_format"):
+        convert(b"period,until\n2026.01,2027.10\n2026.02,2999.12\n", date_format="%Y.%m")
+
+
+def test_date_format_may_describe_a_derived_column():
+    content = b"reference,v\nTX13-01-26,20-11-45\n"
+    options = {"schema": {"day": "DATE"}, "date_format": "%d-%m-%y"}
+    with pytest.raises(InvalidRequestError, match=r"column 'v'.*date_format"):
+        convert(content, derive={"day": "substr(reference, 3)"}, **options)
+    assert convert(content, derive={"day": "v + 1"}, **options)["day"][1] == ["2045-11-21"]

@@ -153,7 +153,13 @@ class _RowFile:
         )
         counts = [value_counts[index] for index in indexes]
         if has_total_word:
-            check_total_blocks(connection, len(counts), options, self.describe_position)
+            check_total_blocks(
+                connection,
+                len(counts),
+                options,
+                self.describe_position,
+                has_empty_first_cell=0 < counts[0] < max(counts),
+            )
         if not options.keep_subtotals:
             check_subtotal_rows(
                 connection,

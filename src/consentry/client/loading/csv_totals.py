@@ -81,16 +81,23 @@ def check_total_blocks(
     column_count: int,
     options: CsvOptions,
     describe_row: Callable[[int], str],
+    *,
+    has_empty_first_cell: bool,
 ) -> None:
     """Refuse a block of several labelled total rows, such as one for each currency."""
     columns = [f"c{index}" for index in range(column_count)]
-    if not (blocks := _list_blocks(connection, columns)):
-        return
     [(row_count,)] = connection.sql(f"SELECT count(*) FROM {SOURCE_VIEW}").fetchall()
-    for first_index, last_index, has_first_candidate in blocks:
+    has_label = format_total_word_test(columns)
+    blocks = [(has_label, *block) for block in _list_blocks(connection, has_label)]
+    if has_empty_first_cell:  # Only the first row of a block may have the label.
+        is_total = f"{has_label} OR c0 IS NULL"
+        blocks += [(is_total, a, b, False) for a, b, _ in _list_blocks(connection, is_total)]
+    if options.skip_footer_lines:  # The other rows of the last row's block may have been skipped.
+        blocks.append((has_label, row_count - 1, row_count - 1, False))
+    for condition, first_index, last_index, has_first_candidate in blocks:
         is_footer = last_index == row_count - 1
-        may_be_data = not is_footer and not has_first_candidate
-        if not _has_sums(connection, columns, first_index, last_index, may_be_data):
+        may_be_data = condition != has_label or not (is_footer or has_first_candidate)
+        if not _has_sums(connection, columns, condition, first_index, last_index, may_be_data):
             continue
         if is_footer and options.skip_footer_lines == 0:
             return
@@ -103,15 +110,13 @@ def check_total_blocks(
             raise InvalidRequestError(f"{describe_row(first_index)} {_SUBTOTAL_PROBLEM}")
 
 
-def _list_blocks(
-    connection: DuckDBPyConnection, columns: Sequence[str]
-) -> list[tuple[int, int, bool]]:
+def _list_blocks(connection: DuckDBPyConnection, condition: str) -> list[tuple[int, int, bool]]:
     """Return blocks as their first and last row index, and whether no labelled row precedes them.
 
     A block's rows are adjacent, or alternate with others, such as counts. Only the first and the
     last block of each kind are returned.
     """
-    sql = f"SELECT row_index FROM {_NUMBERED_ROWS} WHERE {format_total_word_test(columns)}"
+    sql = f"SELECT row_index FROM {_NUMBERED_ROWS} WHERE {condition}"
     indexes = connection.sql(sql).fetchnumpy()["row_index"]
     blocks = set()
     for distance_max in (1, _BLOCK_ROW_DISTANCE_MAX):
@@ -126,19 +131,21 @@ def _list_blocks(
 def _has_sums(
     connection: DuckDBPyConnection,
     columns: Sequence[str],
+    condition: str,
     first_index: int,
     last_index: int,
     may_be_data: bool,
 ) -> bool:
     """Return whether a block has, in one column, the sum of every group of the rows above it.
 
-    The rows are grouped by sign, by the values of one column, or not at all.
+    The rows are grouped by sign, by the values of one column, by both, or not at all. A block of
+    one row, which is the remainder of a longer one, needs the sum of only one group.
     """
     numbers = [_parse_number(f"trim({column})", mark) for column in columns for mark in ".,"]
     rows = connection.sql(f"""
         SELECT {", ".join(f"abs({number})" for number in numbers)}
         FROM (FROM {SOURCE_VIEW} LIMIT {last_index - first_index + 1} OFFSET {first_index})
-        WHERE {format_total_word_test(columns)}
+        WHERE {condition}
     """).fetchall()
     totals = {
         number: set(values) for number, *values in zip(numbers, *rows, strict=True) if any(values)
@@ -146,6 +153,8 @@ def _has_sums(
     if not totals or first_index < 2:
         return False
     summands = f"(FROM {SOURCE_VIEW} LIMIT {first_index})"
+    is_partial = first_index == last_index
+    group_count_max = _CANDIDATE_COUNT_MAX if is_partial else 2 * len(rows)
     # The sum of all rows cannot exceed that of the groups, which excludes most columns in one scan.
     [column_sums] = connection.sql(
         f"SELECT {', '.join(f'abs(sum({number}))' for number in totals)} FROM {summands}"
@@ -153,13 +162,15 @@ def _has_sums(
     totals = {
         number: values
         for (number, values), total in zip(totals.items(), column_sums, strict=True)
-        if total is not None and total <= 2 * len(rows) * max(filter(None, values))
+        if total is not None
+        and (is_partial or total <= group_count_max * max(filter(None, values)))
     }
     keys = [f"trim({column})" for column in columns]
     [key_counts] = connection.sql(
         f"SELECT {', '.join(f'approx_count_distinct({key})' for key in keys)} FROM {summands}"
     ).fetchall()
-    keys = [key for key, count in zip(keys, key_counts, strict=True) if count <= 2 * len(rows)]
+    keys = [key for key, count in zip(keys, key_counts, strict=True) if count <= group_count_max]
+    keys += [f"concat(sign(number), ':', {key})" for key in keys]
     # A single sum is a coincidence if the labelled rows are not adjacent, or `may_be_data`.
     sum_count_min = 2 if may_be_data or len(rows) <= last_index - first_index else 1
     for number, values in totals.items():
@@ -169,10 +180,12 @@ def _has_sums(
                 FROM (SELECT number, unnest(range({len(keys) + 2})) AS key_index,
                           unnest([{", ".join(["''", "sign(number)::VARCHAR", *keys])}]) AS key
                       FROM (SELECT *, {number} AS number FROM {summands}))
-                GROUP BY key_index, key HAVING total <> 0)
+                GROUP BY key_index, key HAVING total <> 0 AND summand_count > {is_partial:d})
             GROUP BY key_index
         """).fetchall()
         for sums, summand_count in groupings:
+            if is_partial and values.intersection(sums):
+                return True
             if values.issuperset(sums) and len(sums) >= (sum_count_min if summand_count > 1 else 2):
                 return True
     return False

@@ -10,10 +10,12 @@ from consentry.client.loading.column_names import ColumnNames
 from consentry.client.loading.source import Source, normalize_header
 from consentry.client.loading.text_column import DATE_TYPE_IDS
 from consentry.client.loading.text_forms import Form, classify_text, clean_text, parse_year
+from consentry.model.expressions import parse_expression
 
 DATE_NAME_PATTERN = re.compile(r"(^|_)(date|datetime|timestamp|dob|fecha)(_|$)|datum$|_(at|on)$")
 
 _PERIOD_NAMES = frozenset({"day", "month", "period"})
+_NON_DATE_NAME_PATTERN = re.compile(r"(code|number|amount|balance|(^|_)(id|no|nr|fee))$")
 _NUMERIC_FORMAT_PATTERN = re.compile(r"(%-?[YymdjHMS]|[-.,/ ])+")
 _SEPARATOR_PATTERN = re.compile(r"(?<!%)[-.,/ ]")
 _CASE_BOUNDARY_PATTERN = re.compile("(?<=[a-z])(?=[A-Z])")
@@ -22,12 +24,16 @@ _PLAUSIBLE_YEAR_SQL = "year BETWEEN 1678 AND 2261 OR year = 9999"
 
 
 def restrict_date_format(
-    connection: DuckDBPyConnection, source: Source, names: ColumnNames, type_ids: Mapping[str, str]
+    connection: DuckDBPyConnection,
+    source: Source,
+    names: ColumnNames,
+    type_ids: Mapping[str, str],
+    expressions: Mapping[str, str],
 ) -> Source:
     """Return `source` with its `non_date_indexes` and `ambiguous_date_indexes`.
 
     A column that fits the format holds dates if its type in `type_ids`, its name or the form of its
-    values says so, or if the format can describe no other column.
+    values says so, or if the format can describe no other column, nor one of `expressions`.
     """
     indexes = sorted(source.text_indexes - source.decimal_indexes)
     if not indexes or not _is_ambiguous_format(source.text_options.date_format or ""):
@@ -38,7 +44,7 @@ def restrict_date_format(
     ):
         type_id = type_ids.get(names.names[index].lower())
         has_date_name = _is_date_name(names.header_cells[index])
-        fits_format = 2 * (match_count if has_date_name else plausible_count) > count
+        fits_format = 2 * plausible_count > count or (plausible_count > 0 and match_count == count)
         if type_id in DATE_TYPE_IDS:
             is_candidate = bool(match_count or not count)
         else:
@@ -49,10 +55,23 @@ def restrict_date_format(
                 unconfirmed_indexes.add(index)
         if is_candidate:
             candidates.add(index)
+    candidate_names = {names.names[index].lower() for index in candidates}
+    has_derived_date = any(
+        type_ids.get(name.lower()) in DATE_TYPE_IDS
+        and (read_names := parse_expression(connection, f"derive {name!r}", sql))
+        and not read_names & candidate_names
+        for name, sql in expressions.items()
+    )
     return replace(
         source,
         non_date_indexes=frozenset(non_date_indexes),
-        ambiguous_date_indexes=frozenset(i for i in unconfirmed_indexes if candidates - {i}),
+        ambiguous_date_indexes=frozenset(
+            i
+            for i in unconfirmed_indexes
+            if candidates - {i}
+            or has_derived_date
+            or _NON_DATE_NAME_PATTERN.search(names.names[i].lower())
+        ),
     )
 
 

@@ -1,14 +1,12 @@
 """Keeps `time_zone` from converting a time that an expression converts with `timezone()`."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Mapping
 
 import duckdb
 
 from consentry.client.loading.time_zones import LOCAL_TYPE_IDS, ZONED_TYPE_IDS
 from consentry.model.errors import InvalidRequestError
 from consentry.model.expressions import (
-    ColumnReference,
-    ZoneConversion,
     bind_expression,
     format_expression,
     list_zone_conversions,
@@ -31,27 +29,30 @@ def substitute_local_times(
     `time_zone` converts the columns `converted_names` of `relation`. `type_ids` are the types that
     the schema or the table has for the results.
     """
-    calls = {name: list_zone_conversions(connection, sql) for name, sql in expressions.items()}
-    local_names = {
-        reference.name
-        for name, sql in expressions.items()
-        for call in calls[name]
-        for reference in call.references
-        if reference.name in converted_names
-        and _is_stored_with_zone(name, type_ids)
-        and bind_expression(connection, relation, sql).id in LOCAL_TYPE_IDS | ZONED_TYPE_IDS
-    }
-    substituted = {}
+    local_uses, zoned_uses, substituted = set(), {}, {}
     for name, sql in expressions.items():
+        references = set()
+        for call in list_zone_conversions(connection, relation, sql):
+            if call.outer_zone is None:
+                reads_local_time = call.is_result and _is_stored_with_zone(name, type_ids)
+            else:  # A call that reverts `time_zone`, or is reverted itself, needs an instant.
+                reads_local_time = call.zone not in (time_zone.lower(), call.outer_zone)
+            for reference in call.references:
+                if not reads_local_time:
+                    zoned_uses[reference.name, call.zone] = name
+                elif reference.name in converted_names:
+                    local_uses.add((reference.name, call.zone))
+                    references.add(reference)
         content = bytearray(sql.encode())
-        references = {
-            item for call in calls[name] for item in call.references if item.name in local_names
-        }
-        references.update(_iter_nested_references(calls[name], time_zone))
         for start, end, column in sorted(references, reverse=True):
-            if column in converted_names:
-                content[start:end] = quote_identifier(column + LOCAL_TIME_SUFFIX).encode()
+            content[start:end] = quote_identifier(column + LOCAL_TIME_SUFFIX).encode()
         substituted[name] = content.decode()
+    for (column, zone), name in zoned_uses.items():
+        if (column, zone) in local_uses and zone != time_zone.lower():
+            raise InvalidRequestError(
+                f"derive {name!r}: timezone() may convert {column!r} from or to {zone!r}. Write "
+                f"({column} AT TIME ZONE 'FROM' AT TIME ZONE 'TO')"
+            )
     return substituted
 
 
@@ -66,7 +67,10 @@ def check_local_results(
     for name, sql in expressions.items():
         if (
             _is_stored_with_zone(name, type_ids)
-            and any(c.zone != time_zone.lower() for c in list_zone_conversions(connection, sql))
+            and any(
+                c.is_result and c.zone != time_zone.lower()
+                for c in list_zone_conversions(connection, relation, sql)
+            )
             and bind_expression(connection, relation, sql).id in LOCAL_TYPE_IDS
             and connection.sql(
                 f"SELECT 1 FROM {relation} WHERE {format_expression(sql)} IS NOT NULL LIMIT 1"
@@ -76,17 +80,6 @@ def check_local_results(
                 f"derive {name!r}: timezone() returns a local time, which {time_zone=} would "
                 "convert again. Declare the column as TIMESTAMP, or remove the call"
             )
-
-
-def _iter_nested_references(
-    calls: Collection[ZoneConversion], time_zone: str
-) -> Iterator[ColumnReference]:
-    """Yield each `t` of `t AT TIME ZONE a AT TIME ZONE b`, unless `a` only reverts `time_zone`."""
-    for call in calls:
-        for operand in call.operands:
-            if operand.zone != time_zone.lower():
-                yield from operand.references
-        yield from _iter_nested_references(call.operands, time_zone)
 
 
 def _is_stored_with_zone(name: str, type_ids: Mapping[str, str]) -> bool:

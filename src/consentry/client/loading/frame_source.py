@@ -84,9 +84,7 @@ def _remove_copied_levels(frame: Any) -> Any:
         name
         for level, name in enumerate(index.names)
         if name in frame.columns
-        and frame[name]
-        .astype(object)
-        .equals(index.get_level_values(level).to_series(index).astype(object))
+        and frame[name].map(str).equals(index.get_level_values(level).to_series(index).map(str))
     ]
     return frame.reset_index(copied_names, drop=True) if copied_names else frame
 

@@ -88,7 +88,7 @@ def _encode_parts(
             table_columns = table.columns if table else ()
             names = ColumnNames(source, mapping.rename)
             type_ids = resolve_type_ids(connection, names, mapping, table_columns)
-            source = restrict_date_format(connection, source, names, type_ids)
+            source = restrict_date_format(connection, source, names, type_ids, mapping.derive)
             if mapping.derive:
                 source, mapping = derive_columns(
                     connection, source, mapping, table_columns, type_ids

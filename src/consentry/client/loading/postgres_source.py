@@ -36,6 +36,12 @@ _PASSWORD_PATTERN = re.compile(r"://[^:/@]*:(.+)@|[?&]password=([^&]+)")
 _PROGRESS_INTERVAL_SECONDS = 0.2
 _PRECISION_MAX = 38  # A wider type is inferred from its values.
 _DECIMAL_TYPES = frozenset({"numeric", "money"})
+# Each setting, an exact value, the pattern of all exact values, and the categories of the types
+# whose text depends on it: composite, date, floating-point, geometric and record.
+_OUTPUT_SETTINGS = (
+    ("DateStyle", "ISO", "ISO", "CDP"),
+    ("extra_float_digits", "3", "[1-3]", "CFGP"),
+)
 
 
 def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
@@ -63,9 +69,9 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
             cursor.execute("SET TRANSACTION READ ONLY")
             cursor.execute("SET LOCAL client_encoding = 'UTF8'")
             cursor.execute("SET LOCAL standard_conforming_strings = on")
-            # Arrays and ranges are read as text. The order of day and month in input is unchanged.
-            cursor.execute("SET LOCAL extra_float_digits = 3")
-            cursor.execute("SET LOCAL DateStyle = 'ISO'")
+            if source.query is None:  # These settings could change the result of a query.
+                for name, value, _, _ in _OUTPUT_SETTINGS:
+                    cursor.execute(f"SET LOCAL {name} = '{value}'")
             query = _get_query(cursor, source)
             cursor.execute(f"SELECT * FROM {query} AS q LIMIT 0")
             schema = cursor.fetch_arrow_table().schema
@@ -73,6 +79,7 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
             columns = [f"c{index}" for index in range(len(names))]
             relation = f"{query} AS q({', '.join(columns)})"
             types = _get_types(cursor, relation, columns)
+            _check_output_settings(cursor, names, types)
             expressions = map(_get_expression, columns, names, types)
             cursor.execute(f"SELECT {', '.join(expressions)} FROM {relation}")
             rows = open_stream(workspace, cursor.fetch_record_batch())
@@ -119,6 +126,30 @@ def _get_types(cursor: Any, relation: str, columns: list[str]) -> tuple[str, ...
         f"SELECT {types} FROM (SELECT) one LEFT JOIN (SELECT * FROM {relation} LIMIT 0) q ON true"
     )
     return tuple(cursor.fetchone())
+
+
+def _check_output_settings(cursor: Any, names: list[str], types: tuple[str, ...]) -> None:
+    """Refuse a column that is read as text if a setting would round or reorder its values."""
+    for setting, value, pattern, categories in _OUTPUT_SETTINGS:
+        cursor.execute("SELECT current_setting($1)", (setting,))
+        if re.match(pattern, cursor.fetchone()[0]):
+            continue
+        for name, type_name in zip(names, types, strict=True):
+            if type_name in _NATIVE_TYPES | _DATE_TYPES:
+                continue
+            cursor.execute(
+                """SELECT CASE WHEN e.typname ~ '^float[48]$' THEN 'F'
+                    WHEN e.typname ~ '^(date|ts|tstz)(multi)?range$' THEN 'D'
+                    ELSE e.typcategory::text END
+                FROM pg_type t JOIN pg_type e ON e.oid = coalesce(nullif(t.typelem, 0), t.oid)
+                WHERE t.oid = $1::text::regtype""",
+                (type_name,),
+            )
+            if cursor.fetchone()[0] in categories:
+                raise InvalidRequestError(
+                    f"column {name!r}: the server's {setting} may change the text of {type_name}. "
+                    f"Set PGOPTIONS=-c{setting}={value}, or cast the column to text in the query"
+                )
 
 
 def _get_expression(column: str, name: str, type_name: str) -> str:

@@ -1,7 +1,7 @@
 """Chooses the type of a text column from all of its values, and converts it without loss."""
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NoReturn
 
 from duckdb import DuckDBPyConnection
@@ -86,6 +86,8 @@ class TextColumn:
         time_zone: str | None,
         reject: Callable[[str, str], NoReturn],
     ) -> None:
+        if target_type is not None and target_type.id in NUMBER_TYPE_IDS:
+            options = replace(options, date_format=None)
         self.name = column
         self.value = clean_text(column, options)
         self.options = options
