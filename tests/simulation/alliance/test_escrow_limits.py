@@ -65,8 +65,9 @@ def test_revocation_deletes_every_step_of_a_hedged_run():
     run_simulation(run_scenario())
 
 
-async def revoke_while_gateway_relays_last_chunk():
-    async with start_workload(0) as workload:
+async def revoke_while_gateway_relays_last_chunk(seed):
+    """Under some values of `seed`, the client disconnects before it reads the chunk."""
+    async with start_workload(seed) as workload:
         world, officer = workload.world, workload.officers[OWNERS[0]]
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
         [owner], [gateway] = world.list_machines(OWNERS[0]), world.list_machines(REQUESTER)
@@ -83,7 +84,8 @@ async def revoke_while_gateway_relays_last_chunk():
 
 
 def test_revocation_waits_for_the_gateway_of_a_released_result():
-    run_simulation(revoke_while_gateway_relays_last_chunk())
+    for seed in range(8):
+        run_simulation(revoke_while_gateway_relays_last_chunk(seed))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the issuer trusts the escrow")
@@ -94,4 +96,5 @@ def test_revocation_waits_for_the_gateway_if_the_escrow_denies_its_release():
         "False",
     )
     with apply_mutation([edit]):
-        run_simulation(revoke_while_gateway_relays_last_chunk())
+        for seed in range(8):
+            run_simulation(revoke_while_gateway_relays_last_chunk(seed))
