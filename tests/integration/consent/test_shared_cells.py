@@ -127,6 +127,8 @@ def test_single_job_reads_the_cells_of_other_nodes_unless_they_are_damaged(table
         "AND id % 2 = 0 ORDER BY id"
     )
     parameters = {"since": datetime.datetime(2026, 1, 2)}
+    # The first run also pulls a part whose record has not reached the job's node yet.
+    table.run_query(sql, parameters)
     warm_bytes = table.run_query(sql, parameters)
     (receiver,) = table.list_receivers()
     other_indexes = {0, 1, 2} - {int(receiver.partition("/")[2])}
