@@ -205,14 +205,18 @@ class FileDatabase:
         """The replica must count as restored, and no ledger may be running on it."""
         delete_corrupt_rows(self._writer)
 
-    def set_initialized(self, is_initialized: bool) -> None:
-        """Declare whether the replica can have lost nothing. No ledger may be running on it."""
+    def set_initialized(self, is_initialized: bool) -> bool:
+        """Declare whether the replica can have lost nothing, and return the previous value.
+
+        No ledger may be running on the replica.
+        """
         log = self.read_log()
         rows = log.pending_rows[Table.REPLICA]
         stored_row = self._writer.execute("SELECT rowid, * FROM replica").fetchone()
-        _, node_count, _, boot_hash = rows.get(REPLICA_ROW_KEY) or stored_row
+        _, node_count, was_initialized, boot_hash = rows.get(REPLICA_ROW_KEY) or stored_row
         rows[REPLICA_ROW_KEY] = (REPLICA_ROW_KEY, node_count, is_initialized, boot_hash)
         apply_changes(self._writer, log.pending_rows, log.frame_id)
+        return bool(was_initialized)
 
     def close(self) -> None:
         self._resources.close()

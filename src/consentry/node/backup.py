@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import sqlite3
 import time
 from collections.abc import Iterator
 from contextlib import closing, nullcontext, suppress
@@ -10,8 +11,9 @@ from pathlib import Path
 from consentry.ledger.archive.files import DIRECTORY_NAME as ARCHIVE_DIRECTORY_NAME
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.database import open_database
+from consentry.ledger.history import History
 from consentry.ledger.store import Store
-from consentry.model.errors import InvalidRequestError
+from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.files import sync_tree
 from consentry.model.storage import Blob
 from consentry.node.config import (
@@ -61,14 +63,11 @@ def copy_node_directory(source: Path, destination: Path) -> list[Path]:
         shutil.copytree(source, destination, ignore=excluded, dirs_exist_ok=True)
     destination.chmod(0o700)
     sync_tree(destination)  # Linux reports a failed write to one sync only.
-    node_count = len(config.api_urls)
-    with closing(open_database(destination / LEDGER_FILE_NAME, node_count)) as database:
-        database.set_initialized(False)
-        if database.corruption is not None:
-            database.delete_corrupt_records()
-    missing_paths = asyncio.run(_list_missing_files(destination, node_count))
-    if database.corruption is not None:
-        missing_paths.add(Path(LEDGER_FILE_NAME))
+    try:
+        missing_paths = _mark_and_verify_copy(destination, len(config.api_urls))
+    except sqlite3.Error as error:
+        path = destination / LEDGER_FILE_NAME
+        raise UnavailableError(f"cannot copy the ledger to {path}: {error}") from error
     sync_tree(destination)
     # Last, so that an interrupted copy is not a node directory.
     shutil.copy(source / CONFIG_FILE_NAME, destination)
@@ -76,13 +75,26 @@ def copy_node_directory(source: Path, destination: Path) -> list[Path]:
     return sorted(missing_paths)
 
 
-async def _list_missing_files(directory: Path, node_count: int) -> set[Path]:
+def _mark_and_verify_copy(directory: Path, node_count: int) -> set[Path]:
+    with closing(open_database(directory / LEDGER_FILE_NAME, node_count)) as database:
+        was_initialized = database.set_initialized(False)
+        if database.corruption is not None:
+            database.delete_corrupt_records()
+    missing_paths = asyncio.run(_list_missing_files(directory, node_count, was_initialized))
+    if database.corruption is not None:
+        missing_paths.add(Path(LEDGER_FILE_NAME))
+    return missing_paths
+
+
+async def _list_missing_files(directory: Path, node_count: int, was_initialized: bool) -> set[Path]:
     store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
     try:
         for digest in store.archive.list_digests():
             with suppress(ArchiveFileError):
                 store.archive.read_verified_file(digest)
         paths = {Path(ARCHIVE_DIRECTORY_NAME, name) for name in store.archive.unreadable_digests}
+        if not (was_initialized or History(store, "", node_count).get_state().is_complete):
+            paths.add(Path(LEDGER_FILE_NAME))  # A replacement that has not finished its recovery
         if (part_ids := _list_current_parts(store)) is None:
             paths.add(Path(LEDGER_FILE_NAME))
         for blob in _iter_required_blobs(store, part_ids or set()):

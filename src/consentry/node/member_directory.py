@@ -34,6 +34,7 @@ class MemberDirectory:
             write_node_directory(self.get_node_directory(index), identity, index, [identity.info])
         write_file(self.path / "ca.pem", identity.authority.certificate_pem.encode(), mode=0o644)
         self._store_identity(identity)
+        sync_tree(self.path)
         return identity
 
     def load_identity(self) -> MemberIdentity:
@@ -71,4 +72,3 @@ class MemberDirectory:
     def _store_identity(self, identity: MemberIdentity) -> None:
         write_versioned_file(self._identity_path, identity)
         write_member_file(self.member_file_path, identity.info)
-        sync_tree(self.path)

@@ -133,3 +133,42 @@ def test_snapshot_on_read_only_storage_can_be_restored(directory, tmp_path, monk
     (directory / "node.lock").touch()
     monkeypatch.setattr("consentry.node.locking.open", open_for_reading, raising=False)
     assert run_node_command("restore", directory, tmp_path / "restored").exit_code == 0
+
+
+def test_backup_of_a_new_member_succeeds(member, tmp_path):
+    assert (
+        run_node_command("backup", member.get_node_directory(0), tmp_path / "copy").exit_code == 0
+    )
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected_exit_code"),
+    [
+        ([], 1),
+        (["history/1/a", "policy/1"], 1),
+        (["history/1/a", "policy/1", "complete/history/1/a"], 0),
+    ],
+)
+def test_backup_of_a_replacement_needs_the_whole_ledger(member, tmp_path, keys, expected_exit_code):
+    directory = tmp_path / "replacement"
+    member.replace_node(0, directory, None)
+
+    async def store_records():
+        store = Store(open_database(directory / "ledger.db", 1))
+        store.store_records([Record(key, encode(()), 0.0) for key in keys])
+        await store.commits.close()
+
+    asyncio.run(store_records())
+    result = run_node_command("backup", directory, tmp_path / "backup")
+    assert result.exit_code == expected_exit_code, result.output
+    assert ("ledger.db" in result.output) == bool(expected_exit_code)
+
+
+def test_sqlite_error_of_a_backup_names_the_ledger(directory, tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        raise sqlite3.OperationalError("disk I/O error")
+
+    monkeypatch.setattr("consentry.ledger.database.apply_changes", fail_write)
+    result = run_node_command("backup", directory, tmp_path / "backup")
+    assert (result.exit_code, "ledger.db: disk I/O error" in result.output) == (1, True)
+    assert not (tmp_path / "backup" / "node.toml").exists()

@@ -88,3 +88,10 @@ def test_invalid_configuration_names_the_cause(member, old, new, expected_messag
 def test_empty_directory_is_not_a_new_node(tmp_path):
     with pytest.raises(NotFoundError, match="not a node directory"):
         load_config(tmp_path)
+
+
+def test_replacement_opens_no_file_of_another_node(member, tmp_path):
+    # Like a file that a running node deletes, this one is listed but cannot be opened.
+    (member.get_node_directory(1) / "temporary").symlink_to(tmp_path / "deleted")
+    identity = member.replace_node(0, tmp_path / "replacement", Endpoint("10.0.0.9", 1, 2, 3))
+    assert member.load_identity() == identity
